@@ -358,3 +358,19 @@ fn overwrite_of_a_lost_block_waits_for_an_unmounted_disk_until_its_return_or_rem
         assert_eq!(script.read_first_snapshot(None).is_ok(), !is_removed);
     }
 }
+
+/// Known issue: nothing removes an area.
+#[test]
+#[should_panic(expected = "the volume keeps its size limit")]
+fn crash_of_the_owner_during_the_first_creation_leaves_no_area() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.request_snapshot("first");
+    script.wait_until("the area", |it| it.get_record().volume.snapshot_area.is_some());
+    script.crash_writer();
+    script.update_record(|record| record.snapshots.withdraw_creation(&"first".parse().unwrap()));
+    script.attach_writer();
+    script.write_block(0);
+    script.wait_for_snapshot_count(0);
+    assert_eq!(script.get_record().volume.snapshot_area, None, "the volume keeps its size limit");
+}
