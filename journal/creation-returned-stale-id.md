@@ -4,5 +4,5 @@
 - **Symptom:** After an outage of etcd, `volume import` failed and said that its volume no longer existed, although it did.
 - **Cause:** The reply had the ids of the first attempt, and each repeated write gets a new id.
 - **Fix:** The reply takes them from the stored records.
-- **Test:** `creation_finishes_after_the_writes_of_its_records_time_out`.
+- **Test:** `creation_returns_the_stored_ids_after_its_writes_are_lost`.
 - **Cost:** None.

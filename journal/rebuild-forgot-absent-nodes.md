@@ -9,4 +9,6 @@
   A watch of the node records on each node would deliver every space report to every node, so the nodes watch one key and then list only names.
 - **Tests:** `rebuild_waits_for_a_promoted_replica_that_had_left_the_volume`, `rebuild_waits_for_absent_nodes_that_only_the_lost_etcd_had_registered`.
 - **Cost:** After a loss of etcd, decommissioned nodes need `--lost-node`, as they already did after a restore.
-- **Not fixed:** A wiped former member answers like one whose surplus replica was deleted, so it does not count as a possible member.
+- **Later:** A former member that answers from a new disk counts as a possible member too (`rebuild_counts_a_former_member_on_a_new_disk_as_a_possible_member`).
+- **Not fixed:** A promoted replica that was rolled back answers like any stale one, so one absent node beside it stops nothing:
+  `rebuild_waits_for_the_replacement_of_a_promoted_replica_that_was_rolled_back`. Only the rejected rule covers that.

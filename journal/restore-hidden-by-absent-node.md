@@ -11,4 +11,5 @@
   `writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild`, and the tests in `metadata_restore` whose names contain `ends_the_wait`.
 - **Cost:** After a power loss of the whole cluster, one dead node stops every volume until one command is run. Before, it stopped only its own. Each gap costs one write for each node.
 - **Not fixed:** A node's check passes if it has lost its file, or if it stopped before advancing its counter after the backup. A node that joined after the backup is not awaited.
-  The restore stays hidden only if one of these holds for every node.
+  The restore stays hidden only if one of these holds for every node. For an absent node that nothing names no fix exists, since the others equal a complete
+  cluster after a power loss: `write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore`.

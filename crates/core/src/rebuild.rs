@@ -7,7 +7,7 @@
 
 mod head;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 pub(crate) use self::head::list_recent_members;
 use self::head::{Candidate, list_heads};
@@ -15,7 +15,7 @@ use crate::{
     block::Extent,
     continuity::{NodeSurvey, Term},
     counter::{Epoch, Sequence},
-    id::{Name, OwnerId, join_names},
+    id::{DiskId, Name, OwnerId, join_names},
     lineage::{Generation, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
@@ -123,6 +123,32 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let heads = [head.entry.id].into_iter().chain(parent_id).filter(|_| is_complete);
     rebuilt.attachments.note_rebuilt_history(heads.collect(), has_given_up_writes);
     Ok(rebuilt)
+}
+
+/// Fails if former members of `rebuilt` answered from other disks, and their former disks may hold a
+/// promotion that has acknowledged writes. `answered_disks` has the present disk of each answered node.
+pub fn check_former_disks(
+    input: &RebuildInput,
+    rebuilt: &VolumeRecord,
+    answered_disks: &BTreeSet<(Name, DiskId)>,
+) -> Result<(), RebuildRefusal> {
+    let entries = input.replicas.iter().flat_map(|details| details.summary.lineage.iter());
+    let members = entries.chain(&rebuilt.head).flat_map(|entry| &entry.members);
+    let disks: HashSet<_> = members.map(|member| (&member.node, member.disk_id)).collect();
+    let mut changed_nodes: BTreeSet<_> = disks.iter().map(|&(node, _)| node.clone()).collect();
+    for (node, disk_id) in disks {
+        if !input.answered_nodes.contains(node) || answered_disks.contains(&(node.clone(), disk_id))
+        {
+            changed_nodes.remove(node);
+        }
+    }
+    let possible_members = &(input.absent_nodes | input.lost_nodes) | &changed_nodes;
+    if possible_members.len() >= rebuilt.min_write_replicas
+        && !changed_nodes.is_subset(input.lost_nodes)
+    {
+        return Err(RebuildRefusal::BlankMembers(&changed_nodes - input.lost_nodes));
+    }
+    Ok(())
 }
 
 /// Returns whether a lost node may have writes that the intact members of `head` lack.

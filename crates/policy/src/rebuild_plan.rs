@@ -11,7 +11,7 @@ use mirrorvol_core::{
     id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
     lineage::WriteQuorum,
     message::{AdminRequest, ReplicaDetails},
-    rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
+    rebuild::{RebuildInput, RebuildRefusal, check_former_disks, rebuild_record},
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
 };
 
@@ -119,7 +119,7 @@ fn derive_record(
     record: Option<&VolumeRecord>,
     replicas: &[ReplicaDetails],
 ) -> Result<VolumeRecord, RebuildRefusal> {
-    let mut rebuilt = rebuild_record(&RebuildInput {
+    let input = RebuildInput {
         record,
         replicas,
         answered_nodes: &survey.answered_nodes,
@@ -127,7 +127,9 @@ fn derive_record(
         lost_nodes: &survey.lost_nodes,
         term: survey.term,
         min_epoch: survey.min_epoch,
-    })?;
+    };
+    let mut rebuilt = rebuild_record(&input)?;
+    check_former_disks(&input, &rebuilt, &survey.answered_disks)?;
     rebuilt.remove_revocable_access();
     // No replica shows a change to `all` that no generation has followed.
     Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })

@@ -1,10 +1,12 @@
 //! The creation of many volumes outlasts faults, or can be repeated.
 
-use std::{collections::HashMap, thread};
+use std::{collections::HashMap, sync::Arc, thread};
 
 use mirrorvol_api::{CreatedVolumes, VolumeStatus};
 
-use crate::harness::{MIB, TestCluster, Topology, scenario::assert_contains};
+use crate::harness::{
+    MIB, TestCluster, Topology, etcd::RequestCapture, scenario::assert_contains, wait_until,
+};
 
 const VOLUME_COUNT: usize = 300;
 const PUT_METRIC: &str = "etcd_mvcc_put_total";
@@ -25,19 +27,39 @@ fn creation_finishes_after_the_writes_of_its_records_time_out() {
     let cluster = TestCluster::start(Topology::default());
     let names = list_names(LARGE_COUNT);
     let put_count = cluster.read_metric("etcd-0", PUT_METRIC);
-    let created: CreatedVolumes = thread::scope(|scope| {
-        let creation =
-            scope.spawn(|| cluster.query_json(&build_arguments(&names, &["--size", "1MiB"])));
+    thread::scope(|scope| {
+        let creation = scope.spawn(|| cluster.run(&build_arguments(&names, &["--size", "1MiB"])));
         cluster.wait_for_metric("etcd-0", PUT_METRIC, put_count + 20);
         cluster.pause(&["etcd"]);
         cluster.wait_for_metric("controller-0", "mirrorvol_etcd_failed_calls_total", 4);
         cluster.resume(&["etcd"]);
-        creation.join().unwrap().unwrap()
+        creation.join().unwrap();
     });
     cluster.wait_for_cluster("is healthy", |status| status.volumes.healthy == LARGE_COUNT);
+}
+
+/// The captured writes never reach etcd, so their volumes are written again with new ids.
+#[test]
+fn creation_returns_the_stored_ids_after_its_writes_are_lost() {
+    const FAILURE_METRIC: &str = "mirrorvol_etcd_failed_calls_total";
+    let cluster = TestCluster::start(Topology::default());
+    let capture = Arc::new(RequestCapture::default());
+    cluster.redirect_etcd_endpoint("controller-0", &cluster.start_capturing_proxy(capture.clone()));
+    cluster.wait_for_cluster("has its controller", |status| status.controllers.len() == 1);
+    capture.arm_capture();
+    let names = list_names(12);
+    let created: CreatedVolumes = thread::scope(|scope| {
+        let creation =
+            scope.spawn(|| cluster.query_json(&build_arguments(&names, &["--size", "1MiB"])));
+        wait_until("the records are sent", || capture.has_captured().then_some(()).ok_or(()));
+        let failure_count = cluster.read_metric("controller-0", FAILURE_METRIC);
+        cluster.wait_for_metric("controller-0", FAILURE_METRIC, failure_count + 4);
+        drop(capture.take_request());
+        creation.join().unwrap().unwrap()
+    });
     let volumes: Vec<VolumeStatus> = cluster.query_json(&["volume", "list"]).unwrap();
     let returned_ids: HashMap<_, _> = names.iter().map(String::as_str).zip(created.ids).collect();
-    assert_eq!(volumes.len(), LARGE_COUNT);
+    assert_eq!(volumes.len(), names.len());
     for VolumeStatus { name, id, .. } in volumes {
         assert_eq!(returned_ids[name.as_str()], id, "the returned id of {name}");
     }

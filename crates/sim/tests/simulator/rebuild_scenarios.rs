@@ -12,6 +12,7 @@ use mirrorvol_core::{
     replica::ReplicaRecord,
     store::Store,
 };
+use mirrorvol_policy::rebuild_plan::{FleetSurvey, plan_rebuild};
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     naming::{NodeIndex, get_node_name},
@@ -314,4 +315,58 @@ fn owner_with_an_unsettled_commit_serves_until_the_rebuild() {
     let stamp = script.write_block(BLOCKS[1]);
     assert_eq!(script.read_block(BLOCKS[1]), Some(stamp));
     assert_eq!([A, B, C].map(|node| script.get_stored_stamp(node, BLOCKS[1])), [stamp; 3]);
+}
+
+/// C leaves the volume, is promoted, and writes with E. Then it gets `fault`, and E stays down. Returns
+/// the result of a rebuild into an empty metadata store.
+fn rebuild_after_loss_of_promoted_replica(fault: Fault) -> Result<String, String> {
+    const E: NodeIndex = 4;
+    let mut script = Script::start_with(1, 2, 5);
+    script.inject_fault(Fault::BackUpDisk(C));
+    script.cut_power(&[C]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B, D]);
+    script.release_writer();
+    script.cut_power(&[A, B, D]);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.assign_node(E);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.inject_fault(fault);
+    script.start_nodes(&[A, B, C, D]);
+
+    let cluster = &script.simulation.cluster;
+    let nodes = [A, B, C, D].map(|index| (get_node_name(index), cluster.get_node(index).unwrap()));
+    let replicas = nodes.iter().filter_map(|(_, node)| node.describe_replica(VolumeId(0)).ok());
+    let disks = nodes.iter().map(|(name, node)| (name.clone(), node.get_store().get_disk_id()));
+    let survey = FleetSurvey {
+        is_outdated: true,
+        records: Vec::new(),
+        replicas: [(VolumeId(0), replicas.collect())].into(),
+        answered_nodes: nodes.iter().map(|(name, _)| name.clone()).collect(),
+        answered_disks: disks.collect(),
+        absent_nodes: [get_node_name(E)].into(),
+        lost_nodes: BTreeSet::new(),
+        min_epoch: Default::default(),
+        term: cluster.continuity.terms.last,
+    };
+    plan_rebuild(&survey).0.remove(0).result
+}
+
+#[test]
+fn rebuild_counts_a_former_member_on_a_new_disk_as_a_possible_member() {
+    let result = rebuild_after_loss_of_promoted_replica(Fault::WipeDisk(C));
+    assert!(
+        result.as_ref().is_err_and(|cause| cause.starts_with("c have no intact")),
+        "{result:?}"
+    );
+}
+
+/// Known issue: only E has a trace of the promotion, and one absent node does not stop a rebuild.
+#[test]
+#[should_panic(expected = "the rebuild reverts the promotion")]
+fn rebuild_waits_for_the_replacement_of_a_promoted_replica_that_was_rolled_back() {
+    let result = rebuild_after_loss_of_promoted_replica(Fault::RestoreDisk(C));
+    assert!(result.is_err(), "the rebuild reverts the promotion");
 }

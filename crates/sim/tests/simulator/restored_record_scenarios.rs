@@ -239,8 +239,7 @@ fn confirmation_after_one_restore_does_not_cover_a_second_with_the_same_term() {
 
 /// Only D, which the restored record does not name, has a trace of the later generation.
 /// It is down, so its witness counter cannot show the restore.
-#[test]
-fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member() {
+fn restore_beside_an_absent_replacement() -> Script {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCKS[0]);
     script.run_for(20 * SECOND);
@@ -256,6 +255,24 @@ fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_me
     script.restart_from_backup(A);
     script.simulation.cluster.restore_record(0, backup);
     script.start_nodes(&[B, C]);
+    script
+}
+
+#[test]
+fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member() {
+    let mut script = restore_beside_an_absent_replacement();
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+}
+
+/// Known issue: the backup does not know D, so the running processes equal a complete cluster after a
+/// power loss.
+#[test]
+#[should_panic(expected = "LostWrite")]
+fn write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore() {
+    let mut script = restore_beside_an_absent_replacement();
+    script.simulation.cluster.unchecked_nodes.remove(&D);
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
