@@ -10,7 +10,7 @@
 The volume is `unavailable` and names those nodes. `node remove` or a promotion ends the wait.
 
 A record that a rebuild made from nothing does not show its volume's first format. It gets `is_origin_unknown`, and is compared without this wait: the rebuild has just heard every member and
-requests a scrub, and the wait would let one failed node stop a volume of any format (seed 3875). A block that format 2 has already saved for a snapshot on every replica leaves no evidence.
+requests a scrub, and the wait would let one failed node stop a volume of any format (seed 3875). That now [needs a mark in the head](uncompared-member-after-rebuild.md). A block that format 2 has already saved for a snapshot on every replica leaves no evidence.
 
 **Tests.** `single_migrated_member_serves_nothing_until_another_answers_or_all_are_removed`, `last_migrated_member_serves_and_copies_no_block_that_was_not_compared`,
 `single_uncompared_member_serves_no_snapshot`.

@@ -120,7 +120,11 @@ pub struct Generation {
     pub nonce: u64,
     #[serde(default)]
     pub quorum: WriteQuorum,
-    /// `VolumeRecord::is_importing` at its start, for a rebuild.
+    /// `VolumeRecord::needs_second_member` was false at its start, for a rebuild. Earlier formats lack it.
+    #[serde(default)]
+    pub is_compared: bool,
+    /// `VolumeRecord::is_importing` at its start, for a rebuild. Fields are positional on the wire, so
+    /// only the last one may be skipped.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_importing: bool,
 }
@@ -150,6 +154,7 @@ impl Generation {
             nonce,
             quorum: WriteQuorum::All,
             is_importing: false,
+            is_compared: false,
         };
         Self { id: entry.compute_id(), ..entry }
     }
@@ -161,6 +166,11 @@ impl Generation {
 
     pub fn with_import_state(mut self, is_importing: bool) -> Self {
         self.is_importing = is_importing;
+        Self { id: self.compute_id(), ..self }
+    }
+
+    pub fn with_comparison_state(mut self, is_compared: bool) -> Self {
+        self.is_compared = is_compared;
         Self { id: self.compute_id(), ..self }
     }
 
@@ -199,6 +209,9 @@ impl Generation {
         // The default adds nothing, so the ids that release 0.1.0 stored stay valid.
         if self.has_majority_quorum() {
             hasher.update(b"majority");
+        }
+        if self.is_compared {
+            hasher.update(b"compared");
         }
         if self.is_importing {
             hasher.update(b"importing");

@@ -260,7 +260,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         is_importing: head.is_importing,
         discards: Vec::new(),
         are_members_compared: record.is_some_and(|record| record.are_members_compared),
-        is_origin_unknown: record.is_none_or(|record| record.is_origin_unknown),
+        is_origin_unknown: head.is_compared && record.is_none_or(|record| record.is_origin_unknown),
         required_scrub_request: base.last_scrub.request + 1,
         scrub_progress: None,
         epoch: input.min_epoch.max(found_epoch + REBUILD_EPOCH_STEP),

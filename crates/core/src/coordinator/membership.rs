@@ -330,6 +330,7 @@ impl Membership {
         let entry =
             Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce)
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
+                .with_comparison_state(!volume.record.get_stored().needs_second_member())
                 .with_import_state(volume.record.get_stored().is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {

@@ -3,7 +3,9 @@
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Blocks, Extent},
     counter::{Epoch, Sequence},
+    id::VolumeId,
     message::OwnerRequest,
+    rebuild::{RebuildInput, rebuild_record},
     record::Availability,
     replica::ReplicaRecord,
     store::Store,
@@ -464,4 +466,32 @@ fn last_migrated_member_serves_and_copies_no_block_that_was_not_compared() {
     script.cut_power(&[C]);
     script.start_nodes(&[B]);
     script.wait_until("the conflict", |script| script.get_record().lost_blocks.block_count == 1);
+}
+
+#[test]
+fn single_migrated_member_serves_nothing_after_a_loss_of_the_metadata() {
+    let (mut script, _) = start_with_migrated_volume(A);
+    // Like a generation of an earlier format, this one starts before any comparison.
+    hold_comparisons(&mut script, B);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+
+    let cluster = &script.simulation.cluster;
+    let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
+    let rebuilt = rebuild_record(&RebuildInput {
+        record: None,
+        replicas: &[A, B, C].map(|node| describe_replica(node).unwrap()),
+        answered_nodes: &[A, B, C].map(get_node_name).into(),
+        absent_nodes: &Default::default(),
+        lost_nodes: &Default::default(),
+        term: cluster.continuity.terms.last,
+        min_epoch: Epoch::ZERO,
+    });
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt.unwrap());
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    script.assert_awaited(&[B, C]);
 }

@@ -186,6 +186,8 @@ define_stored_struct!(StoredGeneration for Generation {
     quorum: StoredQuorum,
     #[serde(default)]
     is_importing: bool,
+    #[serde(default)]
+    is_compared: bool,
 });
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
