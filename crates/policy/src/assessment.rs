@@ -284,9 +284,10 @@ pub fn may_await_node_checks(view: &View, record: &VolumeRecord) -> bool {
     view.continuity.has_unchecked_nodes && !view.continuity.covers_record(record)
 }
 
-/// Yields the nodes that are neither registered nor removed.
+/// Yields the nodes that are down and not removed. A hung disk stops a node's witness check too.
 pub fn iter_absent_nodes(view: &View) -> impl Iterator<Item = &Name> {
-    let absent = view.nodes.iter().filter(|(_, node)| node.process.is_none() && !node.is_removed);
+    let absent =
+        view.nodes.iter().filter(|(_, node)| node.get_live_process().is_none() && !node.is_removed);
     absent.map(|(name, _)| name)
 }
 

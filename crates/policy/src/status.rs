@@ -284,3 +284,23 @@ fn explain_replica(
     };
     Some(reason.to_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::Fleet;
+
+    #[test]
+    fn wait_after_a_gap_names_an_unassigned_node_with_a_hung_disk() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.add_node(3, 0);
+        fleet.set_disk_state("node-3-0", DiskState::Failed);
+        fleet.stop_node("node-0-0");
+        fleet.start_node("node-0-0");
+        fleet.view.continuity.terms.first.raft_term += 1;
+        fleet.view.continuity.has_unchecked_nodes = true;
+        let status =
+            describe_volume(&fleet.view, &Assessment::new(&fleet.view, fleet.get_record()));
+        assert_eq!(join_names(&status.waiting_for), "node-3-0");
+    }
+}
