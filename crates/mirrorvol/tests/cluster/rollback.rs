@@ -143,6 +143,11 @@ fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&st
     let image = cluster.export_replica(survivor);
     cluster.crash_cluster();
     cluster.start_processes(&[first, second]);
+    // After the restart of etcd, the volume would also wait for the stopped spare node.
+    if cluster.select_processes("node").len() > 3 {
+        let command = [&REBUILD[..], &["--not-restored"]].concat();
+        wait_until("the rebuild succeeds", || cluster.run_command(&command));
+    }
     continue_without_disk(cluster, survivor, &build_content(&[]));
     image[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec()
 }
