@@ -8,6 +8,6 @@
   A detach, a deletion or another gateway's client fences it. The simulator's guests now drop requests and report such closes, which showed that a reader that closed in this way
   could reach a later volume of the name. It is suspended too.
 - **Tests:** `forwarder_that_drops_the_first_write_of_its_guest_is_fenced_by_a_successor`, `forwarder_only_reads_after_a_successor_on_its_own_socket`.
-  `consecutive_fio_jobs_write_as_processes_and_as_threads` guards fio.
+  `consecutive_fio_jobs_write_as_processes_and_as_threads` guards fio. The simulator missed a planted omission of the preemption on an attachment's socket in 30,000 seeds.
 - **Cost:** A running process that only read and omitted `NBD_CMD_DISC` counts as a client, and cannot write after another one has.
 - **Limit:** A forwarder that starts a process for each connection, such as `socat` with `fork`, is a new client each time. NBD on a Unix socket carries nothing else that identifies its guest.

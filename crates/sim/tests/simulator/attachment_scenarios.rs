@@ -48,6 +48,14 @@ fn seeds_that_reach_rare_states_pass() {
     }
 }
 
+#[test]
+fn seeds_in_which_a_suspended_writer_returns_after_its_successor_pass() {
+    for seed in [13_819, 26_235] {
+        let (failures, _) = run_seeds(run_attachment_seed, seed..seed + 1, 1);
+        assert!(failures.is_empty(), "{failures:?}");
+    }
+}
+
 /// Skips the updates of the gateway's file of clients.
 fn poll_action(manager: &mut AttachmentManager, now: Duration) -> Option<Action> {
     std::iter::from_fn(|| manager.poll_action(now)).find(|it| !matches!(it, Action::SaveClients(_)))
