@@ -13,8 +13,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::changes::{BitmapSummary, Changes, Departure, MAX_ADOPTED_BYTES};
-use crate::{block::Extent, counter::Sequence, id::Name, index_set::IndexSet};
+pub use self::changes::{
+    BitmapSummary, Changes, Departure, MAX_ADOPTED_BYTES, list_departed_members,
+};
+use crate::{block::Extent, counter::Sequence, id::Name, index_set::IndexSet, lineage::Member};
 
 /// A region is 1 MiB, so that its checksums fill one 4 KiB page of the checksum table.
 pub const REGION_BLOCKS: u64 = 256;
@@ -33,7 +35,7 @@ fn list_regions(extent: Extent) -> Range<u64> {
 
 /// Replaces any earlier departure of the same replica.
 fn push_departure(departures: &mut Vec<Departure>, departure: Departure) {
-    departures.retain(|earlier| earlier.node != departure.node);
+    departures.retain(|it| (&it.node, it.disk_id) != (&departure.node, departure.disk_id));
     departures.push(departure);
     departures.drain(..departures.len().saturating_sub(MAX_DEPARTURE_COUNT));
 }
@@ -124,10 +126,10 @@ impl IntentBitmap {
         summary
     }
 
-    /// Starts a set for `node` after write `sequence`. `last_writes` end with that write.
+    /// Starts a set for `member` after write `sequence`. `last_writes` end with that write.
     pub fn add_departure(
         &mut self,
-        node: Option<Name>,
+        member: Option<&Member>,
         last_writes: Vec<Extent>,
         sequence: Sequence,
     ) {
@@ -137,7 +139,7 @@ impl IntentBitmap {
         (self.older, self.older_blocks) = (older.regions, ChangedBlocks(older.blocks));
         (self.newer, self.newer_blocks, self.split) =
             (RegionSet::default(), ChangedBlocks::default(), sequence);
-        let departure = Departure { node, last_writes, changes: Changes::new(sequence) };
+        let departure = Departure::new(member, last_writes, Changes::new(sequence));
         push_departure(&mut self.departures, departure);
     }
 

@@ -8,13 +8,13 @@ use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    bitmap::{Departure, IntentBitmap, RegionSet},
+    bitmap::{Departure, IntentBitmap, RegionSet, list_departed_members},
     block::{
         BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
     },
     counter::{Epoch, Sequence},
     id::{InstanceId, Name, OwnerId, VolumeId},
-    lineage::{Generation, GenerationId, Lineage, Position},
+    lineage::{Generation, GenerationId, Lineage, Member, Position},
     snapshot::SnapshotArea,
 };
 
@@ -413,14 +413,14 @@ impl Replica {
             prepared.as_ref().zip(lineage.get_last()).is_some_and(|(entry, last)| {
                 !entry.is_forced() && entry.list_removed_nodes(last).any(|node| node == *target)
             });
-        let is_member = lineage.get_last().is_some_and(|last| last.find_member(target).is_some());
-        if !(is_departing || (is_member && self.is_majority_source())) {
+        let member = lineage.get_last().and_then(|last| last.find_member(target));
+        if !(is_departing || (member.is_some() && self.is_majority_source())) {
             return Cow::Borrowed(&self.bitmap);
         }
         let mut replica = self.clone();
         match is_departing {
             true => replica.record_departures(),
-            false => replica.add_departure(Some(target.clone())),
+            false => replica.add_departure(member),
         }
         Cow::Owned(replica.bitmap)
     }
@@ -432,12 +432,12 @@ impl Replica {
         if entry.is_forced() || self.summary.resync_epoch.is_some() {
             return self.bitmap.departures.clear();
         }
-        self.bitmap.departures.retain(|departure| {
-            departure.node.as_ref().is_none_or(|node| entry.find_member(node).is_none())
-        });
+        let has_rejoined =
+            |it: &Departure| entry.members.iter().any(|member| it.is_of_member(member));
+        self.bitmap.departures.retain(|departure| !has_rejoined(departure));
         let parent = self.summary.lineage.get_last();
-        let nodes = parent.into_iter().flat_map(|parent| entry.list_removed_nodes(parent));
-        Vec::from_iter(nodes).into_iter().for_each(|node| self.add_departure(Some(node)));
+        let members = parent.into_iter().flat_map(|parent| list_departed_members(parent, entry));
+        Vec::from_iter(members.cloned()).iter().for_each(|member| self.add_departure(Some(member)));
     }
 
     fn is_majority_source(&self) -> bool {
@@ -458,10 +458,10 @@ impl Replica {
     }
 
     /// Requires that the replica is not resyncing, so that its retained writes end at its position.
-    fn add_departure(&mut self, node: Option<Name>) {
+    fn add_departure(&mut self, member: Option<&Member>) {
         let retained_extents = self.retained_writes.iter().map(|write| write.extent);
         let last_writes = self.majority_writes.iter().copied().chain(retained_extents).collect();
-        self.bitmap.add_departure(node, last_writes, self.summary.sequence);
+        self.bitmap.add_departure(member, last_writes, self.summary.sequence);
     }
 
     /// A resyncing replica keeps its old `acked_sequence`, which belongs to its old position.

@@ -3,7 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::{BlockSet, MAX_CHANGED_BLOCK_BYTES, REGION_BLOCKS, RegionSet, list_regions};
-use crate::{block::Extent, counter::Sequence, id::Name};
+use crate::{
+    block::Extent,
+    counter::Sequence,
+    id::{DiskId, Name},
+    lineage::{Generation, Member},
+};
 
 /// The largest encoding of a `Changes` without blocks. The log has space for a record with that much.
 pub const MAX_ADOPTED_BYTES: usize = 1920 << 10;
@@ -67,9 +72,29 @@ pub struct Departure {
     /// The extents of those writes, in order. The last one has the sequence `changes.base`.
     pub last_writes: Vec<Extent>,
     pub changes: Changes,
+    /// The disk that left. Its node may join with another one, and later return with this one.
+    pub disk_id: Option<DiskId>,
+}
+
+/// Yields the members of `parent` whose disks `entry` lacks.
+pub fn list_departed_members<'a>(
+    parent: &'a Generation,
+    entry: &Generation,
+) -> impl Iterator<Item = &'a Member> {
+    (parent.members.iter())
+        .filter(|it| entry.find_member(&it.node).is_none_or(|member| member.disk_id != it.disk_id))
 }
 
 impl Departure {
+    pub fn new(member: Option<&Member>, last_writes: Vec<Extent>, changes: Changes) -> Self {
+        let (node, disk_id) = member.map(|it| (it.node.clone(), it.disk_id)).unzip();
+        Self { node, last_writes, changes, disk_id }
+    }
+
+    pub fn is_of_member(&self, member: &Member) -> bool {
+        self.node.as_ref() == Some(&member.node) && self.disk_id == Some(member.disk_id)
+    }
+
     /// Returns whether this includes every write after `sequence`.
     pub fn covers_sequence(&self, sequence: Sequence) -> bool {
         self.changes.base.count_writes_since(sequence) <= self.last_writes.len() as u64
@@ -120,18 +145,20 @@ impl BitmapSummary {
     }
 
     /// Adds the writes that the target has received, which begin no later than the source's reply.
-    /// `departed_nodes` left during that stream, and so perhaps after the reply.
-    pub fn add_stream(&mut self, streamed: &Changes, departed_nodes: impl Iterator<Item = Name>) {
+    /// `departed_members` left during that stream, and so perhaps after the reply.
+    pub fn add_stream<'a>(
+        &mut self,
+        streamed: &Changes,
+        departed_members: impl Iterator<Item = &'a Member>,
+    ) {
         self.regions.insert_all(&streamed.regions);
         self.departures.iter_mut().for_each(|departure| departure.changes.insert_all(streamed));
-        for node in departed_nodes.map(Some) {
-            let is_recorded = self
-                .departures
-                .iter()
-                .any(|departure| departure.node == node && departure.changes.base >= streamed.base);
+        for member in departed_members {
+            let is_recorded = (self.departures.iter()).any(|departure| {
+                departure.is_of_member(member) && departure.changes.base >= streamed.base
+            });
             if !is_recorded {
-                let departure =
-                    Departure { node, last_writes: Vec::new(), changes: streamed.clone() };
+                let departure = Departure::new(Some(member), Vec::new(), streamed.clone());
                 super::push_departure(&mut self.departures, departure);
             }
         }

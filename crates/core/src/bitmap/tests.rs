@@ -1,12 +1,20 @@
 use std::time::{Duration, Instant};
 
 use super::*;
-use crate::block::{BLOCK_BYTES, MAX_VOLUME_BYTES};
+use crate::{
+    block::{BLOCK_BYTES, MAX_VOLUME_BYTES},
+    id::{DiskId, Incarnation, InstanceId},
+};
 
 const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
 
 fn parse_node(index: usize) -> Name {
     format!("node-{index}").parse().unwrap()
+}
+
+fn build_member(index: usize) -> Member {
+    let node = parse_node(index);
+    Member { node, disk_id: DiskId(1), incarnation: Incarnation(1), instance: InstanceId(1) }
 }
 
 /// Write `n` changes block `n`. Node `n / 10` leaves after every tenth, with 3 unacknowledged writes.
@@ -16,8 +24,8 @@ fn build_bitmap(departure_count: u64) -> IntentBitmap {
         bitmap.mark_extent(Extent::from_block(block));
         if block.is_multiple_of(10) {
             let last_writes = (block - 2..=block).map(Extent::from_block).collect();
-            let node = parse_node(block as usize / 10);
-            bitmap.add_departure(Some(node), last_writes, Sequence(block));
+            let member = build_member(block as usize / 10);
+            bitmap.add_departure(Some(&member), last_writes, Sequence(block));
         }
     }
     bitmap
@@ -88,7 +96,7 @@ fn largest_bitmap_reply_fits_a_frame() {
         reply_bytes.extend((0..=index).map(|sequence| {
             bitmap.list_changes_since(Sequence(sequence)).get_encoded_bytes() + summary_bytes
         }));
-        bitmap.add_departure(Some(parse_node(index as usize)), Vec::new(), Sequence(index + 1));
+        bitmap.add_departure(Some(&build_member(index as usize)), Vec::new(), Sequence(index + 1));
     }
     let max_bytes = reply_bytes.into_iter().max().unwrap();
     assert!((MAX_CHANGED_BLOCK_BYTES..MAX_FRAME_BYTES).contains(&max_bytes), "{max_bytes} bytes");

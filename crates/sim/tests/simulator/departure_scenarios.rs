@@ -307,3 +307,23 @@ fn lagging_member_of_a_majority_keeps_its_unchanged_blocks() {
     script.release_messages();
     assert_exact_return(&mut script, C, unchanged);
 }
+
+/// B joins on a blank disk while no source can read the first region, and then mounts its own.
+#[test]
+fn disk_that_is_mounted_late_keeps_its_unchanged_blocks() {
+    let mut script = Script::start(1);
+    script.write_block(MISSED_BLOCK);
+    let unchanged = script.write_block(UNCHANGED_BLOCK);
+    script.release_writer();
+    script.inject_fault(Fault::BackUpDisk(B));
+    script.inject_fault(Fault::WipeDisk(B));
+    [A, C].into_iter().for_each(|node| restart_with_read_errors(&mut script, node));
+    script.start_nodes(&[B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.write_block(MISSED_BLOCK);
+    script.run_for(5 * SECOND);
+    script.inject_fault(Fault::RestoreDisk(B));
+    script.wait_until_in_sync(&[A, C]);
+    assert_exact_return(&mut script, C, unchanged);
+}

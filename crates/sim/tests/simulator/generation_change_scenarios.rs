@@ -437,3 +437,18 @@ fn uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head() {
     let (mut script, expected) = abandon_promotion_over_a_prepared_entry(2);
     script.assert_converged(&expected);
 }
+
+#[test]
+fn gateway_requires_no_write_that_a_rebuild_has_given_up() {
+    let mut script = Script::start(1);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    let rebuilt = script.simulation.cluster.derive_record(&[C]).unwrap();
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.simulation.start_owner(script.host, None).unwrap();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+}

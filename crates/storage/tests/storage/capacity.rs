@@ -128,7 +128,7 @@ fn smallest_log_takes_the_largest_record_at_every_fill_level() {
     // Every second index takes one bit for each, which no run length encoding shortens.
     let blocks = Some(BlockSet::from_bits(&vec![0x55; MAX_ADOPTED_BYTES]));
     let changes = Changes { blocks, ..Changes::new(Sequence::ZERO) };
-    let departure = Departure { node: Some(member.node), last_writes: Vec::new(), changes };
+    let departure = Departure::new(Some(&member), Vec::new(), changes);
     let record = ReplicaRecord::FinishResync {
         lineage,
         acked_sequence: Sequence::ZERO,

@@ -1,7 +1,7 @@
 //! What the bitmaps of the target and a source prove about the target's blocks.
 
 use crate::{
-    bitmap::{BitmapSummary, BlockSet, Changes, REGION_BLOCKS},
+    bitmap::{BitmapSummary, BlockSet, Changes, REGION_BLOCKS, list_departed_members},
     block::Checksum,
     counter::Sequence,
     id::Name,
@@ -59,12 +59,14 @@ impl Scope {
     pub fn into_summary(self, streamed_blocks: BlockSet, lineage: &Lineage) -> BitmapSummary {
         let mut summary =
             self.source_summary.expect("the copy starts after the source's bitmap has arrived");
-        let departed_nodes = (lineage.iter().zip(lineage.iter().skip(1)))
+        let departed_members = (lineage.iter().zip(lineage.iter().skip(1)))
             .filter(|(_, entry)| entry.start_sequence >= self.stream_start)
-            .flat_map(|(parent, entry)| entry.list_removed_nodes(parent))
-            .filter(|node| *node != self.node);
-        summary
-            .add_stream(&Changes::from_blocks(self.stream_start, streamed_blocks), departed_nodes);
+            .flat_map(|(parent, entry)| list_departed_members(parent, entry))
+            .filter(|member| member.node != self.node);
+        summary.add_stream(
+            &Changes::from_blocks(self.stream_start, streamed_blocks),
+            departed_members,
+        );
         summary
     }
 
