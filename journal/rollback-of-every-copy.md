@@ -31,3 +31,11 @@ Only a changed premise escapes this:
 **Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_that_stored_a_write_is_detected` uses another gateway, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
 
 **Cost:** One `pwrite` of 64 bytes, under a lock that all shards share, for each batch of acknowledged writes, and one synced file a second on a busy gateway.
+
+`scripts/benchmark --volumes 4 --size 16M uniform:3` ran three times in turn on a prototype, with the table on the replicas' ext4 disk. Other work overloaded the machine, so only the sync's cost exceeds the noise.
+
+| the table is | writes/s | p99, ms | server CPU per write, us |
+| --- | --- | --- | --- |
+| not written | 10,500 to 11,000 | 13 to 15 | 131 to 135 |
+| written, as built | 8,700 to 12,200 | 14 to 18 | 119 to 153 |
+| synced before each reply | 6,500 to 8,000 | 22 to 28 | 149 to 190 |
