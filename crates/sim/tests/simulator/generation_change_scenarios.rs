@@ -446,6 +446,7 @@ fn gateway_requires_no_write_that_a_rebuild_has_given_up() {
     script.crash_writer();
     script.inject_fault(Fault::WipeDisk(C));
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.start_nodes(&[C]);
     let rebuilt = script.simulation.cluster.derive_record(&[C]).unwrap();
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt);
