@@ -108,6 +108,10 @@ impl<S: Store> Cluster<S> {
         self.hosts[host].owner.as_ref().map(|owner| &owner.coordinator)
     }
 
+    pub fn iterate_saved_floors(&self, volume: VolumeIndex) -> impl Iterator<Item = Position> {
+        self.hosts.iter().filter(move |host| host.volume == volume).filter_map(|it| it.saved_floor)
+    }
+
     pub fn is_releasing(&self, host: HostIndex) -> bool {
         self.hosts[host].owner.as_ref().is_some_and(|owner| owner.is_releasing)
     }

@@ -470,7 +470,20 @@ impl Run {
                 || is_blocked_by_quarantine
                 || self.lacks_intact_histories(volume)
                 || self.is_floor_from_lost_history(volume)
+                || self.has_gateway_shown_exempt_loss(volume)
                 || is_restored_head_unprovable)
+    }
+
+    /// Returns whether an owner has continued without writes of which no disk had a trace, and the
+    /// gateway that acknowledged them has since published its floor.
+    fn has_gateway_shown_exempt_loss(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let Some(floor) = cluster.get_record(volume).get_head_floor() else { return false };
+        let mut replicas =
+            (0..cluster.get_node_count()).filter_map(|node| cluster.get_replica(node, volume));
+        cluster.get_oracle(volume).has_reached_limit()
+            && replicas.all(|it| it.summary.sequence < floor.position.sequence)
+            && cluster.iterate_saved_floors(volume).any(|it| it.sequence == floor.position.sequence)
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
