@@ -404,23 +404,23 @@ impl Replica {
         }
     }
 
-    /// Returns the bitmap for the resync of `target`. Its request can overtake the `Activate` of the
-    /// entry that removes it, and the result then includes the departures of that entry. A member of
-    /// a majority can need a resync without such an entry.
+    /// Returns the bitmap for the resync of `target`. Its request can overtake an `Activate`, so the
+    /// result includes the departures of the prepared entry. A member of a majority can need a resync
+    /// without such an entry.
     pub fn get_source_bitmap(&self, target: &Name) -> Cow<'_, IntentBitmap> {
-        let ReplicaSummary { prepared, lineage, .. } = &self.summary;
-        let is_departing =
-            prepared.as_ref().zip(lineage.get_last()).is_some_and(|(entry, last)| {
-                !entry.is_forced() && entry.list_removed_nodes(last).any(|node| node == *target)
-            });
-        let member = lineage.get_last().and_then(|last| last.find_member(target));
-        if !(is_departing || (member.is_some() && self.is_majority_source())) {
+        let Some(last) = self.summary.lineage.get_last() else {
+            return Cow::Borrowed(&self.bitmap);
+        };
+        let entry = self.summary.prepared.iter().filter(|entry| !entry.is_forced());
+        let mut members =
+            Vec::from_iter(entry.flat_map(|entry| list_departed_members(last, entry)));
+        members.extend(last.find_member(target).filter(|_| self.is_majority_source()));
+        if members.is_empty() {
             return Cow::Borrowed(&self.bitmap);
         }
         let mut replica = self.clone();
-        match is_departing {
-            true => replica.record_departures(),
-            false => replica.add_departure(member),
+        for departed_member in members {
+            replica.add_departure(Some(departed_member));
         }
         Cow::Owned(replica.bitmap)
     }

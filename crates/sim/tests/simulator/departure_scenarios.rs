@@ -11,6 +11,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::Stamp,
+    naming::get_node_name,
     simulation::{Fault, switch_quorum},
 };
 
@@ -109,6 +110,22 @@ fn bitmap_request_that_overtakes_the_activation_gets_the_departure() {
     assert!(script.get_summary(C).prepared.is_some());
     let changes = reply.take().unwrap();
     assert_eq!([UNCHANGED_BLOCK, MISSED_BLOCK].map(|it| changes.may_contain(it)), [false, true]);
+}
+
+#[test]
+fn bitmap_for_another_target_has_the_departure_of_the_prepared_entry() {
+    let (mut script, _) = start_without_first_replica(1, 3);
+    script.run_for(SECOND);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Activate(_)))
+    });
+    script.cut_power(&[B]);
+    script.wait_until("the commit", |script| script.count_members() == 1);
+    assert!(script.get_summary(C).prepared.is_some());
+    let target = get_node_name(A);
+    let summary = script.get_replica(C).get_source_bitmap(&target).build_summary(&target);
+    let nodes = Vec::from_iter(summary.departures.into_iter().map(|departure| departure.node));
+    assert_eq!(nodes, [Some(get_node_name(B))]);
 }
 
 /// A misses the generation that removes B. `MISSED_BLOCK` is written before its resync, or during it.
