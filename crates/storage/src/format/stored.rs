@@ -139,6 +139,8 @@ define_stored_struct!(StoredDeparture for Departure {
     node: Option<Name>,
     last_writes: Vec<StoredExtent>,
     changes: StoredChanges,
+    #[serde(default)]
+    disk_id: Option<u64>,
 });
 
 define_stored_struct!(StoredChanges for Changes {
