@@ -5,4 +5,4 @@
 - **Cause:** Any active writer or other gateway's client counted as the successor of a suspended client.
 - **Fix:** Only a client that could not be active beside it does. The end of the permit fences it.
 - **Test:** `writer_resumes_beside_a_permitted_writer_until_that_permit_ends`.
-- **Cost:** None.
+- **Cost:** See [the regression](revoke-left-suspended-source.md) that this caused.

@@ -116,6 +116,11 @@ impl<T: StateValue> StateFile<T> {
         self.state.borrow().is_writing
     }
 
+    pub fn is_outdated(&self) -> bool {
+        let state = self.state.borrow();
+        state.latest != state.stored
+    }
+
     pub async fn wait_until_idle(&self) {
         self.state.subscribe().wait_for(|state| !state.is_writing).await.ok();
     }

@@ -116,9 +116,7 @@ async fn detach_volume(
     };
     change_clients(&context, &name, detach).await?;
     enforce_revocations(&context, &name, id).await??;
-    if let Some(epoch) = fence_epoch {
-        end_idle_epoch(&context, &name, epoch).await?;
-    }
+    end_idle_epoch(&context, &name, fence_epoch).await?;
     let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }
@@ -220,13 +218,18 @@ async fn take_over_volume(
 ) -> Reply<VolumeStatus> {
     let gateway = request.gateway;
     check_gateway(&context, &gateway).await?;
+    let mut fence_epoch = None;
     let reserve = |record: &mut VolumeRecord| {
+        if record.attachments.iter_unfenced().any(|it| !it.is_explicit() && it.gateway != gateway) {
+            fence_epoch = Some(record.epoch);
+        }
         let is_owner = context.describe_volume(record).owner.as_ref() == Some(&gateway);
         record.reserve_for_gateway(&gateway, is_owner);
         Ok(())
     };
     change_clients(&context, &name, reserve).await?;
     enforce_revocations(&context, &name, None).await??;
+    end_idle_epoch(&context, &name, fence_epoch).await?;
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
 }
 

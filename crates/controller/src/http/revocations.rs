@@ -68,10 +68,10 @@ pub async fn enforce_revocations(
 pub async fn end_idle_epoch(
     context: &Arc<Context>,
     name: &Name,
-    epoch: Epoch,
+    epoch: Option<Epoch>,
 ) -> Result<(), Failure> {
     let stored = context.read_volume(name).await?;
-    if stored.record.owner.is_none() && stored.record.epoch == epoch {
+    if stored.record.owner.is_none() && Some(stored.record.epoch) == epoch {
         fence_owner(context, stored).await?;
     }
     Ok(())

@@ -83,6 +83,9 @@ impl VolumeRecord {
     /// `volume share`. Revoking it fences all but the oldest writer of each gateway.
     pub fn set_shared(&mut self, is_shared: bool) {
         self.revoke_attachments(|attachments| {
+            if attachments.is_shared && !is_shared {
+                attachments.fence_suspended_writers();
+            }
             attachments.is_shared = is_shared;
             if !is_shared {
                 attachments.fence_surplus_writers();
@@ -93,7 +96,8 @@ impl VolumeRecord {
     /// `volume takeover`. `is_owner` tells whether the running process of `gateway` is the owner.
     pub fn reserve_for_gateway(&mut self, gateway: &Name, is_owner: bool) {
         (self.reserved_gateway, self.attachments.rebuild_epoch) = (Some(gateway.clone()), None);
-        (self.migration_gateways, self.handover_request) = (Vec::new(), None);
+        self.replace_permit(Vec::new());
+        self.handover_request = None;
         self.attachments.resume_entries(|entry| entry.gateway == *gateway);
         self.revoke_attachments(|it| it.suspend_entries(|entry| entry.gateway != *gateway));
         if is_owner {
@@ -119,9 +123,16 @@ impl VolumeRecord {
         if !gateways.is_empty() {
             self.end_reservation();
         }
+        self.replace_permit(gateways);
+        Ok(())
+    }
+
+    fn replace_permit(&mut self, gateways: Vec<Name>) {
+        if self.migration_gateways.iter().any(|gateway| !gateways.contains(gateway)) {
+            self.attachments.fence_suspended_writers();
+        }
         self.attachments.fence_displaced_entries(&gateways);
         self.migration_gateways = gateways;
-        Ok(())
     }
 
     /// Returns whether the record has a socket, or permits several writers. No replica shows that a
@@ -134,6 +145,9 @@ impl VolumeRecord {
 
     /// `cluster rebuild`: ends what `has_revocable_access` finds. Running gateways restore their own.
     pub fn remove_revocable_access(&mut self) {
+        if self.attachments.is_shared || !self.migration_gateways.is_empty() {
+            self.attachments.fence_suspended_writers();
+        }
         self.migration_gateways.clear();
         self.attachments.is_shared = false;
         self.attachments.remove_entries(Attachment::is_explicit);

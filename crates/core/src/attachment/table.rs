@@ -573,6 +573,16 @@ impl Attachments {
         });
     }
 
+    /// Applies at the end of a permit, under which another client may have written since.
+    pub(super) fn fence_suspended_writers(&mut self) {
+        self.fence_entries(|entry| !entry.is_active() && entry.access == Access::ReadWrite);
+        for writer in self.entries.iter_mut().flat_map(|entry| &mut entry.writers) {
+            if writer.preemption == Preemption::Enabled {
+                writer.preemption = Preemption::Preempted;
+            }
+        }
+    }
+
     /// Fences all writers but the oldest, on each gateway and on each socket. Active ones come first.
     pub(super) fn fence_surplus_writers(&mut self) {
         let mut gateways = BTreeSet::new();
@@ -586,10 +596,6 @@ impl Attachments {
         for entry in &mut self.entries {
             let writers = entry.writers.iter_mut().filter(|writer| writer.is_active());
             writers.skip(1).for_each(|writer| writer.is_fenced = true);
-            if entry.writers.iter().any(SocketWriter::is_active) {
-                let others = entry.writers.iter_mut().filter(|it| !it.preemption.is_disabled());
-                others.for_each(|writer| writer.preemption = Preemption::Preempted);
-            }
         }
     }
 

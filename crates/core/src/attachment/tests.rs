@@ -436,3 +436,24 @@ fn end_of_a_migration_fences_the_suspended_writer() {
     record.set_migration_permit(Vec::new()).unwrap();
     assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced));
 }
+
+#[test]
+fn end_of_a_permit_fences_a_suspended_writer_whose_successor_has_left() {
+    let commands: [(_, fn(&mut VolumeRecord)); 4] = [
+        ("other", |record| record.set_migration_permit(Vec::new()).unwrap()),
+        ("other", |record| record.reserve_for_gateway(&parse_name("local"), false)),
+        ("other", VolumeRecord::remove_revocable_access),
+        ("local", |record| record.set_shared(false)),
+    ];
+    for (index, (gateway, end_permit)) in commands.into_iter().enumerate() {
+        let mut record = build_record(None);
+        record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+        record.set_shared(gateway == "local");
+        admit_process(&mut record, "local", 1).unwrap();
+        record.attachments.suspend_entries(|_| true);
+        admit_process(&mut record, gateway, 2).unwrap();
+        record.attachments.remove_entries(Attachment::is_active);
+        end_permit(&mut record);
+        assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced), "index={index}");
+    }
+}

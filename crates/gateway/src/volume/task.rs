@@ -10,8 +10,8 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, ClientConnection, CloseCause, ConnectionId, MetadataFailure,
-        Observation, SavedClients, StoredVolume, WriterScope,
+        Access, Action, AttachmentManager, ClientConnection, CloseCause, ConnectionId,
+        MetadataFailure, Observation, SavedClients, StoredVolume, WriterScope,
     },
     id::{AttachmentId, Name},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -41,6 +41,9 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds a new connection's wait for the unread commands of closed TCP connections.
 const LAST_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds a new connection's wait for a change of the client file that no fence depends on.
+const OPTIONAL_SAVE_TIMEOUT: Duration = Duration::from_secs(1);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 enum CallResult {
     Read(Result<Box<(StoredVolume, Observation)>, MetadataFailure>),
@@ -81,6 +84,7 @@ pub struct VolumeTask {
     index_key: Option<IndexKey>,
     exit_poll_time: Instant,
     probe_time: Instant,
+    save_retry_time: Instant,
 }
 
 /// Waits forever if there is no `future`.
@@ -122,6 +126,7 @@ impl VolumeTask {
             index_key: None,
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
             probe_time: Instant::now(),
+            save_retry_time: Instant::now(),
         };
         gateway.tasks.spawn_on(task.run_until_finished(), &handle.shard.runtime);
         handle
@@ -180,6 +185,10 @@ impl VolumeTask {
                 self.report_exits().await;
             }
             () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals().await,
+            () = sleep_until(self.save_retry_time.into()), if self.client_file.is_outdated() => {
+                self.save_retry_time = Instant::now() + SAVE_RETRY_INTERVAL;
+                self.client_file.edit_value(|_| {});
+            }
             () = self.handle.waiting_requests.notified() => {}
             () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
             () = self.gateway.shutdown.cancelled(), if can_stop => {}
@@ -348,7 +357,8 @@ impl VolumeTask {
         deadline.into_iter().chain(expiry_time).min()
     }
 
-    /// Refuses a TCP client that the file lacks, because a loss of etcd would leave it without a fence.
+    /// Refuses a TCP client that the file lacks, and a writer whose predecessor's fence it lacks. A loss
+    /// of etcd would leave either without a fence.
     fn reply_after_save(
         &self,
         connection: Arc<Connection>,
@@ -358,14 +368,21 @@ impl VolumeTask {
         let (file, name) = (self.client_file.clone(), self.name.clone());
         let expected = file.get_value();
         tokio::spawn(async move {
-            file.wait_until_stored(|stored| *stored == expected).await;
             let client = &connection.client;
-            let is_saved = file.is_stored(|stored| stored.iter_clients().any(|it| it == client));
-            if is_saved || !client.is_tcp() {
+            let is_sufficient = |stored: &SavedClients| {
+                (!client.is_tcp() || stored.iter_clients().any(|it| it == client))
+                    && (opened.access == Access::ReadOnly || !stored.lacks_fence_of(&expected))
+            };
+            let complete_save = file.wait_until_stored(|stored| *stored == expected);
+            timeout(OPTIONAL_SAVE_TIMEOUT, complete_save).await.ok();
+            if file.wait_until_stored(is_sufficient).await {
                 reply.send(Ok(opened)).ok();
             } else {
                 tracing::warn!(volume = %name, %client, "refused a client: {UNSAVED_CLIENT}");
-                connection.note_close_cause(CloseCause::Timeout);
+                connection.note_close_cause(match client.is_tcp() {
+                    true => CloseCause::Refused,
+                    false => CloseCause::HangupWithoutWrites,
+                });
                 reply.send(Err(describe_refusal(&name, UNSAVED_CLIENT))).ok();
             }
         });

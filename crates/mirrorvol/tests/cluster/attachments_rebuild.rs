@@ -1,9 +1,14 @@
 //! Clients and their fences across a loss or a restore of etcd.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use mirrorvol_bench::client::NbdUri;
 use mirrorvol_core::record::VolumeRecord;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::{
     attachments_explicit::get_socket,
@@ -187,6 +192,50 @@ fn rebuild_does_not_revert_the_unfence_of_a_snapshot() {
 }
 
 #[test]
+fn failed_state_directory_refuses_a_successor_without_fencing_the_guest_and_is_written_later() {
+    let cluster = start_tcp_cluster();
+    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
+    let wait_for_suspension = || {
+        cluster.wait_for_status(VOLUME, "has only the suspended guest", |status| {
+            status.attachments.is_empty()
+                && matches!(&status.fenced_clients[..], [it] if it.is_suspended && it.client.contains("guest"))
+        })
+    };
+    Guest::start(&format_uri("vm/guest")).write_block(1);
+    let (directory, moved) =
+        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
+    fs::rename(&directory, &moved).unwrap();
+    for uri in [format_uri("vm/successor"), cluster.get_uri("gateway-0", VOLUME)] {
+        wait_for_suspension();
+        Guest::assert_refused(&uri, "cannot save this client in its state_dir");
+    }
+    wait_for_suspension();
+    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    Guest::assert_refused(&format_uri("vm/guest"), "this client is fenced");
+    fs::rename(&moved, &directory).unwrap();
+    wait_until("the fence is saved", || {
+        let text = fs::read_to_string(directory.join("vm.clients")).unwrap();
+        text.contains("Fenced").then_some(()).ok_or(text)
+    });
+}
+
+/// The gateway's open of a FIFO without a reader blocks, as it does on a hung disk.
+#[test]
+fn hung_state_directory_does_not_delay_a_unix_client_by_the_save_timeout() {
+    const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
+    let (cluster, _guest) = start_cluster();
+    let path = get_state_directory(&cluster, "gateway-0").join("vm.clients.new");
+    wait_until("the FIFO is created", || mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0));
+    wait_until("a reader starts before the timeout", || {
+        let start_time = Instant::now();
+        Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME)).verify_block(1);
+        (start_time.elapsed() < SAVE_TIMEOUT).then_some(()).ok_or(start_time.elapsed())
+    });
+    cluster.kill(&["gateway-0"]);
+}
+
+#[test]
 fn only_a_new_tcp_client_is_refused_while_the_state_directory_fails() {
     let cluster = start_tcp_cluster();
     cluster.run(&["snapshot", "create", "vm@daily"]);
@@ -218,9 +267,18 @@ fn guest_of_a_stopped_gateway_is_attached_again_if_no_owner_came_between() {
 
 #[test]
 fn rebuild_does_not_revert_the_detach_of_a_stopped_gateways_guest() {
+    check_fence_of_stopped_gateway(&["volume", "detach", VOLUME]);
+}
+
+#[test]
+fn rebuild_does_not_revert_a_takeover_from_a_stopped_gateway() {
+    check_fence_of_stopped_gateway(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+}
+
+fn check_fence_of_stopped_gateway(command: &[&str]) {
     let (cluster, _guest) = start_cluster();
     cluster.stop(&["gateway-0"]);
-    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.run(command);
     rebuild_metadata(&cluster, None);
     cluster.start_processes(&["gateway-0"]);
     let status = cluster.wait_for_status(VOLUME, "lists the guest", |status| {

@@ -304,7 +304,10 @@ impl Connections {
         else {
             return false;
         };
-        if matches!(cause, CloseCause::ClientWithoutWrites | CloseCause::HangupWithoutWrites) {
+        if matches!(
+            cause,
+            CloseCause::Refused | CloseCause::ClientWithoutWrites | CloseCause::HangupWithoutWrites
+        ) {
             for process in preempted_processes {
                 self.writer_changes.add_change(id, process, WriterEvent::Suspended);
             }
@@ -312,7 +315,8 @@ impl Connections {
             self.ids_without_writes.remove(&id);
         }
         let cause = match cause {
-            CloseCause::ClientWithoutWrites => CloseCause::Client,
+            CloseCause::Refused if !is_new_client => CloseCause::Timeout,
+            CloseCause::Refused | CloseCause::ClientWithoutWrites => CloseCause::Client,
             CloseCause::HangupWithoutWrites if !is_new_client || access == Access::ReadOnly => {
                 CloseCause::Hangup
             }

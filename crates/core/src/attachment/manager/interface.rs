@@ -27,6 +27,9 @@ pub enum WriterScope {
 /// keeps more of the client's rights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CloseCause {
+    /// The gateway refused a TCP client after `Action::Accept`. It counts as `Client` for a new
+    /// client, and otherwise as `Timeout`.
+    Refused,
     /// Like `Client`, on a connection that has carried no write.
     ClientWithoutWrites,
     /// The client is finished with the volume, and its attachment ends.

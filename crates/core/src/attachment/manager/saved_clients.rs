@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::RecordCache;
 use crate::{
-    attachment::{Attachment, AttachmentState, Attachments, ClientIdentity},
+    attachment::{Access, Attachment, AttachmentState, Attachments, ClientIdentity},
     counter::Epoch,
     id::{Name, VolumeId},
     lineage::GenerationId,
@@ -38,6 +38,13 @@ impl SavedClients {
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &ClientIdentity> {
         self.attachments.iter_all().map(|entry| &entry.client)
+    }
+
+    /// Returns whether a rebuild could restore a writer from `self` that `later` has fenced.
+    pub fn lacks_fence_of(&self, later: &Self) -> bool {
+        let writers = self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
+        let mut later_entries = writers.filter_map(|it| later.attachments.find_by_id(it.id));
+        later_entries.any(|entry| entry.state == AttachmentState::Fenced)
     }
 
     pub(super) fn get_volume_id(&self) -> Option<VolumeId> {
