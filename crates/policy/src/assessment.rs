@@ -246,7 +246,10 @@ fn assess_replica(
         Some(incarnation) => incarnation == process.incarnation,
         None => has_live_owner && !is_starting,
     });
+    let reason = report.and_then(|report| report.reason.as_deref());
     match report.map(|report| report.state) {
+        // An operator has ended that quarantine since the report.
+        _ if reason == Some(record::ABSENT_QUARANTINE_REASON) => ReplicaState::Behind,
         Some(record::ReplicaState::Quarantined) => ReplicaState::Quarantined,
         Some(record::ReplicaState::Offline) if has_live_owner && !is_starting => {
             ReplicaState::Offline
@@ -393,6 +396,15 @@ mod tests {
         assert_eq!(assess_first(&fleet).0, Unavailable);
         fleet.start_node("node-2-0");
         assert_eq!(assess_first(&fleet).0, Degraded);
+    }
+
+    #[test]
+    fn blank_replica_needs_a_resync_once_its_former_disk_is_given_up() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let report = &mut fleet.edit_record().report.replicas[0];
+        report.state = record::ReplicaState::Quarantined;
+        report.reason = Some(record::ABSENT_QUARANTINE_REASON.into());
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Behind, InSync, InSync]));
     }
 
     #[test]
