@@ -18,7 +18,8 @@ use mirrorvol_core::{
 };
 
 use super::assessment::{
-    Assessment, find_current_report, is_head_member, is_metadata_outdated, is_scrub_pending,
+    Assessment, find_current_report, is_head_member, is_metadata_outdated, is_quarantined,
+    is_scrub_pending,
 };
 use crate::view::View;
 
@@ -130,9 +131,10 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
         .filter(|(assignment, state)| *state == ReplicaState::InSync && !assignment.is_retiring)
         .count();
     let has_replica_work = assessment.iter_replicas().any(|(assignment, state)| {
-        // Only an owner stores a quarantine on the replica.
+        // Only an owner stores a quarantine on the replica, or replaces a report that outlasted it.
         if state == ReplicaState::Quarantined
-            && find_current_report(view, record, &assignment.node).is_none()
+            && (find_current_report(view, record, &assignment.node).is_none()
+                || !is_quarantined(record, &assignment.node))
         {
             return true;
         }
@@ -255,6 +257,14 @@ mod tests {
         record
             .assignments
             .push(record::Assignment { is_retiring: true, ..record::Assignment::new(node) });
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
+    }
+
+    #[test]
+    fn quarantine_that_only_the_report_shows_gets_an_owner() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.edit_record().report.replicas[0].state = record::ReplicaState::Quarantined;
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
