@@ -20,7 +20,7 @@ Changes that are not listed are as strict, or stricter.
 | change | state |
 | --- | --- |
 | 7919cad disabled ejections during a restore, and a94d584 required no progress before the rebuild | 7f5d83b fixed the stall and made both tests strict |
-| Seeds 83004245, 83002347, 83003456 and 83004896 extended the service deadline for each blocking snapshot | The status named one snapshot at a time, which 1ae558b fixed. The extension, `DELETION_TIMEOUT` in `swarm/degraded.rs`, remains and should be removed |
+| Seeds 83004245, 83002347, 83003456 and 83004896 extended the service deadline for each blocking snapshot | The status named one snapshot at a time, which 1ae558b fixed. The extension is removed |
 
 ## Weaker, and accepted
 

@@ -406,7 +406,9 @@ impl<S: Store> Cluster<S> {
                         owner.first_term != self.continuity.terms.last
                     }
                     CloseReason::Released => owner.is_releasing,
-                    CloseReason::Contended => oracle.get_record().epoch >= owner.epoch,
+                    CloseReason::Contended => {
+                        outdated_record.as_ref().unwrap_or(oracle.get_record()).epoch >= owner.epoch
+                    }
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
                     CloseReason::NewerReplicaFound { ref node } => {

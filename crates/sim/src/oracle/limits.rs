@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mirrorvol_core::{
     coordinator::Event,
     counter::{Epoch, Sequence},
-    lineage::{GenerationId, Member, Position},
+    lineage::{Generation, GenerationId, Member, Position},
     message::{OwnerReply, OwnerRequest, SessionId},
     record::VolumeRecord,
     replica::ReplicaSummary,
@@ -247,6 +247,9 @@ impl Oracle {
             let members = entry.members.iter().map(|member| get_node_index(&member.node));
             let (followers, others): (BTreeSet<_>, _) =
                 members.partition(|node| knowledge.proposed_nodes.contains(node));
+            if entry.id == self.record.get_head_id() {
+                followers.iter().for_each(|&node| self.set_commit_unknown(node, false));
+            }
             knowledge.followers = (followers, Stamp(self.request_count));
             others.into_iter().for_each(|node| self.record_ejection(node));
         }
@@ -333,6 +336,12 @@ impl Oracle {
         (reset.replaced_head == self.record.get_head_id()).then_some(reset.head)
     }
 
+    /// Returns whether the owner of `head` has had the oracle reset from `previous` to its parent.
+    pub(super) fn follows_reset(&self, head: &Generation, previous: GenerationId) -> bool {
+        let expected = (head.epoch, previous, head.parent_id);
+        self.resets.last().is_some_and(|it| (it.epoch, it.replaced_head, it.head) == expected)
+    }
+
     fn create_adoption(&mut self, position: Position, epoch: Epoch) -> Adoption {
         Adoption {
             time: self.advance_clock(),
@@ -348,7 +357,8 @@ impl Oracle {
     /// the acknowledged content of sector `index`. It need not be assigned or running. If the head
     /// is lost, a partial copy of it has no position from which the volume could continue.
     fn has_intact_copy(&self, index: usize, is_head_lost: bool) -> bool {
-        let snapshots = (0..self.nodes.len()).filter_map(|node| self.find_intact_snapshot(node));
+        let nodes = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_removed);
+        let snapshots = nodes.filter_map(|node| self.find_intact_snapshot(node));
         let replicas = snapshots.filter(|it| {
             let summary = &it.replica.summary;
             !(summary.is_damaged || (is_head_lost && summary.resync_epoch.is_some()))

@@ -63,6 +63,8 @@ struct NodeModel {
     /// The data of incarnations up to this one is gone.
     lost_incarnation: u64,
     rolled_back_incarnation: u64,
+    /// An operator has given up the present disk, which a restart does not undo.
+    is_removed: bool,
     faults: NodeFaults,
 }
 
@@ -247,6 +249,10 @@ impl Oracle {
         self.record_possible_losses();
     }
 
+    pub fn set_node_removal(&mut self, node: NodeIndex, is_removed: bool) {
+        self.nodes[node].is_removed = is_removed;
+    }
+
     /// Checks a successful write to the metadata store.
     pub fn check_record(&mut self, record: &VolumeRecord) -> CheckResult {
         if let Some(head) = &record.head
@@ -260,6 +266,13 @@ impl Oracle {
         self.record_detectable_blocks(&previous);
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
             self.committed_generations.insert(head.id);
+            if let Some(parent) = previous.head.as_ref().filter(|it| it.epoch == head.epoch) {
+                for member in
+                    head.members.iter().filter(|it| parent.find_member(&it.node).is_none())
+                {
+                    self.set_commit_unknown(get_node_index(&member.node), true);
+                }
+            }
             self.record_possible_losses();
             let abandoned = previous.head.as_ref().filter(|parent| {
                 parent.members.iter().all(|member| head.find_member(&member.node).is_none())
@@ -323,6 +336,7 @@ impl Oracle {
         ensure!(
             head.parent_id == previous_id
                 || self.is_affected_by_restore(head.epoch)
+                || self.follows_reset(head, previous_id)
                 || self.is_rebuilt_without_trace(previous),
             LostWrite,
             "{head:?} replaces {previous_id:?}"

@@ -255,7 +255,10 @@ impl Oracle {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
                 let is_chosen = self.discards.contains(&branch);
                 ensure!(is_chosen, SilentDiscard, "no operator chose to discard {branch:?}");
-                self.nodes[node].replica.discarded_writes.extend(&before.image);
+                // The content at its position includes the blocks that are unreadable here.
+                let content = self.history.get_image(before.replica.summary.get_position());
+                let stamps = before.image.iter().chain(content.into_iter().flatten());
+                self.nodes[node].replica.discarded_writes.extend(stamps);
             }
             &ReplicaRecord::BeginResync { generation, .. } => {
                 // An owner that a promotion has displaced may keep resyncing within its own history.

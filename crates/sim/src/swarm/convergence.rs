@@ -476,7 +476,7 @@ impl Run {
 
     /// Returns whether an owner has continued without writes of which no disk had a trace, and the
     /// gateway that acknowledged them has since published its floor.
-    fn has_gateway_shown_exempt_loss(&self, volume: VolumeIndex) -> bool {
+    pub(super) fn has_gateway_shown_exempt_loss(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let Some(floor) = cluster.get_record(volume).get_head_floor() else { return false };
         let mut replicas =
@@ -525,7 +525,7 @@ impl Run {
             let mut result = self.simulation.execute_operation(host, operation.clone())?;
             if matches!(
                 (&operation.kind, &result),
-                (OperationKind::Write, Some(Err(IoError::Timeout)))
+                (OperationKind::Write, None | Some(Err(IoError::Timeout)))
             ) && self.remove_blocking_disks(volume)?
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;

@@ -23,8 +23,6 @@ use crate::{
 
 /// Exceeds the timeouts that may expire one after another, such as that of a resync source.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(15);
-/// From the deletion of a blocking snapshot. It exceeds the 2 s between two attempts to restore it.
-const DELETION_TIMEOUT: Duration = Duration::from_millis(2500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The fault strikes while the volume is still recovering from the earlier ones.
 const MAX_FAULT_DELAY: Duration = Duration::from_millis(10);
@@ -65,11 +63,8 @@ impl Run {
             }
         }
 
-        let mut deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
+        let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
         let operator_time = deadline - SERVICE_TIMEOUT / 2;
-        // One deletion for each slot, so that an owner that drops the requests still fails.
-        let area = self.simulation.cluster.get_record(volume).volume.snapshot_area;
-        let max_deadline = deadline + DELETION_TIMEOUT * area.map_or(0, |it| it.slot_count.into());
         while self.is_service_expected(volume, &nodes, &full_nodes) {
             self.connect_clients(volume)?;
             let Err(error) = self.try_requests(volume)? else {
@@ -79,10 +74,8 @@ impl Run {
                 });
                 break;
             };
-            // The status names one snapshot at a time, and the operator reads it between requests.
-            if self.simulation.get_time() >= operator_time && self.delete_named_snapshots(volume)? {
-                deadline =
-                    (self.simulation.get_time() + DELETION_TIMEOUT).clamp(deadline, max_deadline);
+            if self.simulation.get_time() >= operator_time {
+                self.delete_named_snapshots(volume)?;
             }
             if self.simulation.get_time() >= deadline {
                 // A write that a full member refuses reaches no other member, so it ejects none
@@ -171,6 +164,7 @@ impl Run {
         let is_mark_explained =
             self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);
         has_proof
+            && !self.has_gateway_shown_exempt_loss(volume)
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && !oracle.is_affected_by_restore(record.epoch)
             && cluster.continuity.covers_record(record)

@@ -24,6 +24,7 @@ impl Run {
         self.registry.get_node_mut(node).is_removed = true;
         for oracle in self.simulation.cluster.iterate_oracles_mut() {
             oracle.record_data_loss(node, DataLoss::Detectable);
+            oracle.set_node_removal(node, true);
         }
         self.schedule_return("remove", node);
     }
@@ -114,6 +115,10 @@ impl Run {
         view.is_draining = false;
         if view.is_removed {
             self.simulation.inject_fault(Fault::WipeDisk(node))?;
+            self.simulation
+                .cluster
+                .iterate_oracles_mut()
+                .for_each(|it| it.set_node_removal(node, false));
             self.simulation.inject_fault(Fault::StartNode(node))?;
             self.registry.read_view(&self.simulation);
         }

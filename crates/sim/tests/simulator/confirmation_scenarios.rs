@@ -1,6 +1,6 @@
 //! A restored record that no process recognizes as outdated, and that the nodes cannot confirm.
 
-use mirrorvol_core::record::Assignment;
+use mirrorvol_core::{coordinator::CoordinatorConfig, record::Assignment};
 use mirrorvol_sim::{
     cluster::{Channel, Process},
     naming::get_node_name,
@@ -51,4 +51,19 @@ fn blank_replacement_in_a_restored_record_counts_as_a_possible_member() {
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
+}
+
+/// A restore may have erased the promotion of the absent replica.
+#[test]
+fn serving_owner_awaits_an_absent_replica_before_it_confirms_its_record() {
+    let is_confirmed =
+        |it: &Script| it.simulation.cluster.continuity.covers_record(it.get_record());
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.simulation.cluster.restart_metadata();
+    script.simulation.cluster.resume_watches();
+    script.run_for(CoordinatorConfig::default().get_absent_node_timeout() - SECOND);
+    assert!(!is_confirmed(&script));
+    script.wait_until("the confirmation", is_confirmed);
 }
