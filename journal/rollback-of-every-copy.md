@@ -28,6 +28,8 @@ Only a changed premise escapes this:
 
 **What remains:** The client moves to another gateway; or the host restarts, or has no `nbd_socket`, and the write is from about the last second; or other writes pass the lost sequence first. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
 
+A model that tested the fix showed the last case with a `snapshot create` before the gateway's restart (`gateway_refuses_the_rollback_after_another_owner_has_written`, an expected failure). The lineage still shows the loss, since the next owner's generation starts below the saved floor. Refusing on that was not built for lack of time. It also needs a way to tell a controller's writes from a guest's: otherwise it stops a guest that migrates back long after the loss.
+
 **Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_that_stored_a_write_is_detected` uses another gateway, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
 
 **Cost:** One `pwrite` of 64 bytes, under a lock that all shards share, for each batch of acknowledged writes, and one synced file a second on a busy gateway.

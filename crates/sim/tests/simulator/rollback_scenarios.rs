@@ -507,6 +507,24 @@ fn gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk() {
     }
 }
 
+/// Known issue: the other owner's write, such as that of a snapshot, reuses the lost sequence.
+#[test]
+#[should_panic(expected = "the gateway served data from before its acknowledged write")]
+fn gateway_refuses_the_rollback_after_another_owner_has_written() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    let gateway = script.host;
+    script.attach_writer();
+    script.write_block(BLOCKS[1]);
+    script.release_writer();
+    script.simulation.start_owner(gateway, None).unwrap();
+    let stamp = script.read_block_on(gateway, BLOCKS[0]);
+    assert_ne!(
+        stamp,
+        Some(Stamp::ZERO),
+        "the gateway served data from before its acknowledged write"
+    );
+}
+
 /// The client moves to another gateway. See `journal/rollback-of-every-copy.md`.
 #[test]
 #[should_panic(expected = "a read returned the data from before an acknowledged write")]
