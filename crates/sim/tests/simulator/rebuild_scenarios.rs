@@ -370,3 +370,40 @@ fn rebuild_waits_for_the_replacement_of_a_promoted_replica_that_was_rolled_back(
     let result = rebuild_after_loss_of_promoted_replica(Fault::RestoreDisk(C));
     assert!(result.is_err(), "the rebuild reverts the promotion");
 }
+
+/// Known issue: the marked record has a later version and no owner, so the running owner ends.
+#[test]
+#[should_panic(expected = "the refusal has ended the running owner")]
+fn owner_keeps_serving_after_a_rebuild_refuses_its_restored_record() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let cluster = &mut script.simulation.cluster;
+    let backup = cluster.read_record(0);
+    cluster.restore_record(0, backup.clone());
+    let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
+    let survey = FleetSurvey {
+        is_outdated: true,
+        records: vec![backup],
+        replicas: [(VolumeId(0), [A, B].map(|node| describe_replica(node).unwrap()).into())].into(),
+        answered_nodes: [A, B].map(get_node_name).into(),
+        answered_disks: BTreeSet::from(
+            [A, B]
+                .map(|node| (get_node_name(node), describe_replica(node).unwrap().member.disk_id)),
+        ),
+        absent_nodes: [get_node_name(C)].into(),
+        lost_nodes: BTreeSet::new(),
+        min_epoch: Default::default(),
+        term: cluster.continuity.terms.last,
+    };
+    let step = plan_rebuild(&survey).0.remove(0);
+    assert!(step.result.is_err());
+    cluster.finish_rebuild();
+    script.update_record(|record| *record = step.write.unwrap().1);
+    script.run_for(20 * SECOND);
+
+    let has_owner = script.simulation.cluster.get_coordinator(script.host).is_some();
+    assert!(has_owner, "the refusal has ended the running owner");
+    script.write_block(BLOCKS[1]);
+}
