@@ -224,7 +224,10 @@ fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::counter::Sequence;
+    use mirrorvol_core::{
+        counter::Sequence,
+        record::{Assignment, Branch},
+    };
 
     use super::*;
     use crate::fixture::Fleet;
@@ -353,5 +356,26 @@ mod tests {
         // A replica that is missing from a new disk shows no deletion.
         survey.answered_disks.clear();
         assert_eq!(list_names(&survey)[1], "volume-0.0000000000000abc");
+    }
+
+    /// Known issue: a rebuild takes quarantines only from the replicas that it finds.
+    #[test]
+    #[should_panic(expected = "the rebuild has ended the quarantine")]
+    fn recorded_quarantine_of_an_unmounted_disk_survives_a_rebuild() {
+        let mut survey = build_survey();
+        let node: Name = "node-3-0".parse().unwrap();
+        let details = &mut edit_replicas(&mut survey)[0];
+        details.fence.epoch = Epoch(7);
+        let branch = Branch::from_summary(node.clone(), &details.summary);
+        let record = &mut survey.records[0].record;
+        record.assignments.push(Assignment::new(node.clone()));
+        record.quarantined.push(branch.clone());
+        survey.answered_nodes.insert(node);
+        let step = plan_rebuild(&survey).0.remove(0);
+        assert_eq!(
+            step.write.unwrap().1.quarantined,
+            [branch],
+            "the rebuild has ended the quarantine"
+        );
     }
 }
