@@ -14,3 +14,8 @@ would serve saved blocks as the volume's new part after a promotion.
 **Tests.** `failed_first_snapshot_limits_no_size`, `first_creation_without_replicas_or_space_adds_no_area`.
 
 **Cost.** One more write to etcd for a volume's first snapshot. That snapshot fails on nodes that are close to their margin.
+
+**Open regression.** A model that tested the operator's tools saw it time out with 19 MiB free and a margin of 15 MiB, while the volume was `healthy`.
+The owner only knows `is_space_low`, which also holds for nodes that still allocate blocks. The timeout's message now names the requirement.
+`first_creation_succeeds_near_the_margin` is the expected failure, and `second_creation_succeeds_near_the_margin` its control.
+A fix would add the node's `is_full` to `OwnerReply::Space`. It was not attempted, for lack of time to test a protocol change.

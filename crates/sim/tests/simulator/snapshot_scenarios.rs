@@ -13,6 +13,7 @@ use mirrorvol_core::{
     message::{OwnerReply, OwnerRequest, Reply, Request},
     replica::Write,
     snapshot::{SnapshotArea, request_creation, request_deletion},
+    store::Store,
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message},
@@ -297,6 +298,36 @@ fn first_creation_without_replicas_or_space_adds_no_area() {
         script.run_for(15 * SECOND);
         assert_eq!(script.get_record().volume.snapshot_area, None, "is_full={is_full}");
     }
+}
+
+/// Requests a snapshot while all nodes are low on space, but not full. Returns whether it is published.
+fn create_snapshot_near_margin(script: &mut Script) -> bool {
+    script.write_block(0);
+    script.set_available_bytes(&[A, B, C], DISK_BYTES / 15);
+    script.run_for(5 * SECOND);
+    for node in [A, B, C] {
+        let store = script.simulation.cluster.get_store_mut(node).unwrap();
+        let report = store.build_space_report();
+        assert!(store.is_space_low() && !report.is_full(), "node {node}: {report:?}");
+    }
+    script.request_snapshot("near-margin");
+    script.run_for(15 * SECOND);
+    script.get_record().snapshots.find_snapshot(&"near-margin".parse().unwrap()).is_ok()
+}
+
+#[test]
+fn second_creation_succeeds_near_the_margin() {
+    let mut script = Script::start(1);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    assert!(create_snapshot_near_margin(&mut script));
+}
+
+/// Known issue: the owner cannot distinguish a node that is low on space from a full one.
+#[test]
+#[should_panic(expected = "the first creation times out")]
+fn first_creation_succeeds_near_the_margin() {
+    assert!(create_snapshot_near_margin(&mut Script::start(1)), "the first creation times out");
 }
 
 /// Known issue: a deleted snapshot keeps its slot until its map is merged, and there is no spare one.
