@@ -223,11 +223,52 @@ The first three causes were also confirmed at 6563faf: with only that rule chang
 | --- | --- | --- | --- |
 | 82002953 restores | simulator | It took a partial copy of a lost head for an intact replica | `partial_copy_of_a_lost_head_is_no_intact_replica` |
 | 82005034 S | simulator | It compared two snapshot lists across a restore, and inferred a deletion | `restore_of_a_list_without_a_snapshot_confirms_no_deletion` |
-| 82009183 `--attachments` | simulator, open | A gateway that was cut off closes a writer that was fenced and unfenced meanwhile. The check knows only the newest record | None |
-| 83005231 space | product, open | With `min_write_replicas` 1, a replacement became the only member, and no former member had prepared that entry. After a restore it was down, and the others confirmed the old record before a witness counter arrived | The same [documented limit](../docs/promises.md#limits) as `write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member` |
+| 82009183 `--attachments` | simulator | A gateway that was cut off closes a writer that was fenced and unfenced meanwhile. The check knew only the newest record | `writer_that_was_fenced_and_unfenced_during_an_outage_is_disconnected` |
+| 83005231 space | product | With `min_write_replicas` 1, a replacement became the only member. After a restore it was down, and the others confirmed the old record before a witness counter arrived | [Fixed](restore-hidden-by-absent-node.md) |
 | 561 restores S | product | A promoted replica had the snapshot directory without its copy. After a loss of etcd, that counted as [possible damage from format 2](format-2-damage-after-rebuild.md). Fixed | |
-| 502005 restores S | product | A lost directory [listed a snapshot of the replaced history](snapshot-of-replaced-history-listed.md) | `corrupt_directory_of_a_promoted_replica_revives_no_snapshot_of_the_replaced_history` |
-| 83004245 S, and with S 83002347 restores, 83003456 space, 83004896 disk-faults | product | The status [named one blocking snapshot at a time](blocking-snapshots-named-singly.md), and four deletions outlasted the deadline | `status_names_all_snapshots_that_block_a_write_and_no_other` |
-| 84001900 | simulator, open | A hung disk delayed the former owner's probe read, and the check attributed its answer to the owner of the new fence | None |
+| 502005 restores S | product | An intact snapshot was listed as damaged, after the promotion of a lagging replica and a fault in its directory | [Fixed](snapshot-of-replaced-history-listed.md) |
+| 83004245 S, and with S 83002347 restores, 83003456 space, 83004896 disk-faults | product | A write waited for each blocking snapshot in turn, because the status named one at a time | Fixed, and the deadline is no longer extended |
+| 84001900 | simulator | A hung disk delayed the former owner's probe read, and the check attributed its answer to the owner of the new fence | `late_read_reply_belongs_to_the_owner_of_its_session` |
 
 Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven modes.
+
+## Seeds from 90,000,000 on
+
+The causes are model-labelled. Each seed reproduces at the commit that its row names.
+
+| seeds | commit | fault | cause | scenario or fix |
+| --- | --- | --- | --- | --- |
+| 90589572 | 9a7fa2a | **product, open** | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
+| 90566608 restores | 9a7fa2a | **product, open** | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
+| 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
+| 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
+| 90182712 restores S | b1826d2 | product | A directory without its copy counted as format 2 | [Fixed](creation-in-empty-directory.md) |
+| 90285162 | 84cf177 | product | A partial write failed for a read error that had ended | [Fixed](partial-write-after-read-error.md) |
+| 90288094 restores, and others | 84cf177 | product | The controller lost its backoff | [Fixed](resync-origin-reset-backoff.md) |
+| 90556714, and others | 9a7fa2a | product | A report outlasted its quarantine | [Fixed](resolve-during-release.md) |
+| 90057953 S, and six others | d84a2d7 | product | As 83004245 | Fixed |
+| 73280 and 164513 `--attachments` | d84a2d7 | simulator | A fence closes a process's read-only connection too | `fence_of_an_unrecorded_writer_closes_its_read_only_connection` |
+| 90003044 | d84a2d7 | simulator | The operator did not promote although the last member was below the floor | `rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion` |
+| 90283550 majority | 84cf177 | simulator | A lagging member counted as a copy | `lagging_member_is_no_copy_of_a_block_that_the_others_have_lost` |
+| 90539128, 90540388 | 9a7fa2a | simulator | So did an added member before its owner knew of the commit | `added_member_is_a_copy_only_once_its_owner_knows_of_the_commit` |
+| 90355227 restores; 90485015 restores | 91afc3e; 9a7fa2a | simulator | Two checks used the head and the epoch that the operator had given up | `rebuilt_head_may_replace_a_promotion_whose_member_was_given_up` |
+| 90397216 | 91afc3e | simulator | A restart made a removed node count as intact | `removed_node_that_restarts_holds_no_intact_copy` |
+| 90570706, 90475605 S | 9a7fa2a | simulator | An old image returned an earlier write of a discarded history | `old_image_may_return_an_overwritten_write_of_a_discarded_history` |
+| 90503917, as 20217707 | 9a7fa2a | simulator | The service check did not model `min_takeover_position` | `ejected_member_does_not_serve_alone_after_the_confirming_owner_crashes` |
+| 90427617 majority S, and others | 9a7fa2a | simulator | A gateway rightly refused a loss that the oracle had excused, and the operator did not promote | [The refusal](rollback-of-every-copy.md) |
+| 90456119 space S, and others | 9a7fa2a | simulator | A write rightly waited for a former disk, which the operator removed only after a timeout that the check does not await | [The wait](snapshot-block-on-unmounted-disk.md) |
+
+### Narrowed checks
+
+| check | it accepted | it now requires |
+| --- | --- | --- |
+| A lost block | Any two faults of the run | Unrepaired faults on all intact members at one time. That found 90285162 |
+| A rollback under `majority` | Damaged members' answers | Two answers, and an undamaged one from each retained member |
+| The operator | The removal of a member that kept its disk | The promotion of a sole survivor |
+
+A lost block of the pool still excuses any block of any snapshot, for the rest of the run.
+
+### Planted bugs
+
+At d84a2d7, 14 of 288 survived. Mostly, a later rule had begun to refuse the bug's scenario first. Thirteen now have a scenario that reaches their rule.
+The rule of `surplus-removed-from-unconfirmed-record` is implemented twice, so its patch now removes both.

@@ -115,9 +115,8 @@ impl History {
         self.streamed_writes.insert((epoch, sequence), blocks);
     }
 
-    /// Returns whether sector `index` held `stamp` at any point in the ancestry of `head`.
-    pub fn contains_stamp(&self, head: GenerationId, index: usize, stamp: Stamp) -> bool {
-        let mut end = Position { generation: head, sequence: Sequence::MAX };
+    /// Returns whether sector `index` held `stamp` at any point in the history that leads to `end`.
+    pub fn contains_stamp(&self, mut end: Position, index: usize, stamp: Stamp) -> bool {
         while let Some(&(epoch, fork)) = self.forks.get(&end.generation) {
             let Position { generation, sequence } = end;
             let images = self.images.range((generation, Sequence::ZERO)..=(generation, sequence));

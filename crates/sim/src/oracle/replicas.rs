@@ -83,6 +83,8 @@ pub(super) struct ReplicaModel {
     unsynced: VecDeque<(u64, Option<Arc<ReplicaSnapshot>>)>,
     /// The writes of the histories that an operator has discarded. Their blocks may remain here.
     discarded_writes: BTreeSet<Stamp>,
+    /// Where those histories ended. An old copy of the image can return any of their writes.
+    discarded_positions: Vec<Position>,
     /// The blocks of the image that a fault has changed since the last recovery.
     pub faulty_image_blocks: BTreeSet<u64>,
     /// The blocks that a resync has ever copied to this node.
@@ -255,10 +257,9 @@ impl Oracle {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
                 let is_chosen = self.discards.contains(&branch);
                 ensure!(is_chosen, SilentDiscard, "no operator chose to discard {branch:?}");
-                // The content at its position includes the blocks that are unreadable here.
-                let content = self.history.get_image(before.replica.summary.get_position());
-                let stamps = before.image.iter().chain(content.into_iter().flatten());
-                self.nodes[node].replica.discarded_writes.extend(stamps);
+                let model = &mut self.nodes[node].replica;
+                model.discarded_writes.extend(&before.image);
+                model.discarded_positions.push(before.replica.summary.get_position());
             }
             &ReplicaRecord::BeginResync { generation, .. } => {
                 // An owner that a promotion has displaced may keep resyncing within its own history.
@@ -385,12 +386,14 @@ impl Oracle {
             SilentDiscard,
             "{action} of node {node} discards a history that precedes an incomplete promotion"
         );
+        let head_end = Position { generation: head, sequence: Sequence::MAX };
+        let ends = self.nodes[node].replica.discarded_positions.iter().chain([&head_end]);
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
                     || self.saved_writes.contains(&stamp)
                     || self.nodes[node].replica.discarded_writes.contains(&stamp)
-                    || self.history.contains_stamp(head, index, stamp),
+                    || ends.clone().any(|&end| self.history.contains_stamp(end, index, stamp)),
                 SilentDiscard,
                 "{action} of node {node} discards {stamp:?} in {}",
                 self.layout.describe_sector(index)

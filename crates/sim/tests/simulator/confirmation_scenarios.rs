@@ -1,14 +1,14 @@
-//! A restored record that no process recognizes as outdated, and that the nodes cannot confirm.
+//! What owners and rebuilds may conclude from a restored record.
 
-use mirrorvol_core::{coordinator::CoordinatorConfig, record::Assignment};
+use mirrorvol_core::{coordinator::CoordinatorConfig, message::OwnerRequest, record::Assignment};
 use mirrorvol_sim::{
-    cluster::{Channel, Process},
+    cluster::{Channel, Message, Process},
     naming::get_node_name,
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
 #[test]
 fn restored_record_confirms_no_read_of_a_displaced_read_only_owner() {
@@ -66,4 +66,68 @@ fn serving_owner_awaits_an_absent_replica_before_it_confirms_its_record() {
     script.run_for(CoordinatorConfig::default().get_absent_node_timeout() - SECOND);
     assert!(!is_confirmed(&script));
     script.wait_until("the confirmation", is_confirmed);
+}
+
+/// Known issue: the record then names a head that no replica holds.
+#[test]
+#[should_panic(expected = "UnpreparedCommit: node 0 has not prepared")]
+fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit() {
+    let (mut script, nodes) = (Script::start(1), [A, B, C].map(Process::Node));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let (backup, erased_host) = (script.simulation.cluster.read_record(0), script.host + 1);
+    script.update_record(|record| record.epoch += 2);
+    script.cut_off_host(erased_host, &nodes);
+    script.attach_writer();
+    script.run_for(SECOND / 100);
+    script.cut_off_host(erased_host, &[Process::Metadata]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.hold_messages(|_, message| {
+        matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+    });
+    script.attach_writer();
+    script.run_for(SECOND / 20);
+    script.reconnect_host(erased_host, &nodes);
+    script.run_for(SECOND / 20);
+    script.inject_fault(Fault::CrashHost(erased_host));
+    script.release_messages();
+    script.run_for(SECOND);
+    assert_eq!(script.get_stored_stamp(A, BLOCKS[0]), stamp);
+}
+
+/// Known issue: only naming A as lost gives up the record's head, and that gives up A's promotion too.
+#[test]
+#[should_panic(expected = "no set of lost nodes selects the last promotion")]
+fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
+    let mut script = Script::start(1);
+    script.release_writer();
+    let first_backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[C]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Activate(_)))
+    });
+    script.attach_writer();
+    script.wait_until("the commit", |script| script.count_members() == 2);
+    let second_backup = script.simulation.cluster.read_record(0);
+    script.abandon_writer();
+    script.inject_fault(Fault::WipeDisk(B));
+    for (node, other, epoch_step) in [(C, A, 2), (A, C, 4)] {
+        script.simulation.cluster.restore_record(0, first_backup.clone());
+        script.update_record(|record| record.epoch += epoch_step);
+        script.cut_power(&[other]);
+        script.start_nodes(&[node]);
+        script.force_promote(node);
+        script.run_for(SECOND);
+        script.abandon_writer();
+    }
+    let expected = script.get_record().head.clone();
+    script.start_nodes(&[B, C]);
+    script.simulation.cluster.restore_record(0, second_backup);
+    let is_selectable = (0..8).any(|node_mask| {
+        let lost_nodes =
+            Vec::from_iter([A, B, C].into_iter().filter(|node| node_mask >> node & 1 == 1));
+        script.simulation.cluster.derive_record(&lost_nodes).is_ok_and(|it| it.head == expected)
+    });
+    assert!(is_selectable, "no set of lost nodes selects the last promotion");
 }

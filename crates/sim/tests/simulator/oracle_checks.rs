@@ -13,6 +13,7 @@ use mirrorvol_sim::{
     simulation::{Corruption, Fault},
     violation::Check,
 };
+use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script};
 
@@ -316,23 +317,26 @@ fn added_member_is_a_copy_only_once_its_owner_knows_of_the_commit() {
 }
 
 #[test]
-fn old_image_may_return_a_write_that_was_unreadable_when_it_was_discarded() {
+fn old_image_may_return_an_overwritten_write_of_a_discarded_history() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
     script.release_writer();
     script.inject_fault(Fault::ShutDownNode(A));
     script.inject_fault(Fault::BackUpDisk(A));
-    script.corrupt_copies(&[(A, BLOCKS[0])], Corruption::DataBit);
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.start_nodes(&[A, C]);
     script.force_promote(C);
     script.discard_quarantined(&[A, B]);
     script.wait_until("the discard", |script| !script.get_summary(A).is_quarantined);
     script.abandon_writer();
     script.run_for(SECOND);
-    script.inject_fault(Fault::RestoreFiles(
-        A,
-        vec![mirrorvol_storage::FileId::Image(script.get_record().volume.id)],
-    ));
+    let id = script.get_record().volume.id;
+    script.inject_fault(Fault::RestoreFiles(A, vec![FileId::Image(id), FileId::Table(id)]));
     script.start_nodes(&[A]);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
