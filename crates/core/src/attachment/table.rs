@@ -61,7 +61,7 @@ impl SocketWriter {
         !self.is_fenced && self.preemption.is_disabled()
     }
 
-    pub(super) fn has_lost_write_access(&self) -> bool {
+    pub fn has_lost_write_access(&self) -> bool {
         self.is_fenced || self.preemption == Preemption::Preempted
     }
 }

@@ -328,7 +328,16 @@ impl Run {
         &mut self,
         command: impl FnOnce(&mut VolumeRecord) -> Result<(), CommandError>,
     ) -> bool {
+        let list_permits = |world: &World| {
+            world.metadata.get_record().map_or([false; 2], |record| {
+                [record.attachments.is_shared(), !record.migration_gateways.is_empty()]
+            })
+        };
+        let former_permits = list_permits(&self.world);
         let result = self.world.metadata.update_record(command);
+        if std::iter::zip(former_permits, list_permits(&self.world)).any(|it| it == (true, false)) {
+            self.world.oracle.note_permit_end();
+        }
         self.world
             .record_line(format_args!("{result:?}: {:?}", self.world.metadata.get_attachments()));
         result == Some(Ok(()))

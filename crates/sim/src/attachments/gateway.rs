@@ -191,7 +191,7 @@ impl GatewayProcess {
                 if (cause, socket.access.get())
                     == (CloseCause::HangupWithoutWrites, Some(Access::ReadWrite))
                 {
-                    world.oracle.guests_with_hangup.insert(socket.guest);
+                    world.oracle.exports_with_hangup.insert((socket.guest, self.name.clone()));
                 }
                 self.manager.close_connection(id, cause, world.now);
                 self.remove_socket(id);
@@ -415,12 +415,11 @@ impl GatewayProcess {
             .filter(|it| it.guest == socket.guest && it.access.get() == Some(Access::ReadWrite));
         let entry = world.metadata.get_attachments().find_by_client(name, client);
         let is_unrecorded = entry.is_some_and(|entry| {
-            entry.is_explicit()
-                && entry
-                    .writers
-                    .iter()
-                    .all(|it| it.process.pid != socket.guest || !it.preemption.is_disabled())
+            entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
         });
+        // `volume share --revoke` preempts a suspended writer whose return the record lacks.
+        let is_preempted = (entry.iter().flat_map(|entry| &entry.writers))
+            .any(|it| it.process.pid == socket.guest && it.has_lost_write_access());
         // The gateway may see a fence after its end, or only that `volume unfence` removed a writer.
         let was_revoked = socket.admitting_record.get().is_some_and(|first| {
             let mut records = world.metadata.attachment_history.range(first..=(first.0, u64::MAX));
@@ -430,7 +429,7 @@ impl GatewayProcess {
             // The gateway fences a second writer of a socket itself if the record did not name it yet.
             Refusal::Fenced => {
                 was_revoked
-                    || is_unrecorded
+                    || (is_unrecorded || is_preempted)
                         && !self.is_cached_record_shared()
                         && writable_sockets.any(|it| it.was_opened_while_shared.get())
                         && world.oracle.has_other_writer(socket.guest, name)

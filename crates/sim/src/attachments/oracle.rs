@@ -36,8 +36,10 @@ pub struct Oracle {
     writable_exports: BTreeSet<(GuestId, Name)>,
     /// In the order of their first writable exports.
     admitted_writers: Vec<GuestId>,
-    /// Guests that have closed a writable Unix socket without `NBD_CMD_DISC`.
-    pub guests_with_hangup: BTreeSet<GuestId>,
+    /// Those of `writable_exports` that last ended without `NBD_CMD_DISC` and without a write.
+    pub exports_with_hangup: BTreeSet<(GuestId, Name)>,
+    /// The guest that got each gateway's latest writable export, unless the end of a permit preempted it.
+    latest_writers: BTreeMap<Name, GuestId>,
     /// Those of `admitted_writers` after whom a later one has written without a permit.
     overwritten_guests: BTreeSet<GuestId>,
     /// Guests after whom another has written without a permit, or whom the operator has detached.
@@ -72,6 +74,13 @@ impl Oracle {
         self.writers.clear();
     }
 
+    /// The end of sharing or of a migration permit preempts every suspended writer.
+    pub fn note_permit_end(&mut self) {
+        self.latest_writers.retain(|gateway, guest| {
+            !self.exports_with_hangup.contains(&(*guest, gateway.clone()))
+        });
+    }
+
     pub fn list_served_guests(&self) -> Vec<GuestId> {
         self.guest_volumes.keys().copied().collect()
     }
@@ -84,7 +93,8 @@ impl Oracle {
     /// `gateway` gives `guest` an export.
     pub fn check_export(&mut self, guest: GuestId, gateway: &Name, access: Access) -> CheckResult {
         if access == Access::ReadOnly {
-            let is_preemptible = self.guests_with_hangup.contains(&guest)
+            let is_preemptible = self.exports_with_hangup.contains(&(guest, gateway.clone()))
+                && self.latest_writers.get(gateway) != Some(&guest)
                 && self.last_write_numbers.keys().all(|(writer, _)| *writer != guest);
             ensure!(
                 !self.writable_exports.contains(&(guest, gateway.clone()))
@@ -97,6 +107,8 @@ impl Oracle {
             return Ok(());
         }
         self.writable_exports.insert((guest, gateway.clone()));
+        self.exports_with_hangup.remove(&(guest, gateway.clone()));
+        self.latest_writers.insert(gateway.clone(), guest);
         if !self.admitted_writers.contains(&guest) {
             self.admitted_writers.push(guest);
         }

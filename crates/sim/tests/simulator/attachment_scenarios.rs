@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, AttachmentState, ClientIdentity, CloseCause, ConnectionId,
-        Observation, StoredVolume, WriterScope,
+        Access, Action, Attachment, AttachmentManager, AttachmentState, ClientIdentity, CloseCause,
+        ConnectionId, Observation, ProcessIdentity, SocketState, StoredVolume, WriterScope,
     },
     block::ChecksumKey,
     coordinator::CloseReason,
@@ -54,6 +54,14 @@ fn seeds_in_which_a_suspended_writer_returns_after_its_successor_pass() {
         let (failures, _) = run_seeds(run_attachment_seed, seed..seed + 1, 1);
         assert!(failures.is_empty(), "{failures:?}");
     }
+}
+
+/// Known issue: the record makes a reader that reconnects the writer, although it gets a read-only export.
+#[test]
+#[should_panic(expected = "guest 250 was a writer, and got a read-only export")]
+fn process_with_only_read_only_exports_preempts_no_suspended_process() {
+    let (failures, _) = run_seeds(run_attachment_seed, 44_242..44_243, 1);
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 /// Skips the updates of the gateway's file of clients.
@@ -158,4 +166,78 @@ fn handover_closes_the_connections_of_an_owner_that_has_only_read() {
     assert!(matches!(poll_action(&mut manager, now * 2), Some(Action::Release)));
     manager.handle_owner_close(CloseReason::Released, true, now * 2);
     assert!(matches!(poll_action(&mut manager, now * 2), Some(Action::Close { .. })));
+}
+
+/// Connects process `pid` to the socket of the only attachment in `record`, and answers the manager's
+/// calls until it accepts `connection`.
+fn connect_process(
+    manager: &mut AttachmentManager,
+    record: &mut VolumeRecord,
+    connection: ConnectionId,
+    pid: i32,
+) -> Access {
+    let (entry, now) = (record.attachments.iter_all().next().unwrap().clone(), Duration::ZERO);
+    let scope =
+        WriterScope::Process(ProcessIdentity { boot_id: String::new(), pid, start_ticks: 1 });
+    manager.open_connection(connection, entry.client, scope, AttachmentId(2), None, now);
+    loop {
+        match manager.poll_action(now) {
+            Some(Action::ReadVolume) => {
+                let stored =
+                    StoredRecord { revision: record.version as i64, record: record.clone() };
+                let sockets = vec![(entry.id, SocketState::Listening { path: "socket".into() })];
+                let observation =
+                    Observation { is_registered: true, sockets, ..Observation::default() };
+                manager.handle_read(Ok((StoredVolume::Present(stored.into()), observation)), now);
+            }
+            Some(Action::SwapRecord { record: next, .. }) => {
+                *record = VolumeRecord { version: record.version + 1, ..*next };
+                manager.handle_swap_outcome(
+                    SwapOutcome::Written { revision: record.version as i64 },
+                    now,
+                );
+            }
+            Some(Action::Acquire { record: next, .. }) => {
+                let (kind, name) = (OwnerKind::Gateway, entry.gateway.clone());
+                let owner = Some(Owner { kind, name, incarnation: Incarnation(1), id: OwnerId(1) });
+                *record =
+                    VolumeRecord { version: record.version + 1, epoch: Epoch(1), owner, ..*next };
+                manager.handle_owner_status(record.clone().into(), Availability::Writable, now);
+            }
+            Some(
+                Action::SaveClients(_) | Action::SaveWriterChanges(_) | Action::StartForwarding,
+            ) => {}
+            Some(Action::Accept { access, .. }) => return access,
+            action => panic!("unexpected action {action:?} for pid {pid}"),
+        }
+    }
+}
+
+#[test]
+fn suspended_process_loses_write_access_only_to_a_successor_that_wrote() {
+    for (successor_cause, expected) in [
+        (None, Access::ReadWrite),
+        (Some(CloseCause::ClientWithoutWrites), Access::ReadWrite),
+        (Some(CloseCause::Client), Access::ReadOnly),
+    ] {
+        let (name, id): (Name, _) = ("gateway".parse().unwrap(), AttachmentId(1));
+        let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
+        let mut record = VolumeRecord::new(name.clone(), volume, 2, []);
+        let client = ClientIdentity::Explicit { id, owner_uid: None };
+        record
+            .add_explicit_attachment(Attachment::new(id, name.clone(), client, Access::ReadWrite))
+            .unwrap();
+        let mut manager = AttachmentManager::new(name, Vec::new(), Default::default());
+        let successor = successor_cause.map(|cause| (2, cause));
+        for (pid, cause) in [(1, CloseCause::HangupWithoutWrites)].into_iter().chain(successor) {
+            let connection = ConnectionId(pid as u64);
+            assert_eq!(
+                connect_process(&mut manager, &mut record, connection, pid),
+                Access::ReadWrite
+            );
+            manager.close_connection(connection, cause, Duration::ZERO);
+        }
+        let access = connect_process(&mut manager, &mut record, ConnectionId(3), 1);
+        assert_eq!(access, expected, "successor_cause={successor_cause:?}");
+    }
 }
