@@ -208,6 +208,11 @@ impl Oracle {
         !self.resets.is_empty()
     }
 
+    /// Returns whether a reset has returned to a sequence below `sequence`.
+    pub fn has_reset_below(&self, sequence: Sequence) -> bool {
+        self.resets.iter().any(|reset| reset.sequence < sequence)
+    }
+
     /// Returns whether `summary` has an acknowledged sequence from before a reset to a lower one.
     fn has_discarded_sequence(&self, summary: &ReplicaSummary) -> bool {
         self.resets.iter().any(|reset| {

@@ -481,7 +481,7 @@ impl Run {
         let Some(floor) = cluster.get_record(volume).get_head_floor() else { return false };
         let mut replicas =
             (0..cluster.get_node_count()).filter_map(|node| cluster.get_replica(node, volume));
-        cluster.get_oracle(volume).has_reached_limit()
+        cluster.get_oracle(volume).has_reset_below(floor.position.sequence)
             && replicas.all(|it| it.summary.sequence < floor.position.sequence)
             && cluster.iterate_saved_floors(volume).any(|it| it.sequence == floor.position.sequence)
     }
