@@ -43,3 +43,40 @@ Changes that are not listed are as strict, or stricter.
 | 20001451 | Right. It adds one scrub, and the comparison is unchanged |
 | 82005034 | Right. It skips one inference, at the first record after a restore |
 | 82002953 | Right. The exemption is still narrower than at 6563faf |
+
+## Second check
+
+Another model that wrote none of the changes read those from 685e48f to **afc57a4**, and the earlier ones below. The verdicts are model-labelled.
+Nobody else has checked its own restorations.
+
+### Weaker, and narrowed or restored
+
+| change | verdict | state |
+| --- | --- | --- |
+| 4e88637, `is_preemptible`: after one hangup without a write, any read-only export was excused | Hid a product fault | It needs that hangup on the guest's last writable export of that gateway, and then another guest's writable export or the end of a permit. Of 100,000 seeds, [44242 fails](reader-preempts-suspended-process.md). The rest of the exemption is the documented preemption |
+| 4e88637, `is_unrecorded` included every suspended or preempted writer, for two refusals | Weaker | It is as before. One case remains: a `Fenced` closure of a preempted writer that returned while the volume was shared, after the sharing has ended. None of 100,000 seeds fails |
+| 1e6730f deleted the planted bug `socket-writer-not-preempted`, which no seed caught | Weaker | Restored. `suspended_process_loses_write_access_only_to_a_successor_that_wrote` fails with its patch |
+| 34ebe37: the operator promotes if no replica reaches a gateway's saved floor. f6b04f0 expects no service then | Weaker | The refusal is right and needs that command. Any reset of the oracle sufficed, and now it must be below that floor. Five seeds that need the promotion pass |
+
+### Weaker, and remaining
+
+| change | what it can hide |
+| --- | --- |
+| `remove_blocking_disks` gives up former disks after the final write timed out, or since f6b04f0 had no reply in 5 s | A needless wait for a disk that lacks the block, or a dropped request. The status must name a snapshot, faults must explain the unreadable block, and the repeated write must be served. The 5 s are below the longest `io_timeout` |
+| f6b04f0, `set_commit_unknown`: an added member is no copy until its owner knows of the commit | `may_be_lost` holds for the rest of the run. So it also excuses later read errors of that block, although that member has it. It should end with the owner's knowledge |
+| f6b04f0 added a second patch to the planted bug `surplus-removed-from-unconfirmed-record` | The loss of only one of the two guards |
+| f6b04f0, `follows_reset`, `is_removed` and `discarded_writes` | Each widens a check, but only for data that a reset, `node remove` or a discard has already given up. Each has a scenario in `oracle_checks.rs`, and none a counterexample that must fail |
+| ac075d0 runs `--not-restored` in a rollback test. 120bc1b starts the wiped node in `resync_from_a_restored_head_discards_none_of_its_writes` | The new wait for every node after a restart of etcd, which is documented and has its own tests. The assertions are unchanged |
+
+### As strict
+
+| change | reason |
+| --- | --- |
+| `growth_survives_a_crash_before_and_after_the_replicas_learn_of_it` | It requires the refusal and its message, and still the new size after the crash |
+| `all_connections_of_a_tcp_client_write_if_multi_conn_is_advertised` was replaced | That behaviour delivered old writes. The new test checks both flags and the second connection's access |
+| `killed_read_job_leaves_no_entry` was replaced | The missing entry let a reader reach a later volume. The new tests cover that, and the bound on such entries |
+| 2dada12 moved the check of the returned ids | `creation_returns_the_stored_ids_after_its_writes_are_lost` forces the lost writes |
+| `writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild` | It also requires the refusal |
+| a5a4948: the rotation test waits until the gateway has published the certificate | The assertions are unchanged. No test covers a revocation before that publication |
+| f6b04f0: a `Contended` close is compared with the stored record | That is the record with which the owner contends |
+| The planted bugs `departure-not-recorded` and `prepared-departure-is-ignored`, and the tests of the bitmap, the log's capacity and the absent replacement | They follow changed signatures or moved code |
