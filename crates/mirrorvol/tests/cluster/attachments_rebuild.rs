@@ -288,6 +288,31 @@ fn check_fence_of_stopped_gateway(command: &[&str]) {
 }
 
 #[test]
+#[should_panic(expected = "the rebuild reverted a successful detach")]
+fn rebuild_does_not_revert_a_detach_that_reached_no_replica() {
+    let (cluster, guest) = start_cluster();
+    cluster.stop(&["gateway-0"]);
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    cluster.stop(&["node"]);
+    let is_detached = cluster.run_command(&["volume", "detach", VOLUME]).is_ok();
+    // A pending takeover of the controller could otherwise reach the restarted nodes.
+    cluster.kill(&["controller"]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller", "node"]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+
+    cluster.start_processes(&["gateway-0"]);
+    let status = cluster.wait_for_status(VOLUME, "lists the guest", |status| {
+        status.attachments.len() + status.fenced_clients.len() > 0
+    });
+    if !status.attachments.is_empty() {
+        guest.write_block(2);
+        assert!(!is_detached, "the rebuild reverted a successful detach: the guest wrote again");
+    }
+}
+
+#[test]
 fn rebuilt_volume_inherits_the_restored_fences_of_its_name() {
     let (cluster, guest) = start_cluster();
     cluster.kill(&["gateway-0"]);

@@ -1,6 +1,12 @@
 //! One process writes through the socket of `volume attach`, whether or not it is connected.
 
-use std::{fs, sync::atomic::Ordering, time::Duration};
+use std::{
+    fs,
+    io::Read,
+    process::{Child, Command, Stdio},
+    sync::atomic::Ordering,
+    time::Duration,
+};
 
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_core::{
@@ -190,6 +196,76 @@ fn forwarder_that_drops_the_first_write_of_its_guest_is_fenced_by_a_successor() 
         Err(error) => assert!(error.to_string().contains("this client is fenced"), "{error}"),
     }
     Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(3);
+}
+
+/// Forwards each connection to a Unix socket in a new process, as `socat` does with `fork`.
+struct ForkingForwarder(Child);
+
+impl ForkingForwarder {
+    const SCRIPT: &str = "
+import contextlib, select, socket, socketserver, sys
+
+class Handler(socketserver.BaseRequestHandler):
+    def handle(self):
+        with socket.socket(socket.AF_UNIX) as target, contextlib.suppress(OSError):
+            target.connect(sys.argv[2])
+            peers = {self.request: target, target: self.request}
+            while True:
+                for source in select.select(list(peers), [], [])[0]:
+                    data = source.recv(65536)
+                    if not data:
+                        return
+                    peers[source].sendall(data)
+
+class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
+    pass
+
+server = Server(sys.argv[1], Handler)
+print(flush=True)
+server.serve_forever()
+";
+
+    /// Returns once `listen_path` accepts connections.
+    fn start(listen_path: &str, target: &NbdUri) -> Self {
+        let mut command = Command::new("python3");
+        command.args(["-c", Self::SCRIPT, listen_path]).arg(get_socket(target));
+        let mut forwarder = Self(command.stdout(Stdio::piped()).spawn().unwrap());
+        forwarder.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        forwarder
+    }
+}
+
+impl Drop for ForkingForwarder {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the detached guest overwrote its successor")]
+fn guest_behind_a_forking_forwarder_does_not_overwrite_its_successor() {
+    let cluster = TestCluster::start_for_guests();
+    let listen_path = cluster.get_scratch_path("forwarder.sock");
+    let _forwarder = ForkingForwarder::start(&listen_path, &cluster.get_uri("gateway-0", "vm"));
+    let former = Guest::start(&format!("nbd+unix:///vm?socket={listen_path}").parse().unwrap());
+    former.write_block(1);
+    cluster.stop(&["gateway-0"]);
+    former.start_write(2);
+    cluster.run(&["volume", "detach", "vm"]);
+    let successor = Guest::start(&cluster.get_uri("gateway-1", "vm"));
+    successor.write_block(3);
+    successor.disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("the former guest is answered or refused", || {
+        let is_refused = cluster.read_logs().contains("this client is fenced");
+        (is_refused || former.poll_request().is_some()).then_some(()).ok_or(())
+    });
+    let byte = cluster.attach("vm").read_range(0..4096)[0];
+    assert_ne!(byte, 2, "the detached guest overwrote its successor");
+    assert_eq!(byte, 3);
 }
 
 /// Runs `check` on the shared socket, and then on the socket of an attachment.

@@ -9,7 +9,7 @@ use self::small_cluster::{FileSystem, SmallCluster, assert_no_space, fill_volume
 use crate::{
     fleet::{SLOW_RESYNC, list_nodes},
     harness::{
-        Disk, MIB, NODES, ReplicaState, Topology, VolumeState, get_replica,
+        BLOCK_BYTES, Disk, MIB, NODES, ReplicaState, Topology, VolumeState, get_replica,
         scenario::{NODE_A, NODE_C, VOLUME, assert_contains},
         wait_until,
     },
@@ -72,6 +72,28 @@ fn ext4_nodes_refuse_only_writes_that_allocate() {
 #[test]
 fn nodes_that_share_a_file_system_refuse_only_writes_that_allocate() {
     check_full_nodes_keep_working(FileSystem::SharedTmpfs);
+}
+
+#[test]
+#[should_panic(expected = "an overwrite with identical data got ENOSPC")]
+fn full_nodes_accept_an_overwrite_that_has_zeros_over_a_hole() {
+    let cluster = start_three_nodes(FileSystem::Tmpfs);
+    let disk = cluster.attach(VOLUME);
+    // The zeros exceed the 1 MiB that `fill_volume` can leave free.
+    let mut data = vec![0; 2 * MIB as usize];
+    data[..BLOCK_BYTES as usize].fill(1);
+    let write_data = || Disk::block_on(disk.volume.client.write(0, data.clone().into()));
+    write_data().unwrap();
+    let end_bytes = fill_volume(&disk, 2 * MIB);
+    NODES.into_iter().for_each(|node| cluster.set_available_bytes(node, 0));
+    assert_no_space(&disk, end_bytes + MIB);
+
+    // An overwrite of the same length without zeros succeeds.
+    disk.fill_range(2 * MIB..4 * MIB, 2);
+    if let Err(error) = write_data() {
+        assert_contains(&error.to_string(), "No space left");
+        panic!("an overwrite with identical data got ENOSPC");
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, Read, Write},
     net::TcpStream,
+    path::Path,
     process::Command,
     thread,
     time::Duration,
@@ -17,7 +18,7 @@ use mirrorvol_wire::credentials::{Credentials, CredentialsTree, Serial};
 use crate::{
     access::{exchange_bytes, load_tls_config},
     harness::{
-        BINARY, Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
+        BINARY, Disk, Guest, MIB, ReplicaState, TestCluster, Topology, VolumeState, run_program,
         scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
@@ -120,6 +121,49 @@ fn rotation_is_refused_while_an_nbd_client_uses_a_replaced_certificate() {
     drop(old_client);
     wait_until("the rotation succeeds", || cluster.run_credentials_command(&revoke));
     Disk::block_on(new_client.read(0, 4096)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the rotation locked out an attached guest")]
+fn rotation_does_not_lock_out_a_disconnected_tls_guest() {
+    let (cluster, uri) = start_with_nbd_tls();
+    let address = cluster.get_tcp_address("gateway-0");
+    let connect_client = |directory: &Path| {
+        let uri = format!("nbds://{address}/{VOLUME}?tls-certificates={}", directory.display());
+        Disk::block_on(Client::connect(&uri.parse().unwrap(), Duration::ZERO))
+    };
+    let directory = cluster.get_credentials_dir("nbd-client/backup");
+    let old_directory = cluster.get_scratch_path("old-credentials");
+    run_program("cp", &["-rL", directory.to_str().unwrap(), &old_directory]);
+    drop(connect_client(Path::new(&old_directory)).unwrap());
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+
+    let guest = Guest::start(&NbdUri { export: format!("{VOLUME}/guest"), ..uri });
+    guest.write_block(1);
+    // The idle guest stays attached, and reconnects only for its next request.
+    cluster.restart_tcp_gateway("gateway-0");
+    wait_until("the gateway has registered without a client certificate", || {
+        let listing = Disk::block_on(cluster.connect_etcd().list_entries::<GatewayRegistration>());
+        let gateway = listing.ok().and_then(|mut gateways| gateways.pop());
+        gateway.filter(|it| it.value.client_certificates.is_empty()).ok_or(())
+    });
+    cluster.run_credentials_command(&["renew", "nbd-client/backup"]).unwrap();
+    let revoke = ["revoke", "nbd-client/backup", "--replaced", "--yes"];
+    let result = cluster.run_credentials_command(&revoke);
+
+    // Revocation lists are cumulative, so the gateway has the first once it closes this client.
+    cluster.run_credentials_command(&["issue", "--nbd-client", "probe"]).unwrap();
+    let probe = connect_client(&cluster.get_credentials_dir("nbd-client/probe")).unwrap();
+    cluster.run_credentials_command(&["revoke", "nbd-client/probe", "--yes"]).unwrap();
+    wait_until("the probe is disconnected", || Disk::block_on(probe.read(0, 4096)).err().ok_or(()));
+
+    // QEMU retries a refused handshake silently, so a reader presents its certificate first.
+    let refusal = connect_client(Path::new(&old_directory)).err();
+    assert!(
+        refusal.is_none(),
+        "the rotation locked out an attached guest: {refusal:?}, {result:?}"
+    );
+    guest.write_block(2);
 }
 
 #[test]

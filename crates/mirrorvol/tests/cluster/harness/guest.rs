@@ -36,17 +36,24 @@ impl Guest {
         uri: &NbdUri,
         configure: impl FnOnce(&mut Command) -> &mut Command,
     ) -> Result<Self, String> {
+        let format_inet_server = |address: &str| {
+            let (host, port) = address.rsplit_once(':').unwrap();
+            format!("server.type=inet,server.host={host},server.port={port}")
+        };
+        let mut command = Command::new("qemu-io");
         let server = match &uri.address {
             Address::Unix(socket) => format!("server.type=unix,server.path={}", socket.display()),
-            Address::Tcp(address) => {
-                let (host, port) = address.rsplit_once(':').unwrap();
-                format!("server.type=inet,server.host={host},server.port={port}")
+            Address::Tcp(address) => format_inet_server(address),
+            Address::Tls { address, credentials_dir } => {
+                let directory = credentials_dir.as_ref().expect("uri lacks tls-certificates");
+                let object = "tls-creds-x509,id=tls,endpoint=client";
+                command.args(["--object", &format!("{object},dir={}", directory.display())]);
+                format!("{},tls-creds=tls", format_inet_server(address))
             }
-            _ => panic!("{uri} requires TLS"),
         };
         let options = format!("driver=nbd,{server},export={},reconnect-delay=120", uri.export);
         let (reader, writer) = io::pipe().unwrap();
-        let process = configure(&mut Command::new("qemu-io"))
+        let process = configure(&mut command)
             .args(["--image-opts", &options])
             .stdin(Stdio::piped())
             .stdout(writer.try_clone().unwrap())
@@ -103,6 +110,12 @@ impl Guest {
     pub fn finish_request(&self) {
         let output = self.outputs.recv_timeout(TIMEOUT).expect("the request hung").unwrap();
         assert!(output.contains("4096/4096 bytes") && !output.contains("failed"), "{output}");
+    }
+
+    /// Consumes the result of the outstanding request, if it has one. Returns whether it succeeded.
+    pub fn poll_request(&self) -> Option<bool> {
+        let output = self.outputs.try_recv().ok()?.unwrap();
+        Some(output.contains("4096/4096 bytes") && !output.contains("failed"))
     }
 
     #[track_caller]
