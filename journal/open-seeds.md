@@ -234,12 +234,27 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 
 ## Seeds from 90,000,000 on
 
+`--attachments` had about as many seeds as `general`, and each other mode a tenth of that.
+
+| commit | seeds | of them `general` | failures |
+| --- | --- | --- | --- |
+| d84a2d7 | 292,320 | 100,800 | 4 |
+| b1826d2 | 306,240 | 105,600 | 9 |
+| 84cf177 | 348,000 | 120,000 | 8 |
+| 91afc3e | 278,400 | 96,000 | 6 |
+| 9a7fa2a | 612,480 | 211,200 | 36 |
+| afc57a4 | 368,160 | 129,600 | 4 |
+
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
 | 90589572 | 9a7fa2a | **product, open** | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
 | 90566608 restores | 9a7fa2a | **product, open** | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
+| 90686697 disk-faults S | afc57a4 | **product, open** | Two members of a majority left in turn, and one generation removed both. The first one's departure does not reach back to its position, so its resync invalidates a current block | The seed, in `open_seeds.rs` |
+| 90700971 disk-faults S | afc57a4 | **open**, probably product | A read fails on two corrupt members at once after a takeover, without waiting for the third, which lags by one write | The same |
+| 90672157 restores | afc57a4 | **simulator, open** | The only member of a promotion was wiped. The reset acknowledges two writes that only non-members had stored | The same |
+| 90657933 space S | afc57a4 | simulator | The operator did not remove the former disk that `min_takeover_position` awaits | None |
 | 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
 | 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
 | 90182712 restores S | b1826d2 | product | A directory without its copy counted as format 2 | [Fixed](creation-in-empty-directory.md) |

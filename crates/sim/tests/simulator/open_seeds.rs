@@ -1,0 +1,33 @@
+//! Failing seeds that have no scenario yet. `journal/open-seeds.md` has their causes.
+//!
+//! A change of the protocol can alter a seed's run, so a seed that passes here is not proven fixed.
+
+use mirrorvol_sim::{
+    swarm::{Focus, Outcome, Workload},
+    trace::Trace,
+};
+
+fn check_seed(seed: u64, focus: Focus, has_snapshots: bool) {
+    let (outcome, _) = Workload { focus, has_snapshots }.run_seed(seed, Trace::default());
+    if let Outcome::Failed(violation) = outcome {
+        panic!("{violation}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "LastCopyRemoved: a resync invalidates block 145")]
+fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
+    check_seed(90_686_697, Focus::DiskFaults, true);
+}
+
+#[test]
+#[should_panic(expected = "failed: block 253 has no valid copy")]
+fn read_awaits_a_lagging_member_that_has_the_only_valid_copy() {
+    check_seed(90_700_971, Focus::DiskFaults, true);
+}
+
+#[test]
+#[should_panic(expected = "starts with Stamp(18) in sector 0 of block 343")]
+fn reset_after_a_lost_promotion_acknowledges_no_write_that_the_members_lack() {
+    check_seed(90_672_157, Focus::Restores, false);
+}
