@@ -46,7 +46,7 @@ Changes that are not listed are as strict, or stricter.
 
 ## Second check
 
-Another model that wrote none of the changes read those from 685e48f to **9ec02b8**, and the earlier ones below. The verdicts are model-labelled.
+Another model that wrote none of the changes read those from 685e48f to **5a47d63**, and the earlier ones below. The verdicts are model-labelled.
 Nobody else has checked its own restorations.
 
 ### Weaker, and narrowed or restored
@@ -67,6 +67,7 @@ Nobody else has checked its own restorations.
 | f6b04f0 added a second patch to the planted bug `surplus-removed-from-unconfirmed-record` | The loss of only one of the two guards |
 | f6b04f0 and 5cdb2ca: `follows_reset`, `is_removed` and `discarded_positions` | Each widens a check, but only for data that a reset, `node remove` or a discard has already given up. Each has a scenario in `oracle_checks.rs`, and none a counterexample that must fail |
 | 5cdb2ca, `awaits_faulty_successor`: a new exemption of the service check | One faulty node stops the volume after a restart of etcd during a generation change. That is a documented limit. The exemption trusts the record's own minimum, so it also excuses one that is too high |
+| 5a47d63: the operator also removes former disks if no holder of the head reaches that minimum | The same wait, and also a minimum that is too high |
 | ac075d0 runs `--not-restored` in a rollback test. 120bc1b starts the wiped node in `resync_from_a_restored_head_discards_none_of_its_writes` | The new wait for every node after a restart of etcd, which is documented and has its own tests. The assertions are unchanged |
 
 ### As strict
