@@ -371,7 +371,8 @@ impl VolumeTask {
             let client = &connection.client;
             let is_sufficient = |stored: &SavedClients| {
                 (!client.is_tcp() || stored.iter_clients().any(|it| it == client))
-                    && (opened.access == Access::ReadOnly || !stored.lacks_fence_of(&expected))
+                    && (opened.access == Access::ReadOnly
+                        || !stored.lacks_fence_of(&expected, client))
             };
             let complete_save = file.wait_until_stored(|stored| *stored == expected);
             timeout(OPTIONAL_SAVE_TIMEOUT, complete_save).await.ok();

@@ -86,14 +86,14 @@ fn fence_survives_a_loss_of_etcd_and_of_the_former_gateways_files() {
     check_displaced_guest(true);
 }
 
-fn start_tcp_cluster() -> TestCluster {
+pub fn start_tcp_cluster() -> TestCluster {
     let topology = Topology { gateways: 2, ..Topology::default() };
     let cluster = TestCluster::start_with_options(topology, &[LOOPBACK_TCP_OPTION]);
     cluster.create_volume(VOLUME, 16 * MIB);
     cluster
 }
 
-fn format_tcp_uri(cluster: &TestCluster, gateway: &str, export: &str) -> NbdUri {
+pub fn format_tcp_uri(cluster: &TestCluster, gateway: &str, export: &str) -> NbdUri {
     format!("nbd://{}/{export}", cluster.get_tcp_address(gateway)).parse().unwrap()
 }
 

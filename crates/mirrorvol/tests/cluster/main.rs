@@ -7,6 +7,7 @@ mod attachments_detach;
 mod attachments_explicit;
 mod attachments_isolation;
 mod attachments_rebuild;
+mod attachments_revocation;
 mod attachments_snapshots;
 mod attachments_tcp;
 mod attachments_writer;

@@ -22,6 +22,12 @@ pub struct SavedClients {
     volume: Option<(VolumeId, Epoch, GenerationId)>,
     /// Without explicit attachments, whose sockets no client can reach unless the record has them.
     pub(super) attachments: Attachments,
+    /// Sharing or a migration was permitted, so another client may have written after a suspended one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_writer_permit: bool,
+    /// `volume takeover` had reserved the volume for another gateway.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_reserved_elsewhere: bool,
 }
 
 impl SavedClients {
@@ -32,19 +38,33 @@ impl SavedClients {
         if attachments.is_empty() {
             return Self::default();
         }
-        let volume = cache.get_record().map(|it| (it.volume.id, it.epoch, it.get_head_id()));
-        Self { rebuilt_at_ms, volume, attachments }
+        let record = cache.get_record();
+        let volume = record.map(|it| (it.volume.id, it.epoch, it.get_head_id()));
+        let has_writer_permit = record
+            .is_some_and(|it| it.attachments.is_shared() || !it.migration_gateways.is_empty());
+        let is_reserved_elsewhere =
+            record.and_then(|it| it.reserved_gateway.as_ref()).is_some_and(|it| it != gateway);
+        Self { rebuilt_at_ms, volume, attachments, has_writer_permit, is_reserved_elsewhere }
     }
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &ClientIdentity> {
         self.attachments.iter_all().map(|entry| &entry.client)
     }
 
-    /// Returns whether a rebuild could restore a writer from `self` that `later` has fenced.
-    pub fn lacks_fence_of(&self, later: &Self) -> bool {
-        let writers = self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
-        let mut later_entries = writers.filter_map(|it| later.attachments.find_by_id(it.id));
-        later_entries.any(|entry| entry.state == AttachmentState::Fenced)
+    /// Returns whether a writer that `later` has fenced could overwrite the writes of `client` after a
+    /// rebuild from `self`.
+    pub fn lacks_fence_of(&self, later: &Self, client: &ClientIdentity) -> bool {
+        // `merge_into` fences every saved writer but this one.
+        let oldest_writer = self.attachments.iter_all().find(|it| it.is_active_writer());
+        let is_oldest_writer = oldest_writer.is_some_and(|it| it.client == *client);
+        let is_fenced = |entry: &Attachment| entry.state == AttachmentState::Fenced;
+        later.attachments.iter_all().filter(|it| is_fenced(it)).any(|fence| {
+            match self.attachments.find_by_id(fence.id) {
+                Some(it) => !is_fenced(it) && it.access == Access::ReadWrite && !is_oldest_writer,
+                // Only a Unix client is served without being saved. It would attach as a new one.
+                None => !fence.client.is_tcp() && fence.access == Access::ReadWrite,
+            }
+        })
     }
 
     pub(super) fn get_volume_id(&self) -> Option<VolumeId> {
@@ -63,6 +83,10 @@ impl SavedClients {
         merged.fence_entries(|entry| self.attachments.find_by_id(entry.id).is_some_and(is_fence));
         if record.can_restore_clients(epoch, head) && merged.iter_unfenced().next().is_none() {
             merged.add_missing_clients(&self.attachments, gateway, |entry| entry.state);
+            merged.fence_entries(|entry| self.is_reserved_elsewhere && !entry.is_active());
+            if self.has_writer_permit {
+                merged.fence_suspended_writers();
+            }
             if !merged.is_shared() {
                 merged.fence_surplus_writers();
             }

@@ -1,0 +1,210 @@
+//! Which writers keep a volume after a revocation, if a connection, `state_dir` or etcd fails too.
+
+use std::fs;
+
+use crate::{
+    attachments_rebuild::{format_tcp_uri, get_state_directory, start_tcp_cluster},
+    harness::{Guest, TestCluster, scenario::VOLUME, wait_until},
+    metadata_loss::rebuild_metadata,
+};
+
+const PERMIT_MIGRATION: [&str; 5] = ["volume", "migration", VOLUME, "--gateway", "gateway-1"];
+const REVOKE_MIGRATION: [&str; 4] = ["volume", "migration", VOLUME, "--revoke"];
+
+/// Returns a TCP guest that has written `byte`. Dropping it suspends its attachment.
+fn start_writer(cluster: &TestCluster, gateway: &str, export: &str, byte: u8) -> Guest {
+    let uri = format_tcp_uri(cluster, gateway, export);
+    let guest = wait_until("the writer starts", || Guest::try_start(&uri, |it| it));
+    guest.write_block(byte);
+    guest
+}
+
+fn can_open_writable(cluster: &TestCluster, gateway: &str, export: &str) -> bool {
+    Guest::try_start(&format_tcp_uri(cluster, gateway, export), |it| it).is_ok()
+}
+
+fn wait_for_release(cluster: &TestCluster) {
+    cluster.wait_for_status(VOLUME, "is released", |status| {
+        status.owner.is_none() && status.attachments.is_empty()
+    });
+}
+
+/// Makes `gateway-0` read the record, and waits until its `state_dir` has the volume's epoch.
+fn wait_for_saved_epoch(cluster: &TestCluster) {
+    cluster.restart_gateway("gateway-0");
+    let path = get_state_directory(cluster, "gateway-0").join("vm.clients");
+    wait_until("the epoch is saved", || {
+        let text: String = fs::read_to_string(&path).unwrap().split_whitespace().collect();
+        text.contains(&format!(",{},", cluster.get_status(VOLUME).epoch)).then_some(()).ok_or(text)
+    });
+}
+
+/// Makes every write to the `state_dir` of `gateway-0` fail.
+fn disable_state_directory(cluster: &TestCluster) {
+    let directory = get_state_directory(cluster, "gateway-0");
+    fs::rename(directory, cluster.get_scratch_path("state")).unwrap();
+}
+
+fn restore_state_directory(cluster: &TestCluster) {
+    let directory = get_state_directory(cluster, "gateway-0");
+    fs::rename(cluster.get_scratch_path("state"), directory).unwrap();
+}
+
+fn check_fence_after_rebuild(cluster: &TestCluster) {
+    rebuild_metadata(cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    let is_writable = can_open_writable(cluster, "gateway-0", "vm/former");
+    assert!(!is_writable, "the rebuild reverted the fence of vm/former");
+    let uri = format_tcp_uri(cluster, "gateway-0", "vm/former");
+    Guest::assert_refused(&uri, "this client is fenced");
+}
+
+fn check_revoked_permit(permit_command: &[&str], successor_gateway: &str) {
+    let cluster = start_tcp_cluster();
+    let former = start_writer(&cluster, "gateway-0", "vm/former", 1);
+    cluster.run(permit_command);
+    drop(former);
+    wait_for_release(&cluster);
+    start_writer(&cluster, successor_gateway, "vm/successor", 3).disconnect();
+    wait_for_release(&cluster);
+    wait_for_saved_epoch(&cluster);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&[&permit_command[..3], &["--revoke"]].concat());
+    check_fence_after_rebuild(&cluster);
+}
+
+#[test]
+fn rebuild_does_not_revert_the_end_of_a_migration() {
+    check_revoked_permit(&PERMIT_MIGRATION, "gateway-1");
+}
+
+#[test]
+fn rebuild_does_not_revert_the_end_of_sharing() {
+    check_revoked_permit(&["volume", "share", VOLUME], "gateway-0");
+}
+
+#[test]
+fn rebuild_does_not_revert_a_takeover_from_a_gateway_that_stops_afterwards() {
+    let cluster = start_tcp_cluster();
+    let former = start_writer(&cluster, "gateway-0", "vm/former", 1);
+    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+    drop(former);
+    wait_for_release(&cluster);
+    wait_for_saved_epoch(&cluster);
+    cluster.stop(&["gateway-0"]);
+    check_fence_after_rebuild(&cluster);
+}
+
+/// Returns a detached Unix guest of `gateway-0` that the disabled `state_dir` lacks.
+fn detach_unsaved_guest(cluster: &TestCluster) -> Guest {
+    disable_state_directory(cluster);
+    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    guest.write_block(1);
+    cluster.run(&["volume", "detach", VOLUME]);
+    guest
+}
+
+#[test]
+fn successor_of_an_unsaved_unix_guest_is_refused_until_the_fence_is_saved() {
+    let cluster = start_tcp_cluster();
+    let _former = detach_unsaved_guest(&cluster);
+    let uri = cluster.get_uri("gateway-0", VOLUME);
+    Guest::assert_refused(&uri, "cannot save this client in its state_dir");
+    restore_state_directory(&cluster);
+    wait_until("the successor starts", || Guest::try_start(&uri, |it| it)).write_block(3);
+}
+
+#[test]
+#[should_panic(expected = "the detached Unix guest has no fence")]
+fn fence_of_an_unsaved_unix_guest_survives_a_rebuild() {
+    let cluster = start_tcp_cluster();
+    let former = detach_unsaved_guest(&cluster);
+    start_writer(&cluster, "gateway-1", "vm/successor", 3).disconnect();
+    wait_for_release(&cluster);
+    cluster.kill(&["gateway-0"]);
+    restore_state_directory(&cluster);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    let uri = cluster.get_uri("gateway-0", VOLUME);
+    wait_until("a reader starts", || Guest::try_start(&uri, |it| it.arg("--read-only")));
+    let fenced_clients = cluster.get_status(VOLUME).fenced_clients;
+    let is_fenced = fenced_clients.iter().any(|it| it.client == former.describe_client());
+    assert!(is_fenced, "the detached Unix guest has no fence");
+}
+
+#[test]
+#[should_panic(expected = "the rebuild reverted the fence of vm/former")]
+fn unsaved_detach_beside_a_reader_survives_a_rebuild() {
+    let cluster = start_tcp_cluster();
+    let former = start_writer(&cluster, "gateway-0", "vm/former", 1);
+    let status = cluster.wait_for_status(VOLUME, "is attached", |it| it.attachments.len() == 1);
+    let reader = Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME));
+    disable_state_directory(&cluster);
+    cluster.run(&["volume", "detach", VOLUME, "--attachment", &status.attachments[0].id]);
+    cluster.kill(&["gateway-0"]);
+    drop((former, reader));
+    restore_state_directory(&cluster);
+    check_fence_after_rebuild(&cluster);
+}
+
+#[test]
+fn writer_that_outlasts_sharing_reconnects_while_the_state_directory_fails() {
+    let cluster = start_tcp_cluster();
+    let guest = start_writer(&cluster, "gateway-0", "vm/guest", 1);
+    cluster.run(&["volume", "share", VOLUME]);
+    let _second = start_writer(&cluster, "gateway-0", "vm/former", 2);
+    disable_state_directory(&cluster);
+    cluster.run(&["volume", "share", VOLUME, "--revoke"]);
+    drop(guest);
+    wait_for_release(&cluster);
+    Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/guest")).write_block(3);
+    cluster.kill(&["gateway-0"]);
+    restore_state_directory(&cluster);
+    check_fence_after_rebuild(&cluster);
+}
+
+#[test]
+#[should_panic(expected = "the source can overwrite the destination's write")]
+fn end_of_a_migration_fences_the_source_of_a_crashed_gateway() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    cluster.kill(&["gateway-0"]);
+    drop(source);
+    start_writer(&cluster, "gateway-1", "vm/destination", 3).disconnect();
+    cluster.wait_for_status(VOLUME, "has no owner", |status| status.owner.is_none());
+    cluster.run(&REVOKE_MIGRATION);
+    cluster.start_processes(&["gateway-0"]);
+    let is_writable = can_open_writable(&cluster, "gateway-0", "vm/source");
+    assert!(!is_writable, "the source can overwrite the destination's write");
+}
+
+#[test]
+#[should_panic(expected = "the only writer cannot resume")]
+fn end_of_a_migration_keeps_a_suspended_destination() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = start_writer(&cluster, "gateway-1", "vm/destination", 2);
+    source.disconnect();
+    destination.write_block(3);
+    drop(destination);
+    wait_for_release(&cluster);
+    cluster.run(&REVOKE_MIGRATION);
+    let is_writable = can_open_writable(&cluster, "gateway-1", "vm/destination");
+    assert!(is_writable, "the only writer cannot resume");
+}
+
+#[test]
+#[should_panic(expected = "the refused process has fenced vm/guest")]
+fn refused_unix_process_does_not_fence_the_suspended_guest() {
+    let cluster = start_tcp_cluster();
+    drop(start_writer(&cluster, "gateway-0", "vm/guest", 1));
+    wait_for_release(&cluster);
+    disable_state_directory(&cluster);
+    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
+    wait_for_release(&cluster);
+    restore_state_directory(&cluster);
+    let is_writable = can_open_writable(&cluster, "gateway-0", "vm/guest");
+    assert!(is_writable, "the refused process has fenced vm/guest");
+}

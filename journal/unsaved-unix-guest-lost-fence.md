@@ -1,0 +1,9 @@
+# A Unix guest that `state_dir` lacked overwrote its successor
+
+- **Found by:** a model that tested the clients.
+- **Symptom:** With `state_dir` full, a guest was admitted and detached, and a successor wrote. After a crash of the gateway and a loss of etcd, the guest attached as a new client.
+- **Cause:** `lacks_fence_of` examined only the writers in the file.
+- **Fix:** It examines every fence, so that gateway refuses the successor.
+- **Test:** `successor_of_an_unsaved_unix_guest_is_refused_until_the_fence_is_saved`.
+- **Cost:** The gateway refuses writable connections until the fence is saved or the fenced process exits.
+- **Open:** The fence is still lost if the successor uses another gateway (`fence_of_an_unsaved_unix_guest_survives_a_rebuild`). `volume detach` does not wait for the save either (`unsaved_detach_beside_a_reader_survives_a_rebuild`). No fix was attempted.
