@@ -58,16 +58,24 @@ Nobody else has checked its own restorations.
 | 1e6730f deleted the planted bug `socket-writer-not-preempted`, which no seed caught | Weaker | Restored. `suspended_process_loses_write_access_only_to_a_successor_that_wrote` fails with its patch |
 | 34ebe37: the operator promotes if no replica reaches a gateway's saved floor. f6b04f0 expects no service then | Weaker | The refusal is right and needs that command. Any reset of the oracle sufficed, and now it must be below that floor. Five seeds that need the promotion pass |
 
+### Undone
+
+These could hide a product fault. Their seeds fail again, and one of each is an expected failure in `open_seeds.rs`.
+`remove_blocking_disks` still acts after a timeout of the write.
+
+| change | what it could hide |
+| --- | --- |
+| `remove_blocking_disks` gives up former disks after the final write timed out, or since f6b04f0 had no reply in 5 s | A needless wait for a disk that lacks the block, or a dropped request. The status must name a snapshot, faults must explain the unreadable block, and the repeated write must be served. The 5 s are below the longest `io_timeout` |
+| f6b04f0, `set_commit_unknown`: an added member is no copy until its owner knows of the commit | `may_be_lost` holds for the rest of the run. So it also excuses later read errors of that block, although that member has it. It should end with the owner's knowledge |
+| 5cdb2ca, `awaits_faulty_successor`: a new exemption of the service check | One faulty node stops the volume after a restart of etcd during a generation change. That is a documented limit. The exemption trusts the record's own minimum, so it also excuses one that is too high |
+| 5a47d63: the operator also removes former disks if no holder of the head reaches that minimum | The same wait, and also a minimum that is too high |
+
 ### Weaker, and remaining
 
 | change | what it can hide |
 | --- | --- |
-| `remove_blocking_disks` gives up former disks after the final write timed out, or since f6b04f0 had no reply in 5 s | A needless wait for a disk that lacks the block, or a dropped request. The status must name a snapshot, faults must explain the unreadable block, and the repeated write must be served. The 5 s are below the longest `io_timeout` |
-| f6b04f0, `set_commit_unknown`: an added member is no copy until its owner knows of the commit | `may_be_lost` holds for the rest of the run. So it also excuses later read errors of that block, although that member has it. It should end with the owner's knowledge |
 | f6b04f0 added a second patch to the planted bug `surplus-removed-from-unconfirmed-record` | The loss of only one of the two guards |
 | f6b04f0 and 5cdb2ca: `follows_reset`, `is_removed` and `discarded_positions` | Each widens a check, but only for data that a reset, `node remove` or a discard has already given up. Each has a scenario in `oracle_checks.rs`, and none a counterexample that must fail |
-| 5cdb2ca, `awaits_faulty_successor`: a new exemption of the service check | One faulty node stops the volume after a restart of etcd during a generation change. That is a documented limit. The exemption trusts the record's own minimum, so it also excuses one that is too high |
-| 5a47d63: the operator also removes former disks if no holder of the head reaches that minimum | The same wait, and also a minimum that is too high |
 | ac075d0 runs `--not-restored` in a rollback test. 120bc1b starts the wiped node in `resync_from_a_restored_head_discards_none_of_its_writes` | The new wait for every node after a restart of etcd, which is documented and has its own tests. The assertions are unchanged |
 
 ### As strict

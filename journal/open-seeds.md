@@ -243,7 +243,7 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 | 84cf177 | 348,000 | 120,000 | 8 |
 | 91afc3e | 278,400 | 96,000 | 6 |
 | 9a7fa2a | 612,480 | 211,200 | 36 |
-| afc57a4 | 368,160 | 129,600 | 4 |
+| afc57a4 | 932,640 | 321,600 | 8 |
 
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
@@ -254,7 +254,7 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 90686697 disk-faults S | afc57a4 | **product, open** | Two members of a majority left in turn, and one generation removed both. The first one's departure does not reach back to its position, so its resync invalidates a current block | The seed, in `open_seeds.rs` |
 | 90700971 disk-faults S | afc57a4 | **open**, probably product | A read fails on two corrupt members at once after a takeover, without waiting for the third, which lags by one write | The same |
 | 90672157 restores | afc57a4 | **simulator, open** | The only member of a promotion was wiped. The reset acknowledges two writes that only non-members had stored | The same |
-| 90657933 space S | afc57a4 | simulator | The operator did not remove the former disk that `min_takeover_position` awaits | None |
+| 90657933 space S | afc57a4 | open: its [exemption was undone](checked-test-changes.md#undone) | The operator did not remove the former disk that `min_takeover_position` awaits | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
 | 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
 | 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
 | 90182712 restores S | b1826d2 | product | A directory without its copy counted as format 2 | [Fixed](creation-in-empty-directory.md) |
@@ -265,13 +265,13 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 73280 and 164513 `--attachments` | d84a2d7 | simulator | A fence closes a process's read-only connection too | `fence_of_an_unrecorded_writer_closes_its_read_only_connection` |
 | 90003044 | d84a2d7 | simulator | The operator did not promote although the last member was below the floor | `rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion` |
 | 90283550 majority | 84cf177 | simulator | A lagging member counted as a copy | `lagging_member_is_no_copy_of_a_block_that_the_others_have_lost` |
-| 90539128, 90540388 | 9a7fa2a | simulator | So did an added member before its owner knew of the commit | `added_member_is_a_copy_only_once_its_owner_knows_of_the_commit` |
+| 90539128, 90540388 | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | So did an added member before its owner knew of the commit | `read_uses_an_added_member_before_its_owner_knows_of_the_commit` |
 | 90355227 restores; 90485015 restores | 91afc3e; 9a7fa2a | simulator | Two checks used the head and the epoch that the operator had given up | `rebuilt_head_may_replace_a_promotion_whose_member_was_given_up` |
 | 90397216 | 91afc3e | simulator | A restart made a removed node count as intact | `removed_node_that_restarts_holds_no_intact_copy` |
 | 90570706, 90475605 S | 9a7fa2a | simulator | An old image returned an earlier write of a discarded history | `old_image_may_return_an_overwritten_write_of_a_discarded_history` |
-| 90503917, as 20217707 | 9a7fa2a | simulator | The service check did not model `min_takeover_position` | `ejected_member_does_not_serve_alone_after_the_confirming_owner_crashes` |
+| 90503917, as 20217707 | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | The service check did not model `min_takeover_position` | `one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change` |
 | 90427617 majority S, and others | 9a7fa2a | simulator | A gateway rightly refused a loss that the oracle had excused, and the operator did not promote | [The refusal](rollback-of-every-copy.md) |
-| 90456119 space S, and others | 9a7fa2a | simulator | A write rightly waited for a former disk, which the operator removed only after a timeout that the check does not await | [The wait](snapshot-block-on-unmounted-disk.md) |
+| 90456119 space S, and others | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | A write rightly waited for a former disk, which the operator removed only after a timeout that the check does not await | `final_write_needs_no_former_disk` |
 
 ### Narrowed checks
 

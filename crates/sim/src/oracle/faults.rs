@@ -94,11 +94,6 @@ impl Oracle {
         }
     }
 
-    /// An owner reads from a member that it has added only once it knows of the commit.
-    pub(super) fn set_commit_unknown(&mut self, node: NodeIndex, is_unknown: bool) {
-        self.nodes[node].faults.ejection_head = is_unknown.then(|| self.record.get_head_id());
-    }
-
     /// Must follow each event that adds a fault, undoes a repair or changes the intact members.
     pub(super) fn record_possible_losses(&mut self) {
         let get_faults = |node: NodeIndex| &self.nodes[node].faults;

@@ -252,9 +252,6 @@ impl Oracle {
             let members = entry.members.iter().map(|member| get_node_index(&member.node));
             let (followers, others): (BTreeSet<_>, _) =
                 members.partition(|node| knowledge.proposed_nodes.contains(node));
-            if entry.id == self.record.get_head_id() {
-                followers.iter().for_each(|&node| self.set_commit_unknown(node, false));
-            }
             knowledge.followers = (followers, Stamp(self.request_count));
             others.into_iter().for_each(|node| self.record_ejection(node));
         }

@@ -266,13 +266,6 @@ impl Oracle {
         self.record_detectable_blocks(&previous);
         if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
             self.committed_generations.insert(head.id);
-            if let Some(parent) = previous.head.as_ref().filter(|it| it.epoch == head.epoch) {
-                for member in
-                    head.members.iter().filter(|it| parent.find_member(&it.node).is_none())
-                {
-                    self.set_commit_unknown(get_node_index(&member.node), true);
-                }
-            }
             self.record_possible_losses();
             let abandoned = previous.head.as_ref().filter(|parent| {
                 parent.members.iter().all(|member| head.find_member(&member.node).is_none())

@@ -525,7 +525,7 @@ impl Run {
             let mut result = self.simulation.execute_operation(host, operation.clone())?;
             if matches!(
                 (&operation.kind, &result),
-                (OperationKind::Write, None | Some(Err(IoError::Timeout)))
+                (OperationKind::Write, Some(Err(IoError::Timeout)))
             ) && self.remove_blocking_disks(volume)?
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;

@@ -163,17 +163,7 @@ impl Run {
         };
         let is_mark_explained =
             self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);
-        // A gap during a generation change requires a replica with the last write.
-        let awaits_faulty_successor = record.get_min_takeover_sequence().is_some_and(|minimum| {
-            let mut working_nodes = (0..cluster.get_node_count()).filter(is_working);
-            working_nodes.all(|node| {
-                cluster.get_replica(node, volume).is_none_or(|it| it.summary.sequence < minimum)
-            }) && (record.successor_sequences.iter()).any(|(node, &sequence)| {
-                sequence >= minimum && faulty_nodes.contains(&get_node_index(node))
-            })
-        });
         has_proof
-            && !awaits_faulty_successor
             && !self.has_gateway_shown_exempt_loss(volume)
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && !oracle.is_affected_by_restore(record.epoch)

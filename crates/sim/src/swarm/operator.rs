@@ -57,15 +57,8 @@ impl Run {
     fn list_awaited_former_disks(&self, volume: VolumeIndex) -> Vec<(Name, DiskId)> {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let (holders, is_exact) = self.list_head_holders(volume);
-        let sequences = holders
-            .iter()
-            .filter_map(|&node| cluster.get_replica(node, volume))
-            .map(|it| it.summary.sequence);
-        let has_last_write = sequences.max() >= record.get_min_takeover_sequence();
-        if record.head.is_none()
-            || is_exact && has_last_write && cluster.continuity.covers_record(record)
-        {
+        let (_, is_exact) = self.list_head_holders(volume);
+        if record.head.is_none() || is_exact && cluster.continuity.covers_record(record) {
             return Vec::new();
         }
         let disks = record.assignments.iter().filter_map(|it| {

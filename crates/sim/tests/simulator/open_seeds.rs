@@ -31,3 +31,27 @@ fn read_awaits_a_lagging_member_that_has_the_only_valid_copy() {
 fn reset_after_a_lost_promotion_acknowledges_no_write_that_the_members_lack() {
     check_seed(90_672_157, Focus::Restores, false);
 }
+
+#[test]
+#[should_panic(expected = "failed: block 253 has no valid copy")]
+fn read_uses_an_added_member_before_its_owner_knows_of_the_commit() {
+    check_seed(90_539_128, Focus::General, false);
+}
+
+#[test]
+#[should_panic(expected = "Unavailable: the working nodes serve no write or no read")]
+fn one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change() {
+    check_seed(90_503_917, Focus::General, false);
+}
+
+#[test]
+#[should_panic(expected = "sectors: 2024..2032 } ended with None")]
+fn final_write_needs_no_former_disk() {
+    check_seed(90_456_119, Focus::Space, true);
+}
+
+#[test]
+#[should_panic(expected = "NoConvergence: the volume is unavailable")]
+fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
+    check_seed(90_657_933, Focus::Space, true);
+}

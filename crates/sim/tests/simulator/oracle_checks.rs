@@ -295,28 +295,6 @@ fn removed_node_that_restarts_holds_no_intact_copy() {
 }
 
 #[test]
-fn added_member_is_a_copy_only_once_its_owner_knows_of_the_commit() {
-    let (mut script, block) = (Script::start(1), BLOCKS[0]);
-    script.cut_power(&[C]);
-    script.write_block(block);
-    script.start_nodes(&[C]);
-    script.wait_until("the commit", |script| script.count_members() == 3);
-    for (block, expected) in [(block, None), (BLOCKS[1], Some(Check::UnexpectedError))] {
-        for node in [A, B] {
-            script.inject_fault(Fault::CorruptBlock {
-                node,
-                volume: 0,
-                block,
-                corruption: Corruption::DataBit,
-            });
-        }
-        let result = Err(IoError::Corrupt { block });
-        assert_eq!(forge_reply(&script, OperationKind::Read, block, result), expected);
-        script.wait_until_in_sync(&[A, B, C]);
-    }
-}
-
-#[test]
 fn old_image_may_return_an_overwritten_write_of_a_discarded_history() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
