@@ -272,6 +272,7 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 90503917, as 20217707 | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | The service check did not model `min_takeover_position` | `one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change` |
 | 90427617 majority S, and others | 9a7fa2a | simulator | A gateway rightly refused a loss that the oracle had excused, and the operator did not promote | [The refusal](rollback-of-every-copy.md) |
 | 90456119 space S, and others | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | A write rightly waited for a former disk, which the operator removed only after a timeout that the check does not await | `final_write_needs_no_former_disk` |
+| 90907385 disk-faults; 90941126 disk-faults S; 90855785; 90951657 | afc57a4 | untraced, open | `LastCopyRemoved`; `WrongSnapshot`; `NoConvergence`; `Unavailable` | The last four tests of `open_seeds.rs` |
 
 ### Narrowed checks
 

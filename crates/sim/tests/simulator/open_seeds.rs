@@ -55,3 +55,27 @@ fn final_write_needs_no_former_disk() {
 fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
     check_seed(90_657_933, Focus::Space, true);
 }
+
+#[test]
+#[should_panic(expected = "LastCopyRemoved: a resync invalidates block")]
+fn resync_keeps_an_unchanged_block_under_the_quorum_all() {
+    check_seed(90_907_385, Focus::DiskFaults, false);
+}
+
+#[test]
+#[should_panic(expected = "was deleted, or belongs to another history")]
+fn no_snapshot_is_deleted_or_from_another_history() {
+    check_seed(90_941_126, Focus::DiskFaults, true);
+}
+
+#[test]
+#[should_panic(expected = "NoConvergence: the members are not the assigned replicas")]
+fn members_converge_to_the_assigned_replicas() {
+    check_seed(90_855_785, Focus::General, false);
+}
+
+#[test]
+#[should_panic(expected = "Unavailable: the working nodes serve no write or no read")]
+fn working_nodes_serve_reads_and_writes() {
+    check_seed(90_951_657, Focus::General, false);
+}
