@@ -191,6 +191,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the durable entry replaced a later runtime entry")]
+    fn runtime_entry_outlasts_a_durable_entry_from_before_a_promotion() {
+        let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
+        let expected = Position { generation: GenerationId(8), sequence: Sequence(1) };
+        open_floors().save_floor(VolumeId(1), expected);
+        let former_entry = encode_entry(VolumeId(1), build_position(50));
+        fs::write(state_dir.path().join(FILE_NAME), former_entry).unwrap();
+        let actual = open_floors().find_floor(VolumeId(1));
+        assert_eq!(actual, Some(expected), "the durable entry replaced a later runtime entry");
+    }
+
+    #[test]
     fn reopened_table_has_the_valid_entries_and_reuses_the_other_slots() {
         let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());

@@ -59,6 +59,8 @@ impl Guest {
             .stdout(writer.try_clone().unwrap())
             .stderr(writer)
             .spawn();
+        // `command` holds the pipe's write end, which would hide the exit of qemu-io.
+        drop(command);
         let (sender, outputs) = mpsc::channel();
         thread::spawn(move || {
             let mut output = String::new();
