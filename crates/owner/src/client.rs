@@ -52,14 +52,23 @@ impl VolumeClients {
     }
 
     /// Gives the unanswered and all further requests to `volume`.
-    pub fn start_forwarding(&self, volume: &OwnedVolume) {
+    pub fn start_forwarding(&self, volume: &OwnedVolume, can_write: bool) {
         let mut location = self.location.lock();
         let previous = std::mem::replace(&mut *location, Location::Owned(volume.0.clone()));
         let Location::Unowned(requests) = previous else { panic!("the volume has two owners") };
         volume.0.apply_input(|state, now| {
             state.requests = requests;
-            state.requests.start_forwarding(&mut state.coordinator, now);
+            state.requests.start_forwarding(can_write, &mut state.coordinator, now);
         });
+    }
+
+    /// See `RequestTable::unblock_requests`.
+    pub fn unblock_requests(&self, can_write: bool) {
+        self.edit_requests(|requests, sink, now| requests.unblock_requests(can_write, sink, now));
+    }
+
+    pub fn has_waiting_write(&self) -> bool {
+        self.edit_requests(|requests, _, _| requests.has_waiting_write())
     }
 
     /// Takes the unanswered requests back from an ownership that has closed. Returns whether that

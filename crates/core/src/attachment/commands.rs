@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{
-    admission::{can_coexist, get_owning_gateway},
+    admission::can_coexist,
     table::{Access, Attachment, MAX_ATTACHMENT_COUNT},
 };
 use crate::{
@@ -105,36 +105,6 @@ impl VolumeRecord {
         }
     }
 
-    /// `volume migration`, with two `gateways` or none. If that ends a migration whose gateways
-    /// both have clients, the only one with a writer keeps the volume, or else the owner.
-    pub fn set_migration_permit(&mut self, gateways: Vec<Name>) -> Result<(), CommandError> {
-        if let Some(attached) = self.find_unpermitted_gateways(&gateways) {
-            let writers = self.attachments.iter_all().filter(|entry| entry.is_active_writer());
-            let writer_gateways: BTreeSet<_> = writers.map(|entry| &entry.gateway).collect();
-            let sole_writer_gateway =
-                writer_gateways.first().copied().filter(|_| writer_gateways.len() == 1);
-            let kept = sole_writer_gateway.or(get_owning_gateway(self));
-            let Some(kept) = kept.filter(|it| attached.contains(it)).cloned() else {
-                return Err(CommandError::AmbiguousMigration(attached));
-            };
-            self.revoke_attachments(|it| it.fence_entries(|entry| entry.gateway != kept));
-        }
-        self.handover_request.take_if(|gateway| !gateways.contains(gateway));
-        if !gateways.is_empty() {
-            self.end_reservation();
-        }
-        self.replace_permit(gateways);
-        Ok(())
-    }
-
-    fn replace_permit(&mut self, gateways: Vec<Name>) {
-        if self.migration_gateways.iter().any(|gateway| !gateways.contains(gateway)) {
-            self.attachments.fence_suspended_writers();
-        }
-        self.attachments.fence_displaced_entries(&gateways);
-        self.migration_gateways = gateways;
-    }
-
     /// Returns whether the record has a socket, or permits several writers. No replica shows that a
     /// command has revoked those.
     pub fn has_revocable_access(&self) -> bool {
@@ -148,6 +118,7 @@ impl VolumeRecord {
         if self.attachments.is_shared || !self.migration_gateways.is_empty() {
             self.attachments.fence_suspended_writers();
         }
+        self.attachments.fence_earlier_writers();
         self.migration_gateways.clear();
         self.attachments.is_shared = false;
         self.attachments.remove_entries(Attachment::is_explicit);
@@ -155,13 +126,5 @@ impl VolumeRecord {
         self.attachments.fence_entries(|_| has_several_gateways);
         self.attachments.fence_surplus_writers();
         self.attachments.fence_displaced_entries(&[]);
-    }
-
-    /// Returns the gateways with active attachments, unless they can coexist under `permit`.
-    pub fn find_unpermitted_gateways(&self, permit: &[Name]) -> Option<BTreeSet<Name>> {
-        let attached: BTreeSet<_> =
-            self.attachments.iter_active().map(|entry| entry.gateway.clone()).collect();
-        (attached.len() > 1 && !attached.iter().all(|name| permit.contains(name)))
-            .then_some(attached)
     }
 }

@@ -16,6 +16,7 @@
 mod admission;
 mod commands;
 mod manager;
+mod migration;
 mod requests;
 mod revocation;
 mod table;

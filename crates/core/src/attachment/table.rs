@@ -172,6 +172,9 @@ pub struct Attachment {
     /// could write since. It is suspended again if that attachment ends without a write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub displaced_by: Option<AttachmentId>,
+    /// Under a migration permit, the other gateway has written after this writer's gateway.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_later_writer: bool,
 }
 
 impl Attachment {
@@ -190,6 +193,7 @@ impl Attachment {
             is_superseded,
             preemption: Preemption::Disabled,
             displaced_by: None,
+            has_later_writer: false,
         }
     }
 
@@ -251,6 +255,9 @@ pub struct Attachments {
     entries: Vec<Attachment>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
+    /// Under a migration permit, the only gateway that may forward writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) last_writing_gateway: Option<Name>,
     /// One more than the last owner's epoch that `cluster rebuild` found, until the clients change. The
     /// gateway that knew that epoch restores the attachments that the metadata store lost.
     pub(super) rebuild_epoch: Option<Epoch>,
@@ -474,6 +481,10 @@ impl Attachments {
         self.entries.iter_mut().find(|entry| entry.id == id)
     }
 
+    pub(super) fn edit_entries(&mut self) -> impl Iterator<Item = &mut Attachment> {
+        self.entries.iter_mut()
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.entries.len() - self.count_inactive_tcp_clients() >= MAX_ATTACHMENT_COUNT
     }
@@ -575,7 +586,15 @@ impl Attachments {
 
     /// Applies at the end of a permit, under which another client may have written since.
     pub(super) fn fence_suspended_writers(&mut self) {
-        self.fence_entries(|entry| !entry.is_active() && entry.access == Access::ReadWrite);
+        self.fence_suspended_writers_except(None);
+    }
+
+    /// Keeps the suspended attachments of `kept_gateway`.
+    pub(super) fn fence_suspended_writers_except(&mut self, kept_gateway: Option<&Name>) {
+        self.fence_entries(|entry| {
+            let is_kept = kept_gateway == Some(&entry.gateway);
+            !entry.is_active() && entry.access == Access::ReadWrite && !is_kept
+        });
         for writer in self.entries.iter_mut().flat_map(|entry| &mut entry.writers) {
             if writer.preemption == Preemption::Enabled {
                 writer.preemption = Preemption::Preempted;

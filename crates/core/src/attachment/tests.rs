@@ -457,3 +457,30 @@ fn end_of_a_permit_fences_a_suspended_writer_whose_successor_has_left() {
         assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced), "index={index}");
     }
 }
+
+#[test]
+fn every_end_of_a_migration_fences_an_active_writer_after_whom_the_other_gateway_wrote() {
+    let commands: [fn(&mut VolumeRecord); 4] = [
+        |record| record.set_migration_permit(Vec::new()).unwrap(),
+        |record| record.set_migration_permit(["local", "third"].map(parse_name).into()).unwrap(),
+        |record| record.reserve_for_gateway(&parse_name("local"), false),
+        VolumeRecord::remove_revocable_access,
+    ];
+    for (index, end_permit) in commands.into_iter().enumerate() {
+        for (writing_gateways, expected) in [
+            (&[][..], Ok(Access::ReadWrite)),
+            (&["other"], Err(Refusal::Fenced)),
+            (&["other", "local"], Ok(Access::ReadWrite)),
+        ] {
+            let mut record = build_record(None);
+            admit_process(&mut record, "local", 1).unwrap();
+            record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+            admit_process(&mut record, "other", 2).unwrap();
+            writing_gateways.iter().for_each(|it| record.note_writing_gateway(&parse_name(it)));
+            record.attachments.remove_entries(|entry| entry.gateway.as_str() == "other");
+            end_permit(&mut record);
+            let access = admit_process(&mut record, "local", 1);
+            assert_eq!(access, expected, "index={index} writing_gateways={writing_gateways:?}");
+        }
+    }
+}

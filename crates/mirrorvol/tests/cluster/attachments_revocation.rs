@@ -164,7 +164,6 @@ fn writer_that_outlasts_sharing_reconnects_while_the_state_directory_fails() {
 }
 
 #[test]
-#[should_panic(expected = "the source can overwrite the destination's write")]
 fn end_of_a_migration_fences_the_source_of_a_crashed_gateway() {
     let cluster = start_tcp_cluster();
     let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
@@ -180,7 +179,6 @@ fn end_of_a_migration_fences_the_source_of_a_crashed_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "the only writer cannot resume")]
 fn end_of_a_migration_keeps_a_suspended_destination() {
     let cluster = start_tcp_cluster();
     let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
@@ -193,6 +191,35 @@ fn end_of_a_migration_keeps_a_suspended_destination() {
     cluster.run(&REVOKE_MIGRATION);
     let is_writable = can_open_writable(&cluster, "gateway-1", "vm/destination");
     assert!(is_writable, "the only writer cannot resume");
+}
+
+#[test]
+fn end_of_a_migration_keeps_a_suspended_source_whose_destination_has_only_read() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    destination.verify_block(1);
+    drop((source, destination));
+    wait_for_release(&cluster);
+    cluster.run(&REVOKE_MIGRATION);
+    assert!(!can_open_writable(&cluster, "gateway-1", "vm/destination"));
+    assert!(can_open_writable(&cluster, "gateway-0", "vm/source"), "the source cannot resume");
+}
+
+#[test]
+fn end_of_a_migration_fences_a_source_that_has_read_after_the_destinations_write() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    destination.verify_block(1);
+    destination.write_block(2);
+    source.verify_block(2);
+    cluster.run(&REVOKE_MIGRATION);
+    let status = cluster.wait_for_status(VOLUME, "has one client", |it| it.attachments.len() == 1);
+    assert!(status.attachments[0].client.contains("destination"), "the source was kept");
+    destination.write_block(3);
 }
 
 #[test]

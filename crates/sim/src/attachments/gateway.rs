@@ -312,9 +312,12 @@ impl GatewayProcess {
         self.requests.expire_requests(IO_TIMEOUT, world.now);
         self.manager
             .set_requests_waiting(self.requests.find_first_waiting_time().is_some(), world.now);
+        self.manager.set_write_waiting(self.requests.has_waiting_write(), world.now);
         while let Some(action) = self.manager.poll_action(world.now) {
             self.perform_action(action, world)?;
         }
+        let can_write = self.manager.can_write();
+        self.edit_requests(|table, sink| table.unblock_requests(can_write, sink, world.now));
         Ok(())
     }
 
@@ -337,7 +340,10 @@ impl GatewayProcess {
                 for socket in self.sockets.values().filter(|socket| socket.is_writable()) {
                     self.check_exclusive_writer(socket, world)?;
                 }
-                self.edit_requests(|table, sink| table.start_forwarding(sink, world.now));
+                let can_write = self.manager.can_write();
+                self.edit_requests(|table, sink| {
+                    table.start_forwarding(can_write, sink, world.now)
+                });
             }
             Action::Release => {
                 self.requests.stop_forwarding();

@@ -73,6 +73,7 @@ pub struct AttachmentManager {
     /// When the next read is due.
     read_time: Option<Duration>,
     has_waiting_requests: bool,
+    has_waiting_write: bool,
     /// Until when the gateway for which the volume was released gets to acquire it.
     handover_deadline: Option<Duration>,
     actions: VecDeque<Action>,
@@ -98,6 +99,7 @@ impl AttachmentManager {
             was_writable: false,
             call: Call::None,
             has_waiting_requests: false,
+            has_waiting_write: false,
             handover_deadline: None,
             actions: VecDeque::new(),
         }
@@ -157,6 +159,20 @@ impl AttachmentManager {
         self.has_waiting_requests = has_waiting_requests;
     }
 
+    /// Tells whether a write is among the waiting requests.
+    pub fn set_write_waiting(&mut self, has_waiting_write: bool, now: Duration) {
+        if has_waiting_write && !self.has_waiting_write && !self.can_write() {
+            self.schedule_read(now);
+        }
+        self.has_waiting_write = has_waiting_write;
+    }
+
+    /// Returns whether an owner may be given writes. It is valid at `Action::StartForwarding`, and
+    /// after `poll_action` has returned `None`.
+    pub fn can_write(&self) -> bool {
+        self.cache.get_record().is_none_or(|record| record.can_forward_writes(&self.gateway))
+    }
+
     /// Reads the volume no later than `time`.
     pub fn schedule_read(&mut self, time: Duration) {
         self.read_time = Some(self.read_time.map_or(time, |earlier| earlier.min(time)));
@@ -192,7 +208,7 @@ impl AttachmentManager {
             Ownership::Acquiring if availability != Availability::Starting => {
                 self.ownership = Ownership::Serving { start_time: now, availability };
                 self.actions.push_back(Action::StartForwarding);
-                if self.connections.is_empty() {
+                if self.connections.is_empty() || (self.has_waiting_write && !self.can_write()) {
                     self.schedule_read(now);
                 }
             }

@@ -252,6 +252,7 @@ impl AttachmentManager {
                 self.connections.forget_recorded_changes(&stored.record.attachments);
             }
             self.connections.writer_changes.apply_changes(attachments);
+            attachments.reset_unused_sockets(&self.gateway);
             attachments.confirm_revocations(&self.gateway);
             for (id, state) in &observation.sockets {
                 if let Some(entry) = attachments.edit_entry(*id) {
@@ -358,6 +359,12 @@ impl AttachmentManager {
         }
         if is_blocked && is_needed && plan == (Plan::Follow { can_request_handover: true }) {
             record.handover_request = Some(self.gateway.clone());
+        }
+        if self.has_waiting_write
+            && is_needed
+            && matches!(plan, Plan::Acquire | Plan::KeepOwnership)
+        {
+            record.note_writing_gateway(&self.gateway);
         }
 
         if plan == Plan::Acquire && is_needed {

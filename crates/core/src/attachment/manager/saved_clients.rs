@@ -86,6 +86,7 @@ impl SavedClients {
             merged.fence_entries(|entry| self.is_reserved_elsewhere && !entry.is_active());
             if self.has_writer_permit {
                 merged.fence_suspended_writers();
+                merged.fence_earlier_writers();
             }
             if !merged.is_shared() {
                 merged.fence_surplus_writers();
