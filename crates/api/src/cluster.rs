@@ -125,6 +125,9 @@ pub struct RebuildCluster {
     /// writes that only they held are given up.
     #[schema(value_type = Vec<String>)]
     pub lost_nodes: Vec<Name>,
+    /// For each volume with divergent histories, the id that its refusal gives for the history to
+    /// keep. The other histories are quarantined.
+    pub kept_generations: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -31,6 +31,19 @@ impl fmt::Display for GenerationId {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("invalid generation id {0:?}: expected 32 hexadecimal digits")]
+pub struct InvalidGenerationId(String);
+
+impl std::str::FromStr for GenerationId {
+    type Err = InvalidGenerationId;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
+        id.map(Self).ok_or_else(|| InvalidGenerationId(text.into()))
+    }
+}
+
 impl fmt::Debug for GenerationId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:08x}", self.0 >> 96)

@@ -2,21 +2,23 @@
 //!
 //! The head is the newest generation that may have been committed. The record gets no seal, so
 //! the next owner must prove a replica current in the usual way, and its epoch is above every
-//! fence. Nothing is written where a node that did not answer could hold a newer generation, or
-//! where the replicas hold divergent branches.
+//! fence. Nothing is written while a node or a disk is missing, since it could hold a newer
+//! generation, or where the replicas hold divergent branches.
 
+mod disks;
 mod head;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
+pub use self::disks::check_former_disks;
 pub(crate) use self::head::list_recent_members;
 use self::head::{Candidate, list_heads};
 use crate::{
     block::Extent,
     continuity::{NodeSurvey, Term},
     counter::{Epoch, Sequence},
-    id::{DiskId, Name, OwnerId, join_names},
-    lineage::{Generation, Position},
+    id::{Name, OwnerId, join_names},
+    lineage::{Generation, GenerationId, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
@@ -39,8 +41,13 @@ pub enum RebuildRefusal {
     )]
     BlankMembers(BTreeSet<Name>),
     #[error(
-        "its histories have diverged: {}; rebuild again, and name the nodes of each other history \
-         with --lost-node to quarantine it", describe_branches(.0)
+        "{} had a replica on another disk, which may hold writes that the others lack; restart each \
+         on that disk and rebuild again, or name it with --lost-node if that disk is gone", join_names(.0)
+    )]
+    MissingDisks(BTreeSet<Name>),
+    #[error(
+        "its histories have diverged: {}; rebuild again with --keep-generation ID to select one and \
+         quarantine the others", describe_branches(.0)
     )]
     DivergentBranches(Vec<DivergentBranch>),
     #[error(
@@ -59,6 +66,7 @@ pub enum RebuildRefusal {
 
 #[derive(Debug, PartialEq)]
 pub struct DivergentBranch {
+    pub generation_id: GenerationId,
     pub generation_number: u64,
     pub acked_sequence: Sequence,
     pub nodes: BTreeSet<Name>,
@@ -68,10 +76,17 @@ pub struct DivergentBranch {
 
 fn describe_branches(branches: &[DivergentBranch]) -> String {
     let descriptions = branches.iter().map(|branch| {
-        let DivergentBranch { generation_number, acked_sequence, nodes, has_replica } = branch;
+        let DivergentBranch {
+            generation_id,
+            generation_number,
+            acked_sequence,
+            nodes,
+            has_replica,
+        } = branch;
         let location = if *has_replica { "on" } else { "that no replica holds, formerly on" };
         format!(
-            "generation {generation_number} with write {acked_sequence} {location} {}",
+            "generation {generation_number} with write {acked_sequence} {location} {} \
+             (id {generation_id})",
             join_names(nodes)
         )
     });
@@ -89,6 +104,8 @@ pub struct RebuildInput<'a> {
     pub absent_nodes: &'a BTreeSet<Name>,
     /// The nodes whose former data the operator has given up.
     pub lost_nodes: &'a BTreeSet<Name>,
+    /// The newest generations of the divergent histories that the operator has selected.
+    pub kept_generations: &'a [GenerationId],
     /// etcd's term when the nodes were asked.
     pub term: Term,
     /// Exceeds the epochs that followed an earlier rebuild, which every replica here may have missed.
@@ -125,39 +142,14 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     Ok(rebuilt)
 }
 
-/// Fails if former members of `rebuilt` answered from other disks, and their former disks may hold a
-/// promotion that has acknowledged writes. `answered_disks` has the present disk of each answered node.
-pub fn check_former_disks(
-    input: &RebuildInput,
-    rebuilt: &VolumeRecord,
-    answered_disks: &BTreeSet<(Name, DiskId)>,
-) -> Result<(), RebuildRefusal> {
-    let entries = input.replicas.iter().flat_map(|details| details.summary.lineage.iter());
-    let members = entries.chain(&rebuilt.head).flat_map(|entry| &entry.members);
-    let disks: HashSet<_> = members.map(|member| (&member.node, member.disk_id)).collect();
-    let mut changed_nodes: BTreeSet<_> = disks.iter().map(|&(node, _)| node.clone()).collect();
-    for (node, disk_id) in disks {
-        if !input.answered_nodes.contains(node) || answered_disks.contains(&(node.clone(), disk_id))
-        {
-            changed_nodes.remove(node);
-        }
-    }
-    let possible_members = &(input.absent_nodes | input.lost_nodes) | &changed_nodes;
-    if possible_members.len() >= rebuilt.min_write_replicas
-        && !changed_nodes.is_subset(input.lost_nodes)
-    {
-        return Err(RebuildRefusal::BlankMembers(&changed_nodes - input.lost_nodes));
-    }
-    Ok(())
-}
-
-/// Returns whether a lost node may have writes that the intact members of `head` lack.
+/// Returns whether a lost node or another history may have writes that the intact members of `head` lack.
 fn may_give_up_writes(input: &RebuildInput, head: Candidate) -> bool {
     let members: BTreeSet<_> = head.entry.members.iter().map(|it| it.node.clone()).collect();
     let intact_members = &members - &list_uncertain_members(input, head);
     let mut nodes = list_involved_nodes(input, head);
     nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
     !(&nodes - &intact_members).is_disjoint(input.lost_nodes)
+        || input.kept_generations.contains(&head.entry.id)
 }
 
 /// Returns whether each write that `head` has acknowledged is on a member that has not restarted, and
@@ -172,6 +164,7 @@ fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRef
     let heads = list_heads(input);
     heads.iter().try_for_each(|&head| check_absent_nodes(input, head))?;
     let describe_branch = |&head: &Candidate<'a>| DivergentBranch {
+        generation_id: head.entry.id,
         generation_number: head.entry.number,
         acked_sequence: find_acked_sequence(input, head).max(head.entry.start_sequence),
         nodes: head.list_nodes(input),
@@ -193,13 +186,10 @@ fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> Seq
 /// owner, whose record names the replacements, a rebuild needs every member. It also needs the history
 /// of a recent member that answered, which may have been promoted.
 fn check_members(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
-    let RebuildInput { absent_nodes, lost_nodes, .. } = *input;
+    let lost_nodes = input.lost_nodes;
     let uncertain_members = list_uncertain_members(input, head);
     if !uncertain_members.is_subset(lost_nodes) {
         return Err(RebuildRefusal::BlankMembers(&uncertain_members - lost_nodes));
-    }
-    if !uncertain_members.is_empty() && !absent_nodes.is_subset(lost_nodes) {
-        return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
     Ok(())
 }
@@ -318,34 +308,13 @@ fn list_involved_nodes(input: &RebuildInput, head: Candidate) -> BTreeSet<Name> 
     involved
 }
 
-/// Fails if a node that did not answer may hold a generation after `head`.
+/// Fails if a node has neither answered nor been given up. Any node may hold a generation after `head`:
+/// the only other trace of a promotion can be on a replica that was rolled back.
 fn check_absent_nodes(input: &RebuildInput, head: Candidate) -> Result<(), RebuildRefusal> {
-    let RebuildInput { record, replicas, answered_nodes, absent_nodes, lost_nodes, .. } = *input;
-    let (involved, recent_members) = (list_involved_nodes(input, head), head.list_recent_members());
-    // Any former member may have kept its replica, and been promoted while the others were down.
-    let absent = &(&(&involved | &head.list_former_members()) - answered_nodes) - lost_nodes;
-    let (has_unknown_members, head) = (head.is_history_truncated(), head.entry);
+    let nodes = &list_involved_nodes(input, head) | &head.list_former_members();
+    let absent = &(&(&nodes - input.answered_nodes) | input.absent_nodes) - input.lost_nodes;
     if !absent.is_empty() {
         return Err(RebuildRefusal::AbsentNodes(absent));
-    }
-    // The promotion of an old replica is only in the lineages of its own history. A generation there
-    // needs `min_write_replicas` members to acknowledge a write. `lost_nodes` count as possible
-    // members, because the operator has not given up the writes that they share with an absent node.
-    // So does a wiped node that `check_members` does not cover.
-    let min_write_replicas =
-        record.map_or(replicas[0].label.min_write_replicas, |record| record.min_write_replicas);
-    let blank_nodes = select_blank_nodes(input, &(&involved - &recent_members));
-    let possible_member_count = (absent_nodes | lost_nodes).union(&blank_nodes).count();
-    // A promotion needs only one. It leaves a fence or a quarantine on the replicas that it reaches.
-    let known_epoch = record.map_or(Epoch::ZERO, |record| record.epoch).max(head.epoch);
-    let may_be_promoted = replicas.iter().any(|ReplicaDetails { fence, summary, .. }| {
-        (fence.epoch > known_epoch && fence.owner_id != OwnerId::NONE)
-            || (summary.is_quarantined && summary.lineage.contains(head))
-    });
-    if (possible_member_count >= min_write_replicas || has_unknown_members || may_be_promoted)
-        && !absent_nodes.is_subset(lost_nodes)
-    {
-        return Err(RebuildRefusal::AbsentNodes(absent_nodes - lost_nodes));
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     continuity::Term,
     counter::Epoch,
     id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
-    lineage::WriteQuorum,
+    lineage::{GenerationId, WriteQuorum},
     message::{AdminRequest, ReplicaDetails},
     rebuild::{RebuildInput, RebuildRefusal, check_former_disks, rebuild_record},
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
@@ -25,11 +25,13 @@ pub struct FleetSurvey {
     pub replicas: BTreeMap<VolumeId, Vec<ReplicaDetails>>,
     pub answered_nodes: BTreeSet<Name>,
     /// The disks on which `answered_nodes` run.
-    pub answered_disks: BTreeSet<(Name, DiskId)>,
+    pub answered_disks: BTreeMap<Name, DiskId>,
     /// Includes the removed nodes: a restored etcd may have missed their return with a new disk.
     pub absent_nodes: BTreeSet<Name>,
     /// The nodes that the operator has named for this rebuild.
     pub lost_nodes: BTreeSet<Name>,
+    /// See `RebuildInput::kept_generations`.
+    pub kept_generations: Vec<GenerationId>,
     /// See `RebuildInput::min_epoch`.
     pub min_epoch: Epoch,
     /// etcd's term before the first node was asked.
@@ -102,7 +104,7 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
 fn is_partly_deleted(survey: &FleetSurvey, replicas: &[ReplicaDetails]) -> bool {
     let entries = replicas.iter().filter_map(|details| details.summary.lineage.get_last());
     entries.max_by_key(|entry| entry.number).iter().flat_map(|entry| &entry.members).any(|member| {
-        survey.answered_disks.contains(&(member.node.clone(), member.disk_id))
+        survey.answered_disks.get(&member.node) == Some(&member.disk_id)
             && replicas.iter().all(|details| details.member.node != member.node)
     })
 }
@@ -125,6 +127,7 @@ fn derive_record(
         answered_nodes: &survey.answered_nodes,
         absent_nodes: &survey.absent_nodes,
         lost_nodes: &survey.lost_nodes,
+        kept_generations: &survey.kept_generations,
         term: survey.term,
         min_epoch: survey.min_epoch,
     };
@@ -250,6 +253,7 @@ mod tests {
             answered_disks,
             absent_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
+            kept_generations: Vec::new(),
             min_epoch: Epoch::ZERO,
             term: Term::default(),
         }
@@ -358,24 +362,43 @@ mod tests {
         assert_eq!(list_names(&survey)[1], "volume-0.0000000000000abc");
     }
 
-    /// Known issue: a rebuild takes quarantines only from the replicas that it finds.
+    /// Assigns a fourth node, which answers from `DiskId(7)` without a replica.
+    fn build_survey_with_blank_node() -> (FleetSurvey, Name) {
+        let (mut survey, node) = (build_survey(), "node-3-0".parse::<Name>().unwrap());
+        edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
+        survey.records[0].record.assignments.push(Assignment::new(node.clone()));
+        survey.answered_nodes.insert(node.clone());
+        survey.answered_disks.insert(node.clone(), DiskId(7));
+        (survey, node)
+    }
+
+    fn assert_disk_is_awaited(mut survey: FleetSurvey, node: Name) {
+        let expected = RebuildRefusal::MissingDisks([node.clone()].into()).to_string();
+        assert_eq!(plan_rebuild(&survey).0[0].result, Err(expected));
+        survey.lost_nodes.insert(node);
+        assert!(plan_rebuild(&survey).0[0].result.is_ok());
+    }
+
     #[test]
-    #[should_panic(expected = "the rebuild has ended the quarantine")]
     fn recorded_quarantine_of_an_unmounted_disk_survives_a_rebuild() {
-        let mut survey = build_survey();
-        let node: Name = "node-3-0".parse().unwrap();
-        let details = &mut edit_replicas(&mut survey)[0];
-        details.fence.epoch = Epoch(7);
-        let branch = Branch::from_summary(node.clone(), &details.summary);
-        let record = &mut survey.records[0].record;
-        record.assignments.push(Assignment::new(node.clone()));
-        record.quarantined.push(branch.clone());
-        survey.answered_nodes.insert(node);
+        let (mut survey, node) = build_survey_with_blank_node();
+        let branch = Branch::from_summary(node.clone(), &edit_replicas(&mut survey)[0].summary);
+        survey.records[0].record.quarantined.push(branch.clone());
         let step = plan_rebuild(&survey).0.remove(0);
         assert_eq!(
             step.write.unwrap().1.quarantined,
             [branch],
             "the rebuild has ended the quarantine"
         );
+        assert_disk_is_awaited(survey, node);
+    }
+
+    #[test]
+    fn rebuild_waits_for_the_unmounted_disk_of_a_recorded_resync_target() {
+        let (mut survey, node) = build_survey_with_blank_node();
+        survey.records[0].record.assignments[3].target_disk_id = Some(DiskId(7));
+        assert!(plan_rebuild(&survey).0[0].result.is_ok());
+        survey.records[0].record.assignments[3].target_disk_id = Some(DiskId(8));
+        assert_disk_is_awaited(survey, node);
     }
 }

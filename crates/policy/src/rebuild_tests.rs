@@ -39,6 +39,7 @@ fn rebuild_with_absent_nodes(
         answered_nodes,
         absent_nodes: &parse_names(absent_nodes),
         lost_nodes: &parse_names(lost_nodes),
+        kept_generations: &[],
         term: Term::default(),
         min_epoch: Default::default(),
     })
@@ -86,12 +87,12 @@ fn absent_nodes_that_could_hold_a_disjoint_generation_block_the_rebuild() {
     let rows: [(usize, [&[&str]; 3]); 9] = [
         (1, [&[], &[], &[]]),
         (1, [&[d], &[], &[d]]),
-        (2, [&[d], &[], &[]]),
+        (2, [&[d], &[], &[d]]),
         (2, [&[d, e], &[], &[d, e]]),
         (2, [&[d, e], &[d], &[e]]),
         (2, [&[e], &[d], &[e]]),
         (2, [&[d, e], &[d, e], &[]]),
-        (3, [&[d, e], &[], &[]]),
+        (3, [&[d, e], &[], &[d, e]]),
         (3, [&[d, e, f], &[], &[d, e, f]]),
     ];
     for row @ (min_write_replicas, [absent_nodes, lost_nodes, expected_nodes]) in rows {
@@ -108,10 +109,13 @@ fn absent_nodes_that_could_hold_a_disjoint_generation_block_the_rebuild() {
 #[test]
 fn any_blank_member_may_have_shared_later_writes_with_any_absent_node() {
     let (_, mut replicas) = build_replicas();
-    assert!(rebuild_with_absent_nodes(&replicas, &["node-3-0"], &[]).is_ok());
+    assert!(rebuild_from_replicas(&replicas, &[]).is_ok());
     replicas[0].summary = ReplicaSummary::default();
     let rebuild = |lost_nodes| rebuild_with_absent_nodes(&replicas, &["node-3-0"], lost_nodes);
-    assert_eq!(rebuild(&[]), Err(RebuildRefusal::BlankMembers(parse_names(&["node-0-0"]))));
+    assert_eq!(
+        rebuild(&["node-3-0"]),
+        Err(RebuildRefusal::BlankMembers(parse_names(&["node-0-0"])))
+    );
     assert_eq!(
         rebuild(&["node-0-0"]),
         Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
@@ -174,7 +178,10 @@ fn prepared_entry_does_not_exempt_a_blank_member_of_its_parent() {
     replicas[2].summary = ReplicaSummary::default();
     replicas.iter_mut().for_each(|details| details.fence.owner_id = OwnerId::NONE);
     let rebuild = |lost_nodes| rebuild_with_absent_nodes(&replicas, &["node-3-0"], lost_nodes);
-    assert_eq!(rebuild(&[]), Err(RebuildRefusal::BlankMembers(parse_names(&["node-2-0"]))));
+    assert_eq!(
+        rebuild(&["node-3-0"]),
+        Err(RebuildRefusal::BlankMembers(parse_names(&["node-2-0"])))
+    );
     assert_eq!(
         rebuild(&["node-2-0"]),
         Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
@@ -318,6 +325,7 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
         answered_nodes: nodes,
         absent_nodes: &BTreeSet::new(),
         lost_nodes: nodes,
+        kept_generations: &[],
         term: Term::default(),
         min_epoch: Default::default(),
     };
@@ -339,6 +347,7 @@ fn restored_head_that_no_replica_holds_is_kept_only_if_it_has_a_known_write() {
             answered_nodes: nodes,
             absent_nodes: &BTreeSet::new(),
             lost_nodes: nodes,
+            kept_generations: &[],
             term: Term::default(),
             min_epoch: Default::default(),
         };
@@ -352,7 +361,7 @@ fn wiped_former_member_blocks_the_rebuild_until_it_is_declared_lost() {
     let (first, mut replicas) = build_replicas();
     let child = build_child(&first, Sequence(7), 0..2).unwrap();
     replicas[..2].iter_mut().for_each(|it| it.summary.lineage.append_generation(child.clone()));
-    assert!(rebuild_with_absent_nodes(&replicas, &["node-3-0"], &[]).is_ok());
+    assert!(rebuild_from_replicas(&replicas, &[]).is_ok());
     replicas[2].summary = ReplicaSummary::default();
     let expected = Err(RebuildRefusal::BlankMembers(parse_names(&["node-2-0"])));
     assert_eq!(rebuild_from_replicas(&replicas, &[]), expected);
@@ -379,6 +388,7 @@ fn refusal_does_not_locate_a_history_on_nodes_that_lack_it() {
         answered_nodes: &replicas.iter().map(|details| details.member.node.clone()).collect(),
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &BTreeSet::new(),
+        kept_generations: &[],
         term: Term::default(),
         min_epoch: Default::default(),
     };

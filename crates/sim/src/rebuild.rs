@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use mirrorvol_core::{
     counter::Epoch,
     id::VolumeId,
+    lineage::GenerationId,
     message::AdminRequest,
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
     record::VolumeRecord,
@@ -19,6 +20,15 @@ use crate::{
 impl<S: Store> Cluster<S> {
     /// Returns what a rebuild derives while every node runs, if the operator gives up `lost_nodes`.
     pub fn derive_record(&self, lost_nodes: &[NodeIndex]) -> Result<VolumeRecord, RebuildRefusal> {
+        self.derive_selected_record(lost_nodes, &[])
+    }
+
+    /// Like `derive_record`, if the operator also selects `kept_generations`.
+    pub fn derive_selected_record(
+        &self,
+        lost_nodes: &[NodeIndex],
+        kept_generations: &[GenerationId],
+    ) -> Result<VolumeRecord, RebuildRefusal> {
         let nodes = 0..self.get_node_count();
         let describe_replica = |node| {
             self.get_node(node).expect("the node is running").describe_replica(VolumeId(0)).ok()
@@ -29,6 +39,7 @@ impl<S: Store> Cluster<S> {
             answered_nodes: &nodes.map(get_node_name).collect(),
             absent_nodes: &BTreeSet::new(),
             lost_nodes: &lost_nodes.iter().copied().map(get_node_name).collect(),
+            kept_generations,
             term: self.continuity.terms.last,
             min_epoch: Default::default(),
         })

@@ -14,6 +14,7 @@ use mirrorvol_api::{
 use mirrorvol_core::{
     counter::Epoch,
     id::Name,
+    lineage::GenerationId,
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
 };
@@ -80,6 +81,10 @@ async fn rebuild_cluster(
         let message = "is_restored and is_not_restored are both true: set at most one";
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
+    let ids = request.kept_generations.iter().map(|id| id.parse::<GenerationId>());
+    let kept_generations = (ids.collect::<Result<Vec<_>, _>>()).map_err(|error| {
+        Failure::new(ErrorCode::InvalidRequest, format!("kept_generations: {error}"))
+    })?;
     let _allocation_guard = context.allocation_lock.lock().await;
     if request.is_not_restored && !request.is_dry_run {
         context.metadata.skip_node_checks().await?;
@@ -90,7 +95,9 @@ async fn rebuild_cluster(
     }
     let mut rebuilt = Vec::new();
     for _ in 0..MAX_REBUILD_ATTEMPTS {
-        if let Some(report) = attempt_rebuild(&context, &request, &mut rebuilt).await? {
+        if let Some(report) =
+            attempt_rebuild(&context, &request, &kept_generations, &mut rebuilt).await?
+        {
             return Ok(Json(report));
         }
     }
@@ -103,11 +110,13 @@ async fn rebuild_cluster(
 async fn attempt_rebuild(
     context: &Context,
     request: &RebuildCluster,
+    kept_generations: &[GenerationId],
     rebuilt: &mut Vec<RebuildOutcome>,
 ) -> Result<Option<RebuildReport>, Failure> {
     let change_count = context.metadata.get_change_count();
     let mut survey = survey_fleet(context, request.lost_nodes.clone()).await?;
     survey.is_outdated |= request.is_restored;
+    survey.kept_generations.extend(kept_generations);
     if survey.answered_nodes.is_empty() {
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));
@@ -166,9 +175,10 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         records: records.into_iter().map(StoredRecord::from).collect(),
         replicas: BTreeMap::new(),
         answered_nodes: BTreeSet::new(),
-        answered_disks: BTreeSet::new(),
+        answered_disks: BTreeMap::new(),
         absent_nodes: BTreeSet::new(),
         lost_nodes: lost_nodes.into_iter().collect(),
+        kept_generations: Vec::new(),
         min_epoch: Epoch(rebuild_ms.saturating_mul(EPOCHS_PER_MILLISECOND)),
         term,
     };
@@ -187,7 +197,7 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
             survey.absent_nodes.insert(node);
             continue;
         };
-        survey.answered_disks.insert((node.clone(), disk_id));
+        survey.answered_disks.insert(node.clone(), disk_id);
         survey.answered_nodes.insert(node);
         known_nodes.extend(node_names);
         for details in replicas {

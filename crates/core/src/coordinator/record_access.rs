@@ -471,6 +471,8 @@ impl RecordAccess {
     ) -> Result<Option<RecordUpdate>, RolledBack> {
         let (ours, theirs) = (&self.stored.record, &stored.record);
         let is_owner = theirs.owner.as_ref() == Some(&context.owner);
+        let is_marked_in_epoch = theirs.epoch == ours.epoch
+            && matches!(theirs.report.availability, Availability::MetadataOutdated { .. });
         let end_ownership = |reason| Ok(Some(RecordUpdate::OwnershipEnded(reason)));
         let update = match &self.phase {
             Phase::Closed => return Ok(None),
@@ -481,13 +483,7 @@ impl RecordAccess {
                 Some(RecordUpdate::Acquired)
             }
             // The epoch is unchanged, so the outdated mark, not another owner, ends the takeover.
-            Phase::Acquiring
-                if theirs.epoch == ours.epoch
-                    && matches!(
-                        theirs.report.availability,
-                        Availability::MetadataOutdated { .. }
-                    ) =>
-            {
+            Phase::Acquiring if is_marked_in_epoch => {
                 return end_ownership(CloseReason::MetadataOutdated);
             }
             Phase::Acquiring
@@ -505,6 +501,8 @@ impl RecordAccess {
                 let reason = if is_fenced { CloseReason::Fenced } else { reason.clone() };
                 Some(RecordUpdate::OwnershipEnded(reason))
             }
+            // A rebuild has refused the record. It admits no successor, like any other restored one.
+            _ if is_marked_in_epoch => return Err(RolledBack),
             _ if !is_owner || theirs.epoch > ours.epoch => {
                 return end_ownership(CloseReason::Fenced);
             }

@@ -92,10 +92,6 @@ impl<'a> Candidate<'a> {
         nodes.into_iter().cloned().collect()
     }
 
-    pub fn is_history_truncated(&self) -> bool {
-        self.history.and_then(Lineage::get_first).is_some_and(|first| first.number > 1)
-    }
-
     /// Returns whether only the record names the entry, and the operator has given up its members.
     fn is_erased(&self, input: &RebuildInput<'a>) -> bool {
         self.iterate_holders(input).next().is_none()
@@ -119,6 +115,8 @@ pub fn list_recent_members(head: &Generation, history: Option<&Lineage>) -> BTre
 /// Returns the newest generation of each branch that neither an owner nor the operator has rejected.
 pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     let mut tips = list_tips(input);
+    let find_head = |tip: &Candidate<'a>| find_prepared_child(input, tip.entry.id).unwrap_or(*tip);
+    reject_tips(&mut tips, |tip| !input.kept_generations.contains(&find_head(tip).entry.id));
     reject_tips(&mut tips, |tip| tip.is_erased(input));
     // A quarantine does not show that a promotion was replaced. It may precede the promotion, or
     // come from an owner whose record a restore has erased.
@@ -138,7 +136,7 @@ pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     if tips.is_empty() {
         return Vec::from_iter(find_prepared_child(input, GenerationId::NONE));
     }
-    tips.iter().map(|tip| find_prepared_child(input, tip.entry.id).unwrap_or(*tip)).collect()
+    tips.iter().map(find_head).collect()
 }
 
 /// Removes the tips for which `is_rejected` holds, unless it holds for all.

@@ -51,6 +51,9 @@ pub enum ClusterCommand {
         /// Give up the data that this node held, and any write that only it had. May be repeated
         #[arg(long = "lost-node", value_name = "NODE")]
         lost_nodes: Vec<Name>,
+        /// Keep this one of a volume's divergent histories, and quarantine the others. May be repeated
+        #[arg(long = "keep-generation", value_name = "ID")]
+        kept_generations: Vec<String>,
     },
 }
 
@@ -68,12 +71,13 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
                 .await?;
             context.print_result(&events, |events| render_events(events))
         }
-        ClusterCommand::Rebuild { yes, restored, not_restored, lost_nodes } => {
+        ClusterCommand::Rebuild { yes, restored, not_restored, lost_nodes, kept_generations } => {
             let request = RebuildCluster {
                 is_dry_run: !yes,
                 is_restored: restored,
                 is_not_restored: not_restored,
                 lost_nodes,
+                kept_generations,
             };
             let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
             context.print_result(&report, |report| render_rebuild(report, yes))?;

@@ -358,8 +358,7 @@ fn stale_replica_and_two_blank_ones_are_served_only_after_a_promotion() {
 }
 
 /// The old branch has the higher epoch, since the promotion followed a restore.
-#[test]
-fn rebuild_does_not_revert_a_promotion() {
+fn lose_metadata_beside_divergent_promotion() -> TestCluster {
     let cluster = TestCluster::start_with_single_writer_volume();
     cluster.fill_regions(&[(0, 1)]);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
@@ -378,6 +377,25 @@ fn rebuild_does_not_revert_a_promotion() {
     wait_for_detection(&cluster, 3);
     cluster.assert_refused(&REBUILD, "refused 1 volume");
     assert_not_served(&cluster);
+    cluster
+}
+
+#[test]
+fn kept_generation_selects_a_history_whose_node_is_named_as_lost() {
+    let cluster = lose_metadata_beside_divergent_promotion();
+    let command = [&REBUILD[..], &["--lost-node", NODE_C, "--keep-generation"]].concat();
+    cluster.assert_refused(&[&command[..], &["7"]].concat(), "invalid generation id");
+    let review = cluster.build_command(&["cluster", "rebuild", "--json"]).output().unwrap().stdout;
+    let review = String::from_utf8(review).unwrap();
+    let (_, suffix) = review.split_once(&format!("on {NODE_C} (id ")).expect(&review);
+    cluster.run(&[&command[..], &[suffix.split_once(')').unwrap().0]].concat());
+    cluster.assert_volume_content(&build_content(&[(0, 1), (1, 3)]));
+    cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
+}
+
+#[test]
+fn rebuild_does_not_revert_a_promotion() {
+    let cluster = lose_metadata_beside_divergent_promotion();
     cluster.run(&[&REBUILD[..], &["--lost-node", NODE_A, "--lost-node", NODE_B]].concat());
     cluster.assert_volume_content(&build_content(&[(0, 1), (1, 3)]));
     cluster.wait_for_quarantine(&[NODE_A, NODE_B]);

@@ -135,6 +135,24 @@ fn owner_of_a_refused_volume_does_not_mark_the_cluster_again() {
 }
 
 #[test]
+fn guest_continues_after_a_rebuild_refuses_its_restored_record() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    cluster.stop(&[NODE_C]);
+    disk.write(get_region(0));
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    replace_etcd(&cluster, Some(&backup));
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B]);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    write_across_floor_update(&disk);
+    cluster.start_processes(&[NODE_C]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    cluster.run(&REBUILD);
+    disk.write(get_region(1));
+    disk.verify_writes();
+}
+
+#[test]
 fn rebuild_supersedes_one_whose_clock_was_ahead() {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.write_detached(get_region(0));

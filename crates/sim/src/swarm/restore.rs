@@ -319,7 +319,7 @@ impl Run {
         let view = self.registry.read_view(&self.simulation);
         let cluster = &self.simulation.cluster;
         let (mut answered_nodes, mut absent_nodes) = (BTreeSet::new(), BTreeSet::new());
-        let mut answered_disks = BTreeSet::new();
+        let mut answered_disks = BTreeMap::new();
         let mut replicas: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for index in 0..cluster.get_node_count() {
             let name = get_node_name(index);
@@ -334,7 +334,7 @@ impl Run {
                 }
             }
             if let Some(node) = node {
-                answered_disks.insert((name.clone(), node.get_store().get_disk_id()));
+                answered_disks.insert(name.clone(), node.get_store().get_disk_id());
                 answered_nodes.insert(name);
             } else if view.nodes[&name].is_removed {
                 // The operator repeats each removal that still applies with `--lost-node`.
@@ -351,6 +351,7 @@ impl Run {
             answered_disks,
             absent_nodes,
             lost_nodes,
+            kept_generations: Vec::new(),
             min_epoch: Default::default(),
             term: cluster.continuity.terms.last,
         }

@@ -1,6 +1,9 @@
 //! What owners and rebuilds may conclude from a restored record.
 
-use mirrorvol_core::{coordinator::CoordinatorConfig, message::OwnerRequest, record::Assignment};
+use mirrorvol_core::{
+    coordinator::CoordinatorConfig, message::OwnerRequest, rebuild::RebuildRefusal,
+    record::Assignment,
+};
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     naming::get_node_name,
@@ -96,9 +99,8 @@ fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit(
     assert_eq!(script.get_stored_stamp(A, BLOCKS[0]), stamp);
 }
 
-/// Known issue: only naming A as lost gives up the record's head, and that gives up A's promotion too.
+/// Only naming A as lost gives up the record's head, and that alone would give up A's promotion too.
 #[test]
-#[should_panic(expected = "no set of lost nodes selects the last promotion")]
 fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
     let mut script = Script::start(1);
     script.release_writer();
@@ -124,10 +126,11 @@ fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
     let expected = script.get_record().head.clone();
     script.start_nodes(&[B, C]);
     script.simulation.cluster.restore_record(0, second_backup);
-    let is_selectable = (0..8).any(|node_mask| {
-        let lost_nodes =
-            Vec::from_iter([A, B, C].into_iter().filter(|node| node_mask >> node & 1 == 1));
-        script.simulation.cluster.derive_record(&lost_nodes).is_ok_and(|it| it.head == expected)
-    });
-    assert!(is_selectable, "no set of lost nodes selects the last promotion");
+    let cluster = &script.simulation.cluster;
+    let Err(RebuildRefusal::DivergentBranches(branches)) = cluster.derive_record(&[B]) else {
+        panic!("the rebuild must refuse the divergent histories");
+    };
+    let branch = branches.iter().find(|it| it.has_replica && it.nodes.contains(&get_node_name(A)));
+    let rebuilt = cluster.derive_selected_record(&[B], &[branch.unwrap().generation_id]).unwrap();
+    assert_eq!(rebuilt.head, expected);
 }

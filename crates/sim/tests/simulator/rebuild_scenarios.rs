@@ -1,6 +1,6 @@
 //! The head that `cluster rebuild` selects beside a quarantined promotion, and the fences that it sends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     block::Extent,
@@ -21,6 +21,8 @@ use mirrorvol_sim::{
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
 
+const E: NodeIndex = 4;
+
 fn derive_record(
     script: &Script,
     lost_nodes: &[NodeIndex],
@@ -33,6 +35,7 @@ fn derive_record(
         answered_nodes: &[A, B, C].map(get_node_name).into(),
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &lost_nodes.iter().copied().map(get_node_name).collect(),
+        kept_generations: &[],
         term: cluster.continuity.terms.last,
         min_epoch: Default::default(),
     })
@@ -51,6 +54,7 @@ fn derive_lost_record(
         answered_nodes: &nodes.map(get_node_name).into(),
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &BTreeSet::new(),
+        kept_generations: &[],
         term: cluster.continuity.terms.last,
         min_epoch: Default::default(),
     })
@@ -212,7 +216,6 @@ fn copy_with_a_higher_epoch_than_a_rebuilt_promotion_is_quarantined() {
 /// A fails before it has prepared the generation that adds D and E, so no lineage of A, B or C names them.
 #[test]
 fn rebuild_waits_for_replacements_that_continued_without_their_source() {
-    const E: NodeIndex = 4;
     let mut script = Script::start_with(1, 2, 5);
     script.write_block(BLOCKS[0]);
     script.cut_power(&[B, C]);
@@ -317,10 +320,12 @@ fn owner_with_an_unsettled_commit_serves_until_the_rebuild() {
     assert_eq!([A, B, C].map(|node| script.get_stored_stamp(node, BLOCKS[1])), [stamp; 3]);
 }
 
-/// C leaves the volume, is promoted, and writes with E. Then it gets `fault`, and E stays down. Returns
-/// the result of a rebuild into an empty metadata store.
-fn rebuild_after_loss_of_promoted_replica(fault: Fault) -> Result<String, String> {
-    const E: NodeIndex = 4;
+/// C leaves the volume, is promoted, and writes with E. After `faults`, only `running_nodes` answer.
+/// Returns the result of a rebuild into an empty metadata store.
+fn rebuild_after_loss_of_promoted_replica(
+    faults: Vec<Fault>,
+    running_nodes: &[NodeIndex],
+) -> Result<String, String> {
     let mut script = Script::start_with(1, 2, 5);
     script.inject_fault(Fault::BackUpDisk(C));
     script.cut_power(&[C]);
@@ -333,11 +338,12 @@ fn rebuild_after_loss_of_promoted_replica(fault: Fault) -> Result<String, String
     script.assign_node(E);
     script.write_block(BLOCKS[0]);
     script.crash_writer();
-    script.inject_fault(fault);
-    script.start_nodes(&[A, B, C, D]);
+    faults.into_iter().for_each(|fault| script.inject_fault(fault));
+    script.start_nodes(running_nodes);
 
     let cluster = &script.simulation.cluster;
-    let nodes = [A, B, C, D].map(|index| (get_node_name(index), cluster.get_node(index).unwrap()));
+    let get_node = |&index| (get_node_name(index), cluster.get_node(index).unwrap());
+    let nodes = Vec::from_iter(running_nodes.iter().map(get_node));
     let replicas = nodes.iter().filter_map(|(_, node)| node.describe_replica(VolumeId(0)).ok());
     let disks = nodes.iter().map(|(name, node)| (name.clone(), node.get_store().get_disk_id()));
     let survey = FleetSurvey {
@@ -346,8 +352,9 @@ fn rebuild_after_loss_of_promoted_replica(fault: Fault) -> Result<String, String
         replicas: [(VolumeId(0), replicas.collect())].into(),
         answered_nodes: nodes.iter().map(|(name, _)| name.clone()).collect(),
         answered_disks: disks.collect(),
-        absent_nodes: [get_node_name(E)].into(),
+        absent_nodes: (A..=E).filter(|it| !running_nodes.contains(it)).map(get_node_name).collect(),
         lost_nodes: BTreeSet::new(),
+        kept_generations: Vec::new(),
         min_epoch: Default::default(),
         term: cluster.continuity.terms.last,
     };
@@ -356,24 +363,23 @@ fn rebuild_after_loss_of_promoted_replica(fault: Fault) -> Result<String, String
 
 #[test]
 fn rebuild_counts_a_former_member_on_a_new_disk_as_a_possible_member() {
-    let result = rebuild_after_loss_of_promoted_replica(Fault::WipeDisk(C));
+    let faults = vec![Fault::WipeDisk(C), Fault::WipeDisk(E)];
+    let result = rebuild_after_loss_of_promoted_replica(faults, &[A, B, C, D, E]);
     assert!(
-        result.as_ref().is_err_and(|cause| cause.starts_with("c have no intact")),
+        result.as_ref().is_err_and(|cause| cause.starts_with("c had a replica on another disk")),
         "{result:?}"
     );
 }
 
-/// Known issue: only E has a trace of the promotion, and one absent node does not stop a rebuild.
+/// Only E has a trace of the promotion.
 #[test]
-#[should_panic(expected = "the rebuild reverts the promotion")]
 fn rebuild_waits_for_the_replacement_of_a_promoted_replica_that_was_rolled_back() {
-    let result = rebuild_after_loss_of_promoted_replica(Fault::RestoreDisk(C));
+    let result = rebuild_after_loss_of_promoted_replica(vec![Fault::RestoreDisk(C)], &[A, B, C, D]);
     assert!(result.is_err(), "the rebuild reverts the promotion");
 }
 
-/// Known issue: the marked record has a later version and no owner, so the running owner ends.
+/// The marked record has the owner's epoch, a later version and no owner.
 #[test]
-#[should_panic(expected = "the refusal has ended the running owner")]
 fn owner_keeps_serving_after_a_rebuild_refuses_its_restored_record() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
@@ -388,12 +394,13 @@ fn owner_keeps_serving_after_a_rebuild_refuses_its_restored_record() {
         records: vec![backup],
         replicas: [(VolumeId(0), [A, B].map(|node| describe_replica(node).unwrap()).into())].into(),
         answered_nodes: [A, B].map(get_node_name).into(),
-        answered_disks: BTreeSet::from(
+        answered_disks: BTreeMap::from(
             [A, B]
                 .map(|node| (get_node_name(node), describe_replica(node).unwrap().member.disk_id)),
         ),
         absent_nodes: [get_node_name(C)].into(),
         lost_nodes: BTreeSet::new(),
+        kept_generations: Vec::new(),
         min_epoch: Default::default(),
         term: cluster.continuity.terms.last,
     };

@@ -486,6 +486,7 @@ fn single_migrated_member_serves_nothing_after_a_loss_of_the_metadata() {
         answered_nodes: &[A, B, C].map(get_node_name).into(),
         absent_nodes: &Default::default(),
         lost_nodes: &Default::default(),
+        kept_generations: &[],
         term: cluster.continuity.terms.last,
         min_epoch: Epoch::ZERO,
     });

@@ -202,6 +202,7 @@ fn snapshot_stays_intact_in_a_rebuild_past_the_retained_generations() {
     });
     let input = RebuildInput {
         min_epoch: Default::default(),
+        kept_generations: &[],
         term: Default::default(),
         record: None,
         replicas: &replicas,
@@ -313,6 +314,7 @@ fn rebuild_treats_a_snapshot_of_format_2_as_damaged_by_a_promotion() {
         let node = script.simulation.cluster.get_node(C).unwrap();
         let rebuilt = rebuild_record(&RebuildInput {
             min_epoch: Default::default(),
+            kept_generations: &[],
             term: Default::default(),
             record: None,
             replicas: &[node.describe_replica(volume).unwrap()],
