@@ -24,13 +24,13 @@ Only a changed premise escapes this:
 | Under `majority`, make flushes wait for every member | Three disks have to revert instead of two. A guest that flushes then has the quorum `all`, which it can already choose, and nothing changes for `all`. Not built |
 | Refuse I/O after every power loss | The operator has no evidence either, and would confirm both runs |
 
-**Fix, for the same gateway:** Before each reply, a gateway writes the acknowledged position to a table beside its socket, without a sync. It copies the table to its `state_dir` once a second. Its next takeover uses that position as a floor, if the head descends from that generation without a promotion or a rebuild, and publishes it. The first version kept it across a rebuild, and a seed then refused a volume whose writes `--lost-node` had given up. This also works after the controller has committed a generation on the rolled-back members, since sequences continue across generations. Until a client opens the volume there, its status is `healthy`. Only `volume force-promote` ends the refusal.
+**Fix, for the same gateway:** Before each reply, a gateway writes the acknowledged position to a table beside its socket, without a sync. It copies the table to its `state_dir` once a second. Its next takeover uses that position as a floor, if the head descends from that generation without a promotion or a rebuild, and publishes it. The first version kept it across a rebuild, and a seed then refused a volume whose writes `--lost-node` had given up. This also works after the controller has committed a generation on the rolled-back members, since sequences continue across generations. Only `volume force-promote` ends the refusal.
 
-**What remains:** The client moves to another gateway; or the host restarts, or has no `nbd_socket`, and the write is from about the last second; or other writes pass the lost sequence first. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
+Two later fixes cover [another owner's writes](masked-saved-floor.md) and [a client that moves](saved-floor-unknown-to-other-gateways.md).
 
-A model that tested the fix showed the last case with a `snapshot create` before the gateway's restart (`gateway_refuses_the_rollback_after_another_owner_has_written`, an expected failure). The lineage still shows the loss, since the next owner's generation starts below the saved floor. Refusing on that was not built for lack of time. It also needs a way to tell a controller's writes from a guest's: otherwise it stops a guest that migrates back long after the loss.
+**What remains:** The client moves while the former gateway is down or cannot reach etcd; or its host restarts, or has no `nbd_socket`, and the write is from about the last second. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
 
-**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_that_stored_a_write_is_detected` uses another gateway, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
+**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_that_stored_a_write_is_detected` uses another gateway while the first is down, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
 
 **Cost:** One `pwrite` of 64 bytes, under a lock that all shards share, for each batch of acknowledged writes, and one synced file a second on a busy gateway.
 

@@ -25,5 +25,6 @@ pub mod proof;
 pub mod rebuild;
 pub mod record;
 pub mod replica;
+pub mod saved_floor;
 pub mod snapshot;
 pub mod store;

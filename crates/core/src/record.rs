@@ -304,6 +304,10 @@ pub struct VolumeRecord {
     /// The epoch of the newest forced generation, or 0.
     pub last_forced_epoch: Epoch,
     pub floor: Floor,
+    /// Positions that ended owners had acknowledged. Gateways add them, and an owner removes those
+    /// that are `FloorVerdict::Obsolete`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub saved_floors: Vec<Position>,
     /// An etcd term in which this record was known not to come from a restored copy.
     #[serde(default)]
     pub confirmed_term: Term,
@@ -377,6 +381,7 @@ impl VolumeRecord {
             head: None,
             last_forced_epoch: Epoch::ZERO,
             floor: Floor::default(),
+            saved_floors: Vec::new(),
             confirmed_term: Term::default(),
             min_takeover_position: None,
             successor_sequences: BTreeMap::new(),

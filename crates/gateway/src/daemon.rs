@@ -16,7 +16,10 @@ use mirrorvol_wire::{
 };
 use prometheus_client::registry::Registry;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{
+    sync::CancellationToken,
+    task::{TaskTracker, task_tracker::TaskTrackerToken},
+};
 
 use crate::{
     Config,
@@ -78,7 +81,8 @@ pub struct Gateway {
     pub socket_directory: SocketDirectory,
     pub state_directory: StateDirectory,
     pub snapshot_bindings: SnapshotBindings,
-    /// Closed and empty once the sockets of the attachments that existed at the start are listening.
+    /// Closed and empty once the sockets of the attachments that existed at the start are listening,
+    /// and the first attempt to publish the saved floors has ended.
     pub initial_reads: TaskTracker,
     /// The connections and volumes. They end after `shutdown` is cancelled.
     pub tasks: TaskTracker,
@@ -116,6 +120,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
     services.spawn(gateway.saved_floors.clone().copy_periodically());
+    services.spawn(gateway.clone().publish_saved_floors(gateway.initial_reads.token()));
     services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
     services.spawn(maintain_bindings(gateway.clone()));
@@ -226,6 +231,12 @@ impl Gateway {
         } else {
             Ok(())
         }
+    }
+
+    /// Delays readiness, so that no other gateway starts to serve old data once this one is ready.
+    async fn publish_saved_floors(self: Arc<Self>, _initial_read: TaskTrackerToken) {
+        self.registration.wait_until_registered().await;
+        self.owners.publish_saved_floors().await;
     }
 
     /// The attachments' sockets exist only once the gateway has read them from etcd.

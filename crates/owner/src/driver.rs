@@ -15,6 +15,7 @@ use std::{
 use mirrorvol_core::{
     continuity::{is_record_rolled_back, needs_continuity},
     coordinator::{Action, CloseReason, Coordinator},
+    counter::Epoch,
     id::{Name, OwnerId},
     lineage::Position,
     record::{Availability, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
@@ -49,7 +50,7 @@ pub type Drivers = RwLock<HashMap<OwnerId, Arc<Driver>>>;
 
 pub struct Driver {
     pool: Arc<PoolState>,
-    name: Name,
+    pub name: Name,
     state: Mutex<DriverState>,
     /// A second report could arrive after the rebuild, and would undo it.
     rollback_report: Once,
@@ -61,8 +62,8 @@ pub struct DriverState {
     pub requests: Requests,
     owner_kind: OwnerKind,
     close_reason: Option<CloseReason>,
-    /// The last position that this owner has given to `SavedFloors`.
-    saved_floor: Option<Position>,
+    /// The last position that this owner has given to `SavedFloors`, and its epoch.
+    saved_floor: Option<(Position, Epoch)>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires.
@@ -176,11 +177,7 @@ impl Driver {
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
                 Action::Close(reason) => {
-                    if matches!(reason, CloseReason::Released | CloseReason::Deleted)
-                        && let Some((floors, position)) = floors.zip(state.saved_floor)
-                    {
-                        floors.remove_floor(state.coordinator.get_record().volume.id, position);
-                    }
+                    floors.inspect(|floors| state.remove_redundant_floor(floors, &reason));
                     state.requests.stop_forwarding();
                     state.close_reason = Some(reason);
                     break;
@@ -347,10 +344,23 @@ async fn delay_if_outdated(error: &MetadataError) {
 
 impl DriverState {
     fn save_floor(&mut self, floors: &SavedFloors) {
+        let VolumeRecord { volume, name, epoch, .. } = self.coordinator.get_record();
         if let Some(position) = self.coordinator.get_acked_position()
-            && self.saved_floor.replace(position) != Some(position)
+            && self.saved_floor.is_none_or(|(saved, _)| saved != position)
         {
-            floors.save_floor(self.coordinator.get_record().volume.id, position);
+            self.saved_floor = Some((position, *epoch));
+            floors.save_floor(volume.id, name.clone(), position);
+        }
+    }
+
+    /// A release publishes the floor, unless a successor has acquired the record first.
+    fn remove_redundant_floor(&self, floors: &SavedFloors, reason: &CloseReason) {
+        let record = self.coordinator.get_record();
+        if let Some((position, epoch)) = self.saved_floor
+            && (*reason == CloseReason::Deleted
+                || (*reason == CloseReason::Released && record.epoch == epoch))
+        {
+            floors.remove_floor(record.volume.id, position);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Releases the records that name an ended owner of this process.
+//! Releases the records that name an ended owner of this process, and publishes the saved floors.
 
 use std::{
     collections::BTreeSet,
@@ -7,15 +7,16 @@ use std::{
 };
 
 use mirrorvol_core::{
-    coordinator::CloseReason,
     ended_owner::build_release,
     id::Name,
-    record::{Owner, SwapOutcome},
+    record::{Availability, Owner, SwapOutcome, VolumeRecord},
 };
+use tokio::task::JoinSet;
 
 use crate::OwnerProcess;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CHECKS: usize = 64;
 
 #[derive(Default)]
 pub struct EndedOwners {
@@ -26,15 +27,28 @@ pub struct EndedOwners {
 }
 
 impl EndedOwners {
-    pub fn record_close(&mut self, volume: &Name, reason: Option<&CloseReason>) {
+    /// `is_recorded` means that the owner's release has left nothing to write.
+    pub fn record_close(&mut self, volume: &Name, is_recorded: bool) {
         self.volumes.insert(volume.clone());
-        if reason != Some(&CloseReason::Released) {
+        if !is_recorded {
             self.unchecked_volumes.insert(volume.clone());
         }
     }
 }
 
 impl OwnerProcess {
+    /// Tries once to publish the floors that an earlier process has saved.
+    /// `release_ended_owners` repeats the attempts that fail.
+    pub async fn publish_saved_floors(self: &Arc<Self>) {
+        let volumes = self.saved_floors.iter().flat_map(|floors| floors.list_volume_names());
+        let volumes = BTreeSet::from_iter(volumes);
+        if !volumes.is_empty() && self.metadata.check_cluster().await.is_ok() {
+            self.check_volumes(volumes).await;
+        } else {
+            self.ended_owners.lock().unchecked_volumes.extend(volumes);
+        }
+    }
+
     /// Never returns. It reads a record only after its owner has ended without a release, and after
     /// etcd has started another term.
     pub async fn release_ended_owners(self: Arc<Self>) {
@@ -48,31 +62,64 @@ impl OwnerProcess {
             }
             let due_volumes = {
                 let mut ended_owners = self.ended_owners.lock();
-                let unchecked_volumes = std::mem::take(&mut ended_owners.unchecked_volumes);
-                if is_changed { ended_owners.volumes.clone() } else { unchecked_volumes }
-            };
-            for volume in due_volumes {
-                if !self.try_release_record(&volume).await {
-                    self.ended_owners.lock().unchecked_volumes.insert(volume);
+                let mut volumes = std::mem::take(&mut ended_owners.unchecked_volumes);
+                if is_changed {
+                    volumes.extend(ended_owners.volumes.iter().cloned());
                 }
-            }
+                volumes
+            };
+            self.check_volumes(due_volumes).await;
         }
     }
 
-    /// Returns `false` if the record of `volume` may still name an ended owner.
-    async fn try_release_record(&self, volume: &Name) -> bool {
+    async fn check_volumes(self: &Arc<Self>, volumes: BTreeSet<Name>) {
+        let mut checks = JoinSet::new();
+        for volume in volumes {
+            if checks.len() == MAX_CONCURRENT_CHECKS {
+                checks.join_next().await;
+            }
+            let process = self.clone();
+            checks.spawn(async move {
+                if !process.try_update_record(&volume).await {
+                    process.ended_owners.lock().unchecked_volumes.insert(volume);
+                }
+            });
+        }
+        while checks.join_next().await.is_some() {}
+    }
+
+    /// Returns `false` if the record of `volume` may still name an ended owner, or lack its floor.
+    async fn try_update_record(&self, volume: &Name) -> bool {
         let Ok(stored) = self.metadata.read_record(volume).await else { return false };
         let Some(stored) = stored else { return true };
-        let Some(record) = build_release(&stored.record, |owner| self.has_owner_ended(owner))
-        else {
-            return true;
-        };
-        let outcome = self.metadata.replace_record(stored.revision, &stored.record, &record).await;
-        let is_written = matches!(outcome, SwapOutcome::Written { .. });
-        if is_written {
-            tracing::info!(%volume, "released a record that named an ended owner");
+        let (previous, id) = (&stored.record, stored.record.volume.id);
+        // A running owner checks the floor itself, and `record_close` follows its end.
+        let floor = (self.saved_floors.as_ref().and_then(|floors| floors.find_floor(id)))
+            .filter(|_| !self.has_running_owner(volume))
+            .filter(|_| {
+                !matches!(previous.report.availability, Availability::MetadataOutdated { .. })
+            });
+        let release = build_release(previous, |owner| self.has_owner_ended(owner));
+        let is_release = release.is_some();
+        let mut record = release
+            .unwrap_or_else(|| VolumeRecord { version: previous.version + 1, ..previous.clone() });
+        let has_new_floor = floor.is_some_and(|floor| record.add_saved_floor(floor));
+        if is_release || has_new_floor {
+            let outcome = self.metadata.replace_record(stored.revision, previous, &record).await;
+            if !matches!(outcome, SwapOutcome::Written { .. }) {
+                return false;
+            }
+            tracing::info!(%volume, is_release, has_new_floor, "recorded the end of an owner");
         }
-        is_written
+        if let Some((floors, floor)) = self.saved_floors.as_ref().zip(floor) {
+            floors.remove_floor(id, floor);
+        }
+        true
+    }
+
+    fn has_running_owner(&self, volume: &Name) -> bool {
+        (self.drivers.lock().iter().filter_map(Weak::upgrade))
+            .any(|drivers| drivers.read().values().any(|driver| driver.name == *volume))
     }
 
     /// A pool lists an owner's driver before its first swap, and until it has closed.

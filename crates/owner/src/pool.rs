@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mirrorvol_core::{
-    coordinator::{Coordinator, CoordinatorConfig},
+    coordinator::{CloseReason, Coordinator, CoordinatorConfig},
     id::{Name, OwnerId},
     message::Reply,
     record::{Owner, StoredRecord, VolumeRecord},
@@ -107,7 +107,10 @@ impl OwnerPool {
             driver.run_until_closed().await;
             pool.drivers.write().remove(&id);
             let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
-            pool.process.ended_owners.lock().record_close(&record.name, close_reason.as_ref());
+            let floors = pool.process.saved_floors.as_ref();
+            let is_recorded = close_reason == Some(CloseReason::Released)
+                && floors.is_none_or(|floors| floors.find_floor(record.volume.id).is_none());
+            pool.process.ended_owners.lock().record_close(&record.name, is_recorded);
             pool.process.metrics.owned_volumes.dec();
         });
         volume

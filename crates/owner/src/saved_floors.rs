@@ -19,7 +19,7 @@ use std::{
 
 use mirrorvol_core::{
     counter::Sequence,
-    id::VolumeId,
+    id::{MAX_NAME_LENGTH, Name, VolumeId},
     lineage::{GenerationId, Position},
 };
 use mirrorvol_wire::durable_file;
@@ -28,30 +28,50 @@ use twox_hash::XxHash3_128;
 
 const FILE_NAME: &str = "floors";
 const FILE_MODE: u32 = 0o600;
-/// Divides the sector size. An entry has the little-endian volume id (8 bytes), sequence (8) and
-/// generation id (16), then the XXH3-128 digest of those, then zeros. A free slot is all zeros.
-const ENTRY_BYTES: usize = 64;
+/// Divides the sector size. An entry has the little-endian volume id (8 bytes), sequence (8),
+/// generation id (16) and version (8), the zero-padded name, and the XXH3-128 digest of those.
+/// A free slot is all zeros.
+const ENTRY_BYTES: usize = 128;
+const NAME_OFFSET: usize = 40;
+const DIGEST_OFFSET: usize = 112;
+const _: () = assert!(NAME_OFFSET + MAX_NAME_LENGTH <= DIGEST_OFFSET);
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
 
-fn encode_entry(volume: VolumeId, position: Position) -> [u8; ENTRY_BYTES] {
-    let mut entry = [0; ENTRY_BYTES];
-    entry[..8].copy_from_slice(&volume.0.to_le_bytes());
-    entry[8..16].copy_from_slice(&position.sequence.0.to_le_bytes());
-    entry[16..32].copy_from_slice(&position.generation.0.to_le_bytes());
-    let digest = XxHash3_128::oneshot(&entry[..32]);
-    entry[32..48].copy_from_slice(&digest.to_le_bytes());
-    entry
+struct Entry {
+    volume: VolumeId,
+    name: Name,
+    position: Position,
+    /// Orders the entries of the two files. Positions do not, since a promotion lowers the sequence.
+    version: u64,
 }
 
-fn decode_entry(entry: &[u8]) -> Option<(VolumeId, Position)> {
-    let (volume, rest) = entry.split_first_chunk()?;
+fn encode_entry(entry: &Entry) -> [u8; ENTRY_BYTES] {
+    let (mut bytes, name) = ([0; ENTRY_BYTES], entry.name.as_str().as_bytes());
+    bytes[..8].copy_from_slice(&entry.volume.0.to_le_bytes());
+    bytes[8..16].copy_from_slice(&entry.position.sequence.0.to_le_bytes());
+    bytes[16..32].copy_from_slice(&entry.position.generation.0.to_le_bytes());
+    bytes[32..NAME_OFFSET].copy_from_slice(&entry.version.to_le_bytes());
+    bytes[NAME_OFFSET..][..name.len()].copy_from_slice(name);
+    let digest = XxHash3_128::oneshot(&bytes[..DIGEST_OFFSET]);
+    bytes[DIGEST_OFFSET..].copy_from_slice(&digest.to_le_bytes());
+    bytes
+}
+
+fn decode_entry(bytes: &[u8]) -> Option<Entry> {
+    let (volume, rest) = bytes.split_first_chunk()?;
     let (sequence, rest) = rest.split_first_chunk()?;
-    let volume = VolumeId(u64::from_le_bytes(*volume));
-    let position = Position {
-        generation: GenerationId(u128::from_le_bytes(*rest.first_chunk()?)),
-        sequence: Sequence(u64::from_le_bytes(*sequence)),
+    let (generation, rest) = rest.split_first_chunk()?;
+    let name = str::from_utf8(bytes.get(NAME_OFFSET..DIGEST_OFFSET)?).ok()?;
+    let entry = Entry {
+        volume: VolumeId(u64::from_le_bytes(*volume)),
+        name: name.trim_end_matches('\0').parse().ok()?,
+        position: Position {
+            generation: GenerationId(u128::from_le_bytes(*generation)),
+            sequence: Sequence(u64::from_le_bytes(*sequence)),
+        },
+        version: u64::from_le_bytes(*rest.first_chunk()?),
     };
-    (encode_entry(volume, position) == entry).then_some((volume, position))
+    (encode_entry(&entry) == bytes).then_some(entry)
 }
 
 fn read_table(path: &Path) -> Vec<u8> {
@@ -92,17 +112,23 @@ struct Table {
     offsets: HashMap<VolumeId, usize>,
     free_offsets: Vec<usize>,
     runtime_file: Option<RuntimeFile>,
+    /// No entry of either file has a higher version.
+    max_version: u64,
 }
 
 impl Table {
-    fn find_floor(&self, volume: VolumeId) -> Option<Position> {
-        Some(decode_entry(&self.content[*self.offsets.get(&volume)?..][..ENTRY_BYTES])?.1)
+    fn find_entry(&self, volume: VolumeId) -> Option<Entry> {
+        decode_entry(&self.content[*self.offsets.get(&volume)?..][..ENTRY_BYTES])
     }
 
-    fn save_floor(&mut self, volume: VolumeId, position: Position) {
+    fn iterate_entries(&self) -> impl Iterator<Item = Entry> {
+        self.content.chunks(ENTRY_BYTES).filter_map(decode_entry)
+    }
+
+    fn save_entry(&mut self, entry: &Entry) {
         let allocate_slot = || self.free_offsets.pop().unwrap_or(self.content.len());
-        let offset = *self.offsets.entry(volume).or_insert_with(allocate_slot);
-        self.write_entry(offset, encode_entry(volume, position));
+        let offset = *self.offsets.entry(entry.volume).or_insert_with(allocate_slot);
+        self.write_entry(offset, encode_entry(entry));
     }
 
     fn write_entry(&mut self, offset: usize, entry: [u8; ENTRY_BYTES]) {
@@ -129,7 +155,7 @@ impl SavedFloors {
             table.content.truncate(table.content.len() / ENTRY_BYTES * ENTRY_BYTES);
             for (index, entry) in table.content.chunks(ENTRY_BYTES).enumerate() {
                 match decode_entry(entry) {
-                    Some((volume, _)) => _ = table.offsets.insert(volume, index * ENTRY_BYTES),
+                    Some(entry) => _ = table.offsets.insert(entry.volume, index * ENTRY_BYTES),
                     None => table.free_offsets.push(index * ENTRY_BYTES),
                 }
             }
@@ -137,26 +163,33 @@ impl SavedFloors {
         }
         let durable_path = state_dir.join(FILE_NAME);
         let durable_content = read_table(&durable_path);
-        for (volume, position) in durable_content.chunks(ENTRY_BYTES).filter_map(decode_entry) {
-            if table.find_floor(volume).is_none_or(|floor| floor.sequence < position.sequence) {
-                table.save_floor(volume, position);
+        for entry in durable_content.chunks(ENTRY_BYTES).filter_map(decode_entry) {
+            if table.find_entry(entry.volume).is_none_or(|it| it.version < entry.version) {
+                table.save_entry(&entry);
             }
         }
+        table.max_version = table.iterate_entries().map(|it| it.version).max().unwrap_or(0);
         Self { table: Mutex::new(table), durable_path }
     }
 
-    pub(crate) fn find_floor(&self, volume: VolumeId) -> Option<Position> {
-        self.table.lock().find_floor(volume)
+    pub(crate) fn list_volume_names(&self) -> Vec<Name> {
+        self.table.lock().iterate_entries().map(|entry| entry.name).collect()
     }
 
-    pub(crate) fn save_floor(&self, volume: VolumeId, position: Position) {
-        self.table.lock().save_floor(volume, position);
+    pub(crate) fn find_floor(&self, volume: VolumeId) -> Option<Position> {
+        self.table.lock().find_entry(volume).map(|entry| entry.position)
+    }
+
+    pub(crate) fn save_floor(&self, volume: VolumeId, name: Name, position: Position) {
+        let table = &mut *self.table.lock();
+        table.max_version += 1;
+        table.save_entry(&Entry { volume, name, position, version: table.max_version });
     }
 
     /// Removes the entry unless it has changed from `position`, which the record has made redundant.
     pub(crate) fn remove_floor(&self, volume: VolumeId, position: Position) {
         let table = &mut *self.table.lock();
-        if table.find_floor(volume) == Some(position)
+        if table.find_entry(volume).is_some_and(|entry| entry.position == position)
             && let Some(offset) = table.offsets.remove(&volume)
         {
             table.write_entry(offset, [0; ENTRY_BYTES]);
@@ -190,17 +223,29 @@ mod tests {
         Position { generation: GenerationId(7), sequence: Sequence(sequence) }
     }
 
+    fn save_floor(floors: &SavedFloors, id: u64, position: Position) {
+        floors.save_floor(VolumeId(id), "v".repeat(MAX_NAME_LENGTH).parse().unwrap(), position);
+    }
+
+    /// The runtime file is the older one if it is on a disk, and the host has lost power.
     #[test]
-    #[should_panic(expected = "the durable entry replaced a later runtime entry")]
-    fn runtime_entry_outlasts_a_durable_entry_from_before_a_promotion() {
-        let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
-        let expected = Position { generation: GenerationId(8), sequence: Sequence(1) };
-        open_floors().save_floor(VolumeId(1), expected);
-        let former_entry = encode_entry(VolumeId(1), build_position(50));
-        fs::write(state_dir.path().join(FILE_NAME), former_entry).unwrap();
-        let actual = open_floors().find_floor(VolumeId(1));
-        assert_eq!(actual, Some(expected), "the durable entry replaced a later runtime entry");
+    fn later_entry_outlasts_one_from_before_a_promotion_in_either_file() {
+        for is_runtime_file_older in [false, true] {
+            let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let mut paths = [&runtime_dir, &state_dir].map(|it| it.path().join(FILE_NAME));
+            let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
+            let expected = Position { generation: GenerationId(8), sequence: Sequence(1) };
+            let contents = [build_position(50), expected].map(|position| {
+                save_floor(&open_floors(), 1, position);
+                fs::read(&paths[0]).unwrap()
+            });
+            if !is_runtime_file_older {
+                paths.reverse();
+            }
+            paths.iter().zip(contents).for_each(|(path, it)| fs::write(path, it).unwrap());
+            let actual = open_floors().find_floor(VolumeId(1));
+            assert_eq!(actual, Some(expected), "is_runtime_file_older={is_runtime_file_older}");
+        }
     }
 
     #[test]
@@ -208,14 +253,14 @@ mod tests {
         let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
         let floors = open_floors();
-        (1..=3).for_each(|id| floors.save_floor(VolumeId(id), build_position(id)));
+        (1..=3).for_each(|id| save_floor(&floors, id, build_position(id)));
         (1..=2).for_each(|id| floors.remove_floor(VolumeId(id), build_position(2)));
         let path = runtime_dir.path().join(FILE_NAME);
         let mut content = fs::read(&path).unwrap();
         content[2 * ENTRY_BYTES + 9] ^= 1;
         fs::write(&path, content).unwrap();
 
-        (4..=5).for_each(|id| open_floors().save_floor(VolumeId(id), build_position(id)));
+        (4..=5).for_each(|id| save_floor(&open_floors(), id, build_position(id)));
         let actual = [1, 2, 3, 4, 5].map(|id| open_floors().find_floor(VolumeId(id)));
         assert_eq!(
             actual,

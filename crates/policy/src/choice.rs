@@ -13,6 +13,7 @@ use mirrorvol_core::{
     message::ReplicaDetails,
     record::{Branch, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
+    saved_floor::{FloorVerdict, classify_floor},
 };
 
 use super::{
@@ -248,6 +249,12 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
                 head.number
             ));
         }
+    }
+    let mut floors = record.saved_floors.iter();
+    if floors.any(|&it| classify_floor(record, &summary.lineage, it) == FloorVerdict::Lost) {
+        risks.push(format!(
+            "{node} lacks writes that a gateway acknowledged in an earlier generation."
+        ));
     }
     if summary.resync_epoch.is_some() {
         risks.push(format!("{node} is {MIXED_IMAGE_DESCRIPTION}."));

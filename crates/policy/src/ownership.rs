@@ -159,6 +159,7 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
             && (!record.is_sealed()
                 || !view.continuity.covers_record(record)
                 || has_replica_work
+                || !record.saved_floors.is_empty()
                 || record
                     .head
                     .as_ref()
@@ -196,7 +197,7 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
 fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
     (&record.discards, record.scrub_request, record.volume).hash(&mut hasher);
-    (&record.snapshots.requests, &record.removed_members).hash(&mut hasher);
+    (&record.snapshots.requests, &record.removed_members, &record.saved_floors).hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.has_unchecked_nodes).hash(&mut hasher);
     for assignment in &record.assignments {
         // Each owner that starts a resync changes `stream_origin`.

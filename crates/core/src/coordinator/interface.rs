@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     classification::Verdict,
+    counter::Sequence,
     id::Name,
     lineage::Generation,
     message::{NodeError, Request},
@@ -191,6 +192,8 @@ pub enum CloseReason {
     MetadataRestarted,
     #[error("the replica on {node} holds acknowledged writes that the other members have lost")]
     NewerReplicaFound { node: Name },
+    #[error("a gateway has acknowledged write {sequence}, which the members have lost")]
+    SavedFloorMissing { sequence: Sequence },
     #[error("the replica on {node} cannot be promoted: {reason}")]
     PromotionFailed { node: Name, reason: String },
 }

@@ -84,6 +84,10 @@ impl Membership {
         }
     }
 
+    pub fn get_ancestry(&self) -> Option<&Lineage> {
+        self.ancestry.as_ref()
+    }
+
     pub fn is_changing(&self) -> bool {
         self.get_change().is_some()
     }

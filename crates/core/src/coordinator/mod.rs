@@ -476,6 +476,12 @@ impl Coordinator {
                 self.membership.classify_sessions(&mut self.volume);
             }
         }
+        if self.volume.record.is_serving()
+            && let Some(ancestry) = self.membership.get_ancestry()
+            && let Err(reason) = self.takeover.check_saved_floors(&self.volume, ancestry)
+        {
+            self.start_release(reason);
+        }
         if self.volume.record.is_serving() && !self.membership.is_changing() {
             self.run_takeover();
             if self.volume.record.is_serving() && self.takeover.is_adopted() {

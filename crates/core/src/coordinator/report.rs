@@ -107,6 +107,7 @@ impl Reporter<'_> {
             record.lost_blocks = lost_blocks;
         }
         self.record_replaced_disks(&mut record);
+        self.takeover.record_floor_verdicts(&mut record);
         record.are_members_compared |= self.io.has_compared_members();
         for file in self.volume.unreported_files.get_files() {
             record.discarded_writes.add_file(file.clone());
@@ -316,6 +317,11 @@ impl Reporter<'_> {
         let floor_sequence = self.takeover.get_floor_sequence(self.volume.record.get_stored());
         let obstacle = if summary.sequence < floor_sequence {
             format!("write {floor_sequence} was acknowledged: its disk was rolled back")
+        } else if let Some(Position { sequence, .. }) = self.takeover.find_lost_floor() {
+            format!(
+                "it lacks the write {sequence} that a gateway acknowledged in an earlier \
+                 generation: its disk was rolled back"
+            )
         } else if summary.is_damaged {
             "its files are damaged".into()
         } else if summary.resync_epoch.is_some() {

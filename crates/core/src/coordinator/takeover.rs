@@ -13,11 +13,12 @@ use crate::{
     classification::Verdict,
     counter::Sequence,
     id::Name,
-    lineage::Position,
+    lineage::{Lineage, Position},
     message::{OwnerRequest, SessionId},
     proof::{Answer, Evidence, compute_floor, find_proof},
     record::VolumeRecord,
     replica::Write,
+    saved_floor::{FloorVerdict, classify_floor},
 };
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,8 +49,10 @@ pub struct Takeover {
     state: State,
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
     floor: Position,
-    /// What an earlier owner on this host had acknowledged, until a replica supplies the head's ancestry.
+    /// What an earlier owner on this host had acknowledged, until it is found obsolete.
     saved_floor: Option<Position>,
+    /// For `saved_floor` and those of the record, once a replica has supplied the head's ancestry.
+    floor_verdicts: Vec<(Position, FloorVerdict)>,
     confirmation: RecordConfirmation,
 }
 
@@ -59,12 +62,28 @@ impl Takeover {
             state: State::Acquiring { promotion },
             floor: Position::default(),
             saved_floor: None,
+            floor_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
         }
     }
 
     pub fn set_saved_floor(&mut self, position: Option<Position>) {
         self.saved_floor = position;
+    }
+
+    /// Returns a saved floor that the head's history lacks. Only a promotion or a rebuild gives it up.
+    pub fn find_lost_floor(&self) -> Option<Position> {
+        self.floor_verdicts.iter().find(|it| it.1 == FloorVerdict::Lost).map(|it| it.0)
+    }
+
+    pub fn record_floor_verdicts(&self, record: &mut VolumeRecord) {
+        for &(floor, verdict) in &self.floor_verdicts {
+            match verdict {
+                FloorVerdict::Required => {}
+                FloorVerdict::Lost => _ = record.add_saved_floor(floor),
+                FloorVerdict::Obsolete => record.saved_floors.retain(|&it| it != floor),
+            }
+        }
     }
 
     pub fn handle_fence_checked(&mut self, volume: &mut OwnedVolume, session: SessionId, id: u64) {
@@ -171,6 +190,7 @@ impl Takeover {
         // A late member needs no confirmation, since its resync needs none. That resync clears its
         // retained writes, and its position would then stop every later proof.
         if (is_confirmed || self.is_adopted())
+            && self.find_lost_floor().is_none()
             && let Some(selection) = self.select_member(volume)
         {
             self.adopt_position(volume, selection);
@@ -178,27 +198,53 @@ impl Takeover {
         Ok(())
     }
 
+    /// Fails if this owner has adopted a position that lacks a saved floor. A gateway can add one to the
+    /// record at any time. `ancestry` ends with the head.
+    pub fn check_saved_floors(
+        &mut self,
+        volume: &OwnedVolume,
+        ancestry: &Lineage,
+    ) -> Result<(), CloseReason> {
+        let record = volume.record.get_stored();
+        self.floor_verdicts = (record.saved_floors.iter().chain(&self.saved_floor))
+            .map(|&floor| (floor, classify_floor(record, ancestry, floor)))
+            .collect();
+        for (floor, verdict) in self.floor_verdicts.clone() {
+            let is_missing = match verdict {
+                FloorVerdict::Required => !self.require_sequence(volume, floor.sequence),
+                FloorVerdict::Lost => self.has_position(),
+                FloorVerdict::Obsolete => {
+                    self.saved_floor.take_if(|it| *it == floor);
+                    false
+                }
+            };
+            if is_missing {
+                return Err(CloseReason::SavedFloorMissing { sequence: floor.sequence });
+            }
+        }
+        Ok(())
+    }
+
+    fn has_position(&self) -> bool {
+        matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. })
+    }
+
+    /// Raises the floor to `sequence`. Returns `false` if that voids the adopted position.
+    fn require_sequence(&mut self, volume: &OwnedVolume, sequence: Sequence) -> bool {
+        let record = volume.record.get_stored();
+        if sequence <= self.get_floor_sequence(record) {
+            return true;
+        }
+        self.floor = Position { generation: record.get_head_id(), sequence };
+        !(self.has_position() && sequence > volume.window.get_issued_sequence())
+    }
+
     /// Fails if a replica shows that every member consulted for the adopted proof was rolled back.
     fn raise_floor(&mut self, volume: &OwnedVolume) -> Result<(), CloseReason> {
         let record = volume.record.get_stored();
-        let has_position =
-            matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. });
         for open in volume.sessions.iter().filter_map(Session::get_open) {
-            let lineage = &open.summary.lineage;
-            // Sequences continue across generations. Only a promotion or a rebuild gives up writes.
-            let saved_sequence = (self.saved_floor)
-                .take_if(|_| lineage.get_last_id() == record.get_head_id())
-                .filter(|floor| {
-                    let entry = lineage.find_since_promotion(floor.generation);
-                    entry.is_some_and(|it| it.epoch >= record.attachments.last_rebuild_epoch)
-                })
-                .map_or(Sequence::ZERO, |floor| floor.sequence);
-            let sequence = compute_floor(record, &[open.get_answer()]).max(saved_sequence);
-            if sequence > self.get_floor_sequence(record) {
-                self.floor = Position { generation: record.get_head_id(), sequence };
-                if has_position && sequence > volume.window.get_issued_sequence() {
-                    return Err(CloseReason::NewerReplicaFound { node: open.member.node.clone() });
-                }
+            if !self.require_sequence(volume, compute_floor(record, &[open.get_answer()])) {
+                return Err(CloseReason::NewerReplicaFound { node: open.member.node.clone() });
             }
         }
         Ok(())

@@ -59,35 +59,63 @@ fn rolled_back_members_are_refused_until_the_survivor_starts() {
     cluster.assert_images_converge(&[VOLUME]);
 }
 
+/// Crashes the cluster after a write that every disk then loses, and starts all but `gateway-0`.
+fn start_with_rollback_of_every_disk(has_host_restarted: bool) -> TestCluster {
+    let topology = Topology { gateways: 2, ..Topology::default() };
+    let mut cluster = TestCluster::start_with_options(topology, &["--set", NO_EJECTION]);
+    cluster.has_damaged_files = true;
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    let (disk, nodes) = (cluster.attach(VOLUME), [NODE_A, NODE_B, NODE_C]);
+    disk.fill_range(get_region(0), 1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let backups = nodes.map(|node| cluster.snapshot_data_dir(node));
+    // Without etcd, the owner cannot publish a floor that includes the next write.
+    cluster.kill(&["etcd"]);
+    disk.fill_range(get_region(0), 2);
+    let [runtime_path, durable_path] = cluster.list_floor_files("gateway-0");
+    wait_until("the durable file is current", || {
+        let contents = [&runtime_path, &durable_path].map(|path| fs::read(path).ok());
+        (!has_host_restarted || contents[0] == contents[1]).then_some(()).ok_or(contents)
+    });
+    cluster.kill(&["gateway", "controller", "node"]);
+    if has_host_restarted {
+        fs::remove_file(runtime_path).unwrap();
+    }
+    nodes.iter().zip(&backups).for_each(|(node, it)| cluster.restore_data_dir(node, it));
+    cluster.start_processes(&["etcd", "controller", "node", "gateway-1"]);
+    cluster
+}
+
+fn assert_promotion_ends_refusal(cluster: &TestCluster) {
+    cluster.wait_for_status_text("its disk was rolled back");
+    cluster.wait_for_status_text("force-promote");
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_A, "--accept-data-loss"]);
+    cluster.assert_volume_content(&build_content(&[(0, 1)]));
+}
+
 #[test]
 fn restarted_gateway_refuses_the_rollback_of_every_disk() {
     for has_host_restarted in [false, true] {
-        let (cluster, nodes) = (TestCluster::start_without_ejections(), [NODE_A, NODE_B, NODE_C]);
-        let disk = cluster.attach(VOLUME);
-        disk.fill_range(get_region(0), 1);
-        cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-        let backups = nodes.map(|node| cluster.snapshot_data_dir(node));
-        // Without etcd, the owner cannot publish a floor that includes the next write.
-        cluster.kill(&["etcd"]);
-        disk.fill_range(get_region(0), 2);
-        let [runtime_path, durable_path] = cluster.list_floor_files("gateway-0");
-        wait_until("the durable file is current", || {
-            let contents = [&runtime_path, &durable_path].map(|path| fs::read(path).ok());
-            (!has_host_restarted || contents[0] == contents[1]).then_some(()).ok_or(contents)
-        });
-        cluster.kill(&["gateway", "controller", "node"]);
-        if has_host_restarted {
-            fs::remove_file(runtime_path).unwrap();
-        }
-        nodes.iter().zip(&backups).for_each(|(node, it)| cluster.restore_data_dir(node, it));
-        cluster.start_processes(&["etcd", "controller", "node", "gateway"]);
+        let cluster = start_with_rollback_of_every_disk(has_host_restarted);
+        cluster.start_processes(&["gateway-0"]);
         cluster.assert_unavailable();
-        cluster.wait_for_status_text("its disk was rolled back");
-
         cluster.forget_clients(VOLUME);
-        cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_A, "--accept-data-loss"]);
-        cluster.assert_volume_content(&build_content(&[(0, 1)]));
+        assert_promotion_ends_refusal(&cluster);
     }
+}
+
+#[test]
+fn floor_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback() {
+    let cluster = start_with_rollback_of_every_disk(false);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Unavailable);
+    cluster.forget_clients(VOLUME);
+    wait_until("gateway-1 refuses the volume", || match cluster.try_attach("gateway-1", VOLUME) {
+        Ok(_) => panic!("gateway-1 serves the rolled-back replicas"),
+        Err(error) => error.to_string().contains("proven current").then_some(()).ok_or(error),
+    });
+    assert_promotion_ends_refusal(&cluster);
 }
 
 /// Starts the stopped `node` on an empty disk, gives up its former one, and commits a generation without

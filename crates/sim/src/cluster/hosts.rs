@@ -112,6 +112,10 @@ impl<S: Store> Cluster<S> {
         self.hosts.iter().filter(move |host| host.volume == volume).filter_map(|it| it.saved_floor)
     }
 
+    pub fn get_saved_floor(&self, host: HostIndex) -> Option<Position> {
+        self.hosts[host].saved_floor
+    }
+
     pub fn is_releasing(&self, host: HostIndex) -> bool {
         self.hosts[host].owner.as_ref().is_some_and(|owner| owner.is_releasing)
     }
@@ -417,6 +421,7 @@ impl<S: Store> Cluster<S> {
                             || (owner.knowledge.has_pre_reset_answer(get_node_index(node))
                                 && oracle.is_affected_by_restore(owner.epoch))
                     }
+                    CloseReason::SavedFloorMissing { sequence } => oracle.has_reset_below(sequence),
                     CloseReason::PromotionFailed { .. } => true,
                 };
                 ensure!(is_explained, UnexpectedError, "host {host} closed: {reason}");

@@ -478,10 +478,21 @@ impl Run {
     /// gateway that acknowledged them has since published its floor.
     pub(super) fn has_gateway_shown_exempt_loss(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
-        let Some(floor) = cluster.get_record(volume).get_head_floor() else { return false };
+        let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
         let mut replicas =
             (0..cluster.get_node_count()).filter_map(|node| cluster.get_replica(node, volume));
-        cluster.get_oracle(volume).has_reset_below(floor.position.sequence)
+        let mut lineages = replicas.clone().map(|it| &it.summary.lineage);
+        let ancestry = lineages.find(|it| it.get_last_id() == record.get_head_id());
+        if record.saved_floors.iter().any(|floor| {
+            let takeover = ancestry
+                .and_then(|it| it.find_takeover(it.find_since_promotion(floor.generation)?));
+            oracle.has_reset_below(floor.sequence)
+                && takeover.is_some_and(|it| it.start_sequence < floor.sequence)
+        }) {
+            return true;
+        }
+        let Some(floor) = record.get_head_floor() else { return false };
+        oracle.has_reset_below(floor.position.sequence)
             && replicas.all(|it| it.summary.sequence < floor.position.sequence)
             && cluster.iterate_saved_floors(volume).any(|it| it.sequence == floor.position.sequence)
     }

@@ -9,7 +9,7 @@ use mirrorvol_sim::{
     cluster::Process,
     cluster::{Channel, Message},
     content::Stamp,
-    naming::{NodeIndex, get_node_name},
+    naming::{HostIndex, NodeIndex, get_node_name},
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
@@ -507,14 +507,13 @@ fn gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk() {
     }
 }
 
-/// Known issue: the other owner's write, such as that of a snapshot, reuses the lost sequence.
+/// The other owner's write, such as that of a snapshot, reuses the lost sequence.
 #[test]
-#[should_panic(expected = "the gateway served data from before its acknowledged write")]
 fn gateway_refuses_the_rollback_after_another_owner_has_written() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
     let gateway = script.host;
     script.attach_writer();
-    script.write_block(BLOCKS[1]);
+    let later_stamp = script.write_block(BLOCKS[1]);
     script.release_writer();
     script.simulation.start_owner(gateway, None).unwrap();
     let stamp = script.read_block_on(gateway, BLOCKS[0]);
@@ -523,9 +522,60 @@ fn gateway_refuses_the_rollback_after_another_owner_has_written() {
         Some(Stamp::ZERO),
         "the gateway served data from before its acknowledged write"
     );
+    script.attach_writer();
+    script.assert_awaited(&[]);
+    script.force_promote(A);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO), (BLOCKS[1], later_stamp)]);
+    assert_eq!(script.get_record().saved_floors, []);
 }
 
-/// The client moves to another gateway. See `journal/rollback-of-every-copy.md`.
+/// Has the effect of a restart of `gateway`, to which no client connects.
+fn publish_saved_floor(script: &mut Script, gateway: HostIndex) {
+    let floor = script.simulation.cluster.get_saved_floor(gateway).unwrap();
+    script.update_record(|record| assert!(record.add_saved_floor(floor)));
+}
+
+#[test]
+fn published_floor_makes_another_gateway_refuse_the_rollback_of_every_disk() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    let gateway = script.host;
+    publish_saved_floor(&mut script, gateway);
+    script.attach_writer();
+    script.assert_awaited(&[]);
+}
+
+#[test]
+fn published_floor_stops_an_owner_at_any_step_of_its_takeover_and_writes() {
+    for step_count in 0..150 {
+        let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+        let gateway = script.host;
+        script.attach_writer();
+        script.submit_write(BLOCKS[1]);
+        script.run_steps(step_count);
+        publish_saved_floor(&mut script, gateway);
+        script.run_for(SECOND);
+        if script.simulation.cluster.get_coordinator(script.host).is_none() {
+            script.attach_writer();
+        }
+        script.assert_unavailable();
+    }
+}
+
+#[test]
+fn published_floor_that_the_history_includes_is_removed_and_stops_no_owner() {
+    let mut script = Script::start(1);
+    let (gateway, stamp) = (script.host, script.write_block(BLOCKS[0]));
+    for _ in 0..2 {
+        script.crash_writer();
+        script.attach_writer();
+        script.write_block(BLOCKS[1]);
+    }
+    publish_saved_floor(&mut script, gateway);
+    script.wait_until("the floor's removal", |it| it.get_record().saved_floors.is_empty());
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+/// The client moves to another gateway while the former one is down. See `journal/rollback-of-every-copy.md`.
 #[test]
 #[should_panic(expected = "a read returned the data from before an acknowledged write")]
 fn rollback_of_every_disk_that_stored_a_write_is_detected() {

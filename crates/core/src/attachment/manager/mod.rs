@@ -228,8 +228,10 @@ impl AttachmentManager {
         let was_writable = std::mem::take(&mut self.was_writable);
         // An owner without a generation of its own may have returned unacknowledged writes that
         // its successor drops. Its clients must not see that on one connection.
-        let is_history_uncertain = matches!(reason, CloseReason::NewerReplicaFound { .. })
-            || (has_answered_read && !was_writable);
+        let is_history_uncertain = matches!(
+            reason,
+            CloseReason::NewerReplicaFound { .. } | CloseReason::SavedFloorMissing { .. }
+        ) || (has_answered_read && !was_writable);
         if is_history_uncertain {
             for (connection, _) in self.connections.remove_detached(&Default::default()) {
                 let refusal = Refusal::OwnershipEnded(reason.clone());
