@@ -118,6 +118,8 @@ pub enum OwnerRequest {
     Reserve {
         id: u64,
         extents: Vec<Extent>,
+        /// The blocks in which those writes store only zeros, and so allocate nothing.
+        zero_blocks: BlockSet,
     },
     /// Asks whether the session is still open, and so whether no later owner has fenced it.
     Confirm {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use self::space::ReservationPurpose;
 use crate::{
+    bitmap::BlockSet,
     block::{Blocks, Checksums, Extent},
     digest::DigestLevel,
     id::{DiskId, VolumeId},
@@ -71,12 +72,14 @@ pub trait Store {
 
     /// Reserves the space to write `extents`, which are disjoint. Repeat the call until it returns
     /// whether each extent is granted. A grant lasts until a record uses it, or until the next
-    /// reservation or cancellation with this `volume` and `purpose`.
+    /// reservation or cancellation with this `volume` and `purpose`. `zero_blocks` are those that
+    /// the writes fill with zeros, which allocates nothing.
     fn poll_reservation(
         &mut self,
         volume: VolumeId,
         purpose: ReservationPurpose,
         extents: &[Extent],
+        zero_blocks: &BlockSet,
     ) -> Option<Vec<bool>>;
 
     fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose);

@@ -5,6 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::Extent,
     digest::DigestLevel,
     id::{DiskId, VolumeId},
@@ -85,8 +86,9 @@ impl<S: Store> Store for ObservedStore<S> {
         volume: VolumeId,
         purpose: ReservationPurpose,
         extents: &[Extent],
+        zero_blocks: &BlockSet,
     ) -> Option<Vec<bool>> {
-        self.inner.poll_reservation(volume, purpose, extents)
+        self.inner.poll_reservation(volume, purpose, extents, zero_blocks)
     }
 
     fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{Context, OwnerAddress};
 use crate::{
+    bitmap::BlockSet,
     block::{ChecksumKey, Extent},
     id::VolumeId,
     message::{NodeError, OwnerRequest},
@@ -66,7 +67,10 @@ impl DeferredRequests {
         let (&volume, queue) = self.queues.iter_mut().find(|(volume, queue)| {
             queue[0].find_unreserved_extent(context).is_none_or(|extent| {
                 let purpose = ReservationPurpose::Resend;
-                context.store.poll_reservation(**volume, purpose, &[extent]).is_some()
+                context
+                    .store
+                    .poll_reservation(**volume, purpose, &[extent], &BlockSet::default())
+                    .is_some()
             })
         })?;
         let request = queue.pop_front();

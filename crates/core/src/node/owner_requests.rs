@@ -133,8 +133,8 @@ impl<S: Store> Node<S> {
             request if !self.context.store.has_log_space() && may_append_record(&request) => {
                 return Err(NodeError::DiskFull);
             }
-            OwnerRequest::Reserve { id, extents } => {
-                self.space.start_reservation(&mut self.context, owner, id, extents)?;
+            OwnerRequest::Reserve { id, extents, zero_blocks } => {
+                self.space.start_reservation(&mut self.context, owner, id, extents, zero_blocks)?;
             }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
                 let start_time = (latency_micros == 0).then(|| self.context.get_time());

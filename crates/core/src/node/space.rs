@@ -7,10 +7,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::{Context, OwnerAddress, require, sessions::Sessions};
 use crate::{
+    bitmap::BlockSet,
     block::{Blocks, Checksum, Extent, iterate_blocks},
     id::VolumeId,
     message::{MAX_RESERVED_BLOCKS, MAX_RESERVED_EXTENTS, NodeError, OwnerReply},
-    replica::Write,
+    replica::{Content, Write},
     store::{Store, space::ReservationPurpose},
 };
 
@@ -26,6 +27,7 @@ struct PendingReservation {
     owner: OwnerAddress,
     id: u64,
     extents: Vec<Extent>,
+    zero_blocks: BlockSet,
     /// The time of the request or the last progress reply, and the store's completion count then.
     last_progress: (Duration, u64),
 }
@@ -33,6 +35,7 @@ struct PendingReservation {
 #[derive(Clone, Hash)]
 struct RefusedWrite {
     extent: Extent,
+    zero_blocks: BlockSet,
     retry_time: Duration,
     deadline: Duration,
     is_granted: bool,
@@ -72,7 +75,8 @@ impl SpaceAdmission {
         }
         let (extent, retry_time) = (write.extent, context.get_time());
         let deadline = retry_time + REFUSAL_TIMEOUT;
-        let refused = RefusedWrite { extent, retry_time, deadline, is_granted: false };
+        let zero_blocks = find_zero_blocks(write);
+        let refused = RefusedWrite { extent, zero_blocks, retry_time, deadline, is_granted: false };
         self.refused_writes.insert(volume, refused);
         Err(NodeError::DiskFull)
     }
@@ -90,6 +94,7 @@ impl SpaceAdmission {
         owner: OwnerAddress,
         id: u64,
         extents: Vec<Extent>,
+        zero_blocks: BlockSet,
     ) -> Result<(), NodeError> {
         let volume = context.get_replica(owner.volume)?.volume;
         require(
@@ -105,7 +110,7 @@ impl SpaceAdmission {
         }
         context.check_space()?;
         let last_progress = (context.get_time(), context.store.get_completion_count());
-        let mut reservation = PendingReservation { owner, id, extents, last_progress };
+        let mut reservation = PendingReservation { owner, id, extents, zero_blocks, last_progress };
         if !reservation.send_answer(context) {
             self.reservations.insert(owner.volume, reservation);
         }
@@ -149,12 +154,28 @@ impl SpaceAdmission {
     }
 }
 
+/// Returns the blocks of zeros within the data of `write`.
+fn find_zero_blocks(write: &Write) -> BlockSet {
+    let mut zero_blocks = BlockSet::default();
+    if let Content::Data(blocks) = &write.content {
+        let checksums = write.extent.to_range().zip(blocks.checksums.iter());
+        for (block, _) in checksums.filter(|&(_, checksum)| checksum == Checksum::ZERO) {
+            zero_blocks.insert_range(block..block + 1);
+        }
+    }
+    zero_blocks
+}
+
 impl PendingReservation {
     /// Returns whether the store has decided the reservation.
     fn send_answer(&mut self, context: &mut Context<impl Store>) -> bool {
-        let Self { owner, id, extents, last_progress } = self;
-        let grants =
-            context.store.poll_reservation(owner.volume, ReservationPurpose::Write, extents);
+        let Self { owner, id, extents, zero_blocks, last_progress } = self;
+        let grants = context.store.poll_reservation(
+            owner.volume,
+            ReservationPurpose::Write,
+            extents,
+            zero_blocks,
+        );
         let Some(grants) = grants else {
             let (now, count) = (context.get_time(), context.store.get_completion_count());
             if now >= last_progress.0 + PROGRESS_INTERVAL && count > last_progress.1 {
@@ -173,7 +194,8 @@ impl RefusedWrite {
     fn poll_grant(&mut self, context: &mut Context<impl Store>, volume: VolumeId) -> bool {
         let purpose = ReservationPurpose::Resend;
         if context.get_time() >= self.retry_time {
-            let Some(grants) = context.store.poll_reservation(volume, purpose, &[self.extent])
+            let Some(grants) =
+                context.store.poll_reservation(volume, purpose, &[self.extent], &self.zero_blocks)
             else {
                 return false;
             };
@@ -200,6 +222,6 @@ pub fn poll_install_space(
     let checksums = iterate_blocks(extents).zip(blocks.checksums.iter());
     let stored = checksums.filter_map(|(block, it)| (it != Checksum::ZERO).then_some(block));
     let extents = Extent::merge_blocks(stored);
-    let grants = context.store.poll_reservation(volume, purpose, &extents)?;
+    let grants = context.store.poll_reservation(volume, purpose, &extents, &BlockSet::default())?;
     Some(grants.into_iter().all(|is_granted| is_granted))
 }

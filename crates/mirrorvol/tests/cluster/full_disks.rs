@@ -75,7 +75,6 @@ fn nodes_that_share_a_file_system_refuse_only_writes_that_allocate() {
 }
 
 #[test]
-#[should_panic(expected = "an overwrite with identical data got ENOSPC")]
 fn full_nodes_accept_an_overwrite_that_has_zeros_over_a_hole() {
     let cluster = start_three_nodes(FileSystem::Tmpfs);
     let disk = cluster.attach(VOLUME);
@@ -94,6 +93,20 @@ fn full_nodes_accept_an_overwrite_that_has_zeros_over_a_hole() {
         assert_contains(&error.to_string(), "No space left");
         panic!("an overwrite with identical data got ENOSPC");
     }
+
+    // These writes start within the allocated block, and end within a hole.
+    let write_unaligned =
+        |data: Vec<u8>| Disk::block_on(disk.volume.client.write(512, data.into()));
+    let mut data = data[512..3 * BLOCK_BYTES as usize + 512].to_vec();
+    write_unaligned(data.clone()).unwrap();
+    for index in [BLOCK_BYTES as usize - 512, data.len() - 1] {
+        data[index] = 1;
+        assert_contains(&write_unaligned(data.clone()).unwrap_err().to_string(), "No space left");
+        data[index] = 0;
+    }
+    cluster.stop(&["node"]);
+    let logs = cluster.read_logs();
+    assert!(!logs.contains("the final checkpoint failed"), "{logs}");
 }
 
 #[test]

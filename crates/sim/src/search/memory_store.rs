@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BlockHasher, Blocks, Checksum, Extent, ZERO_BLOCK, iterate_blocks},
     digest::{DigestLevel, PAGE_ENTRIES, Page, to_comparable_digest},
     id::{DiskId, VolumeId},
@@ -110,6 +111,7 @@ impl Store for MemoryStore {
         _: VolumeId,
         _: ReservationPurpose,
         extents: &[Extent],
+        _: &BlockSet,
     ) -> Option<Vec<bool>> {
         Some(vec![true; extents.len()])
     }

@@ -16,6 +16,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BlockHasher, Extent},
     digest::DigestLevel,
     id::{DiskId, VolumeId},
@@ -429,8 +430,9 @@ impl Store for Engine {
         volume: VolumeId,
         purpose: ReservationPurpose,
         extents: &[Extent],
+        zero_blocks: &BlockSet,
     ) -> Option<Vec<bool>> {
-        self.poll_grants(volume, purpose, extents)
+        self.poll_grants(volume, purpose, extents, zero_blocks)
     }
 
     fn cancel_reservation(&mut self, volume: VolumeId, purpose: ReservationPurpose) {

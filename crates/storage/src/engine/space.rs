@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Extent},
     id::VolumeId,
     replica::{Content, ReplicaRecord, Write},
@@ -182,13 +183,14 @@ impl Engine {
         volume: VolumeId,
         purpose: ReservationPurpose,
         extents: &[Extent],
+        zero_blocks: &BlockSet,
     ) -> Option<Vec<bool>> {
         let (key, Space { ledger, reservations, .. }) = ((volume, purpose), &mut self.space);
         if self.health == StoreHealth::Full {
             reservations.remove_reservation(key, ledger);
             return Some(vec![false; extents.len()]);
         }
-        if reservations.get_extents(key) != Some(extents) {
+        if !reservations.has_reservation(key, extents, zero_blocks) {
             let summary = &self.replicas.states[&volume].stored.replica.summary;
             let is_new_copy =
                 summary.lineage.get_last().is_none() && summary.resync_epoch.is_some();
@@ -200,7 +202,14 @@ impl Engine {
                 _ => SpaceThreshold::Allocation.to_bytes(margin_bytes),
             };
             let number = self.next_read_number;
-            if reservations.insert_reservation(key, extents, min_free_bytes, number, ledger) {
+            if reservations.insert_reservation(
+                key,
+                extents,
+                zero_blocks,
+                min_free_bytes,
+                number,
+                ledger,
+            ) {
                 self.begin_read(
                     None,
                     None,
@@ -221,11 +230,13 @@ impl Engine {
         if let Some(token) = token {
             return self.completed_reads.push_back((token, result));
         }
-        if let Some((key, extents)) = self.space.reservations.find_reader(number)
+        if let Some((key, extents, zero_blocks)) = self.space.reservations.find_reader(number)
             && let ReadResult::Checksums(checksums) = result
         {
             let preallocated = &self.replicas.states[&key.0].stored.preallocated;
-            let costs = compute_extent_costs(extents, &checksums, |it| preallocated.contains(it));
+            let needs_no_space =
+                |block| preallocated.contains(block) || zero_blocks.contains(block);
+            let costs = compute_extent_costs(extents, &checksums, needs_no_space);
             self.space.reservations.set_costs(key, costs);
             self.space.reservations.decide_all(&mut self.space.ledger);
         }

@@ -41,12 +41,12 @@ pub fn estimate_overlay_bytes(overlay: &Overlay) -> u64 {
 pub fn compute_extent_costs(
     extents: &[Extent],
     checksums: &Checksums,
-    is_preallocated: impl Fn(u64) -> bool,
+    needs_no_space: impl Fn(u64) -> bool,
 ) -> Vec<u64> {
     let mut checksums = checksums.iter();
     let compute_cost = |&extent: &Extent| {
         let allocated = extent.to_range().zip(&mut checksums).filter(|&(block, checksum)| {
-            !matches!(checksum, Checksum::ZERO | Checksum::LOST) || is_preallocated(block)
+            !matches!(checksum, Checksum::ZERO | Checksum::LOST) || needs_no_space(block)
         });
         match allocated.count() as u64 {
             count if count == extent.block_count => 0,

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_core::{block::Extent, id::VolumeId, store::space::ReservationPurpose};
+use mirrorvol_core::{
+    bitmap::BlockSet, block::Extent, id::VolumeId, store::space::ReservationPurpose,
+};
 
 use super::{
     cost::estimate_extent_bytes,
@@ -22,6 +24,7 @@ pub type ReservationKey = (VolumeId, ReservationPurpose);
 
 struct Reservation {
     extents: Vec<Extent>,
+    zero_blocks: BlockSet,
     /// The free space that must remain.
     min_free_bytes: u64,
     state: State,
@@ -106,8 +109,15 @@ impl Reservation {
 }
 
 impl Reservations {
-    pub fn get_extents(&self, key: ReservationKey) -> Option<&[Extent]> {
-        self.entries.get(&key).map(|entry| &entry.extents[..])
+    pub fn has_reservation(
+        &self,
+        key: ReservationKey,
+        extents: &[Extent],
+        zero_blocks: &BlockSet,
+    ) -> bool {
+        self.entries
+            .get(&key)
+            .is_some_and(|it| it.extents == extents && it.zero_blocks == *zero_blocks)
     }
 
     /// Replaces the reservation of `key`. Returns whether the caller must read the checksums of
@@ -116,6 +126,7 @@ impl Reservations {
         &mut self,
         key: ReservationKey,
         extents: &[Extent],
+        zero_blocks: &BlockSet,
         min_free_bytes: u64,
         read_number: u64,
         ledger: &mut Ledger,
@@ -128,17 +139,18 @@ impl Reservations {
             true => State::Reading { read_number },
             false => State::from_costs(costs),
         };
-        self.entries.insert(key, Reservation { extents: extents.to_vec(), min_free_bytes, state });
+        let (extents, zero_blocks) = (extents.to_vec(), zero_blocks.clone());
+        self.entries.insert(key, Reservation { extents, zero_blocks, min_free_bytes, state });
         needs_read
     }
 
     /// Returns the reservation that waits for the read `number`.
-    pub fn find_reader(&self, number: u64) -> Option<(ReservationKey, &[Extent])> {
+    pub fn find_reader(&self, number: u64) -> Option<(ReservationKey, &[Extent], &BlockSet)> {
         let mut entries = self.entries.iter();
         let (&key, entry) = entries.find(
             |(_, entry)| matches!(entry.state, State::Reading { read_number } if read_number == number),
         )?;
-        Some((key, &entry.extents))
+        Some((key, &entry.extents, &entry.zero_blocks))
     }
 
     pub fn set_costs(&mut self, key: ReservationKey, costs: Vec<u64>) {

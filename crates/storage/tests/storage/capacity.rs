@@ -76,9 +76,15 @@ fn used_grant_is_not_reported_as_refused() {
     let mut store = TestStore::format(1);
     store.create_replica(VOLUME, 32);
     let (purpose, extents) = (ReservationPurpose::Write, [0, 8].map(Extent::from_block));
-    assert_eq!(store.engine.poll_reservation(VOLUME, purpose, &extents), Some(vec![true; 2]));
+    assert_eq!(
+        store.engine.poll_reservation(VOLUME, purpose, &extents, &BlockSet::default()),
+        Some(vec![true; 2])
+    );
     store.write_blocks(VOLUME, 0..1);
-    assert_eq!(store.engine.poll_reservation(VOLUME, purpose, &extents), Some(vec![true; 2]));
+    assert_eq!(
+        store.engine.poll_reservation(VOLUME, purpose, &extents, &BlockSet::default()),
+        Some(vec![true; 2])
+    );
 }
 
 #[test]

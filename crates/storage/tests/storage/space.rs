@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BLOCK_BYTES, Extent},
     counter::Sequence,
     id::VolumeId,
@@ -33,9 +34,11 @@ impl TestStore {
         self.run_until(Engine::has_capacity);
         self.engine.cancel_reservation(VOLUME, purpose);
         loop {
-            self.engine.poll_reservation(VOLUME, purpose, &extents);
+            self.engine.poll_reservation(VOLUME, purpose, &extents, &BlockSet::default());
             self.drive();
-            if let Some(grants) = self.engine.poll_reservation(VOLUME, purpose, &extents) {
+            if let Some(grants) =
+                self.engine.poll_reservation(VOLUME, purpose, &extents, &BlockSet::default())
+            {
                 return grants[0];
             }
             assert!(
@@ -109,9 +112,19 @@ fn full_windows_of_overwrites_are_applied_without_free_space() {
     for _ in 0..window_write_count + 8 {
         for volume in volumes {
             store.complete_operations();
-            store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            store.engine.poll_reservation(
+                volume,
+                ReservationPurpose::Write,
+                &extents,
+                &BlockSet::default(),
+            );
             store.complete_operations();
-            let grants = store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            let grants = store.engine.poll_reservation(
+                volume,
+                ReservationPurpose::Write,
+                &extents,
+                &BlockSet::default(),
+            );
             assert_eq!(grants, Some(vec![true]), "health={:?}", store.engine.get_health());
             store.write_blocks(volume, 0..WRITE_BLOCKS);
             store.run_checkpoint();
@@ -157,9 +170,19 @@ fn retained_writes_beyond_the_allowance_are_applied_without_free_space() {
         let (volume, extents) = (VolumeId(index), [Extent::from_range(0..8)]);
         for _ in 0..window_write_count {
             store.complete_operations();
-            store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            store.engine.poll_reservation(
+                volume,
+                ReservationPurpose::Write,
+                &extents,
+                &BlockSet::default(),
+            );
             store.complete_operations();
-            let grants = store.engine.poll_reservation(volume, ReservationPurpose::Write, &extents);
+            let grants = store.engine.poll_reservation(
+                volume,
+                ReservationPurpose::Write,
+                &extents,
+                &BlockSet::default(),
+            );
             assert_eq!(grants, Some(vec![true]), "health={:?}", store.engine.get_health());
             store.write_blocks(volume, 0..8);
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::{requests::Requests, writes::Allocation};
 use crate::{
+    bitmap::BlockSet,
     block::{BLOCK_BYTES, Extent},
     coordinator::{
         interface::SessionFailure, replica_view::ReplicaView, volume_access::VolumeAccess,
@@ -148,10 +149,10 @@ impl Batch {
 
 impl Reservations {
     /// Decides whether the first of the `waiting` writes may be sequenced now.
-    pub fn admit_first(
+    pub fn admit_first<'a>(
         &mut self,
         volume: &mut VolumeAccess,
-        waiting: impl Iterator<Item = (Extent, Option<Allocation>)> + Clone,
+        waiting: impl Iterator<Item = (Extent, Option<Allocation<'a>>)> + Clone,
     ) -> Admission {
         let Some((extent, Some(allocation))) = waiting.clone().next() else {
             return Admission::Granted;
@@ -182,14 +183,15 @@ impl Reservations {
     }
 
     /// A batch ends before a write that overlaps an earlier one, which may free its blocks.
-    fn start_batch(
+    fn start_batch<'a>(
         &mut self,
         volume: &mut VolumeAccess,
-        waiting: impl Iterator<Item = (Extent, Option<Allocation>)>,
+        waiting: impl Iterator<Item = (Extent, Option<Allocation<'a>>)>,
     ) {
         self.cancel_batch(volume);
         let (mut parts, mut earlier_extents) = (Vec::new(), Vec::new());
         let (mut has_preallocation, mut block_count) = (false, 0);
+        let mut zero_blocks = BlockSet::default();
         for (extent, allocation) in waiting.take(MAX_RESERVED_EXTENTS) {
             block_count += allocation.map_or(0, |_| extent.block_count);
             if (block_count > MAX_BATCH_BLOCKS && !parts.is_empty())
@@ -200,6 +202,9 @@ impl Reservations {
             earlier_extents.push(extent);
             parts.extend(allocation.map(|allocation| (allocation.serial, extent)));
             has_preallocation |= allocation.is_some_and(|allocation| allocation.is_preallocation);
+            for block in allocation.into_iter().flat_map(Allocation::list_zero_blocks) {
+                zero_blocks.insert_range(block..block + 1);
+            }
         }
         parts.sort_by_key(|(_, extent)| extent.first_block);
         self.batch_count += 1;
@@ -207,7 +212,8 @@ impl Reservations {
         for index in volume.list_indexes(|it| must_ask(it, has_preallocation)) {
             let session = volume.get_replica(index).get_session_id();
             let extents = parts.iter().map(|&(_, extent)| extent).collect();
-            volume.send_request(index, OwnerRequest::Reserve { id, extents });
+            let zero_blocks = zero_blocks.clone();
+            volume.send_request(index, OwnerRequest::Reserve { id, extents, zero_blocks });
             let earlier = self.unanswered.iter().find(|(id, _)| *id == session).cloned();
             answers.push(earlier.unwrap_or((session, Answer::Missing { stalled: Duration::ZERO })));
         }
@@ -223,7 +229,9 @@ impl Reservations {
         for index in
             volume.list_indexes(|it| it.is_open() && batch.find_answer(it).is_some_and(is_unused))
         {
-            volume.send_request(index, OwnerRequest::Reserve { id: batch.id, extents: Vec::new() });
+            let (extents, zero_blocks) = Default::default();
+            volume
+                .send_request(index, OwnerRequest::Reserve { id: batch.id, extents, zero_blocks });
         }
         self.unanswered = batch.answers;
         self.unanswered.retain(|(_, answer)| matches!(answer, Answer::Missing { .. }));

@@ -57,19 +57,38 @@ enum Payload {
 
 /// Describes a client's write that needs space unless its blocks are allocated already.
 #[derive(Clone, Copy)]
-pub struct Allocation {
+pub struct Allocation<'a> {
     pub serial: Serial,
     pub is_preallocation: bool,
+    write: &'a WaitingWrite,
+}
+
+impl Allocation<'_> {
+    /// Yields the blocks in which the write's data is all zeros. They need no space.
+    pub fn list_zero_blocks(self) -> impl Iterator<Item = u64> {
+        let WaitingWrite { extent, payload, .. } = self.write;
+        extent.to_range().filter(move |block| {
+            let Payload::Data { offset_bytes, data } = payload else { return false };
+            let index = (block - extent.first_block) as usize;
+            let start = (index * BLOCK_BYTES).saturating_sub(*offset_bytes);
+            let end = ((index + 1) * BLOCK_BYTES - offset_bytes).min(data.len());
+            data[start..end] == ZERO_BLOCK[..end - start]
+        })
+    }
 }
 
 impl WaitingWrite {
     /// Zeros in a partly covered block leave it a hole, or else it was allocated before.
-    fn get_allocation(&self) -> Option<Allocation> {
+    fn get_allocation(&self) -> Option<Allocation<'_>> {
         let Origin::Client(serial) = self.origin else { return None };
         let is_preallocation = matches!(self.payload, Payload::Zeros { keep_allocated: true });
         let has_data = matches!(&self.payload, Payload::Data { data, .. }
             if data.chunks(BLOCK_BYTES).any(|chunk| *chunk != ZERO_BLOCK[..chunk.len()]));
-        (is_preallocation || has_data).then_some(Allocation { serial, is_preallocation })
+        (is_preallocation || has_data).then_some(Allocation {
+            serial,
+            is_preallocation,
+            write: self,
+        })
     }
 
     /// Yields the blocks whose present content the write needs.
@@ -335,7 +354,9 @@ impl Writes {
         removed.into_iter().map(|write| (write.origin, write.extent)).collect()
     }
 
-    pub fn list_allocations(&self) -> impl Iterator<Item = (Extent, Option<Allocation>)> + Clone {
+    pub fn list_allocations(
+        &self,
+    ) -> impl Iterator<Item = (Extent, Option<Allocation<'_>>)> + Clone {
         self.waiting.iter().map(|write| (write.extent, write.get_allocation()))
     }
 
