@@ -236,6 +236,8 @@ pub enum OwnerReply {
     /// A session starts without a shortage, and this reply may precede `Opened`.
     Space {
         is_low: bool,
+        /// The node refuses writes that allocate.
+        is_exhausted: bool,
     },
     /// `grants` has one entry for each extent. `None` announces that they follow in another reply.
     Reserved {

@@ -67,6 +67,9 @@ pub trait Store {
     /// Returns whether owners must reserve space before they sequence writes.
     fn is_space_low(&self) -> bool;
 
+    /// Returns `SpaceReport::is_full` for the newest measurement.
+    fn is_space_exhausted(&self) -> bool;
+
     /// Returns whether the store holds the space to apply `write`. If not, it must not be appended.
     fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool;
 

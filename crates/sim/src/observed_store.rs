@@ -77,6 +77,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.is_space_low()
     }
 
+    fn is_space_exhausted(&self) -> bool {
+        self.inner.is_space_exhausted()
+    }
+
     fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool {
         self.inner.can_store_write(volume, write)
     }

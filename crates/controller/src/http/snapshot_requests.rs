@@ -108,8 +108,7 @@ pub fn describe_timeout(volume: &Name) -> Failure {
     let message = format!(
         "volume {volume} did not change its snapshots within {REQUEST_TIMEOUT:?}. It must be \
          writable and have free space: see `mirrorvol volume status {volume}`, and check `mirrorvol \
-         snapshot list {volume}` before you try again. A first snapshot needs about an eighth of \
-         `log_bytes` free above the nodes' margin: see `mirrorvol node list`"
+         snapshot list {volume}` before you try again"
     );
     Failure::new(ErrorCode::Unavailable, message)
 }

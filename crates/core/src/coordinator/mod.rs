@@ -319,8 +319,9 @@ impl Coordinator {
         let open = match (&mut self.volume.sessions[index].state, &reply) {
             (SessionState::Closed { .. }, _) => return Ok(()),
             (_, OwnerReply::Closed(error)) => return self.handle_refusal(index, error.clone()),
-            (_, &OwnerReply::Space { is_low }) => {
-                self.volume.sessions[index].is_space_low = is_low;
+            (_, &OwnerReply::Space { is_low, is_exhausted }) => {
+                let session = &mut self.volume.sessions[index];
+                (session.is_space_low, session.is_space_exhausted) = (is_low, is_exhausted);
                 return Ok(());
             }
             (SessionState::Opening { .. }, _) => return self.volume.handle_opened(index, reply),

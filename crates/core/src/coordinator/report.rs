@@ -100,7 +100,7 @@ impl Reporter<'_> {
         });
         record.snapshots.withdraw_blocked_creations(&self.get_availability());
         if access.is_serving() && self.get_availability() == Availability::Writable {
-            answer_area_request(&mut record, self.has_ample_space());
+            answer_area_request(&mut record, self.can_allocate_blocks());
         }
         self.io.publish_snapshots(&mut record.snapshots);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {
@@ -369,11 +369,13 @@ impl Reporter<'_> {
         }
     }
 
-    fn has_ample_space(&self) -> bool {
+    /// A full follower is ejected only if enough others are not low on space.
+    fn can_allocate_blocks(&self) -> bool {
         let followers =
             self.volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
-        followers.filter(|it| !it.is_space_low).count()
-            >= self.volume.record.get_stored().min_write_replicas
+        followers.clone().all(|it| !it.is_space_exhausted)
+            || followers.filter(|it| !it.is_space_low).count()
+                >= self.volume.record.get_stored().min_write_replicas
     }
 
     fn record_stream_origins(&self, record: &mut VolumeRecord) {

@@ -32,6 +32,7 @@ pub struct Session {
     pub rejoin: RejoinBackoff,
     /// What the node last reported in this session.
     pub is_space_low: bool,
+    pub is_space_exhausted: bool,
     pub health: Assessment,
 }
 
@@ -94,6 +95,7 @@ impl Session {
 
             rejoin: RejoinBackoff::default(),
             is_space_low: false,
+            is_space_exhausted: false,
             health: Assessment::new(eject_timeout),
         }
     }

@@ -45,6 +45,7 @@ struct RefusedWrite {
 pub struct SpaceAdmission {
     /// What the owners of all open sessions were last told.
     is_low: bool,
+    is_exhausted: bool,
     reservations: BTreeMap<VolumeId, PendingReservation>,
     refused_writes: BTreeMap<VolumeId, RefusedWrite>,
 }
@@ -52,8 +53,9 @@ pub struct SpaceAdmission {
 impl SpaceAdmission {
     /// Precedes `Opened`, so that the owner sequences no write before it knows of the shortage.
     pub fn announce_shortage(&self, context: &mut Context<impl Store>, owner: OwnerAddress) {
-        if self.is_low {
-            context.reply_to_owner(owner, OwnerReply::Space { is_low: true });
+        let Self { is_low, is_exhausted, .. } = *self;
+        if is_low || is_exhausted {
+            context.reply_to_owner(owner, OwnerReply::Space { is_low, is_exhausted });
         }
     }
 
@@ -129,10 +131,12 @@ impl SpaceAdmission {
         context: &mut Context<impl Store>,
         sessions: &Sessions,
     ) -> Vec<VolumeId> {
-        let is_low = context.store.is_space_low();
-        if std::mem::replace(&mut self.is_low, is_low) != is_low {
+        let (is_low, is_exhausted) =
+            (context.store.is_space_low(), context.store.is_space_exhausted());
+        if (self.is_low, self.is_exhausted) != (is_low, is_exhausted) {
+            (self.is_low, self.is_exhausted) = (is_low, is_exhausted);
             for owner in sessions.list_owners() {
-                context.reply_to_owner(owner, OwnerReply::Space { is_low });
+                context.reply_to_owner(owner, OwnerReply::Space { is_low, is_exhausted });
             }
         }
         self.reservations.retain(|_, reservation| !reservation.send_answer(context));

@@ -66,7 +66,7 @@ impl Creation {
 
 /// The part of a first creation that a writable owner does in the record. An area limits the volume's
 /// size for good, so the volume gets it only when the snapshot can be written at once.
-pub fn answer_area_request(record: &mut VolumeRecord, has_ample_space: bool) {
+pub fn answer_area_request(record: &mut VolumeRecord, can_allocate_blocks: bool) {
     let VolumeRecord { volume, snapshots: list, .. } = record;
     let Some(area) = list.requested_area.take().filter(|_| volume.snapshot_area.is_none()) else {
         return;
@@ -76,7 +76,7 @@ pub fn answer_area_request(record: &mut VolumeRecord, has_ample_space: bool) {
     }
     if list.list_requested_names().next().is_none() {
         list.remove_ended_creations();
-    } else if has_ample_space {
+    } else if can_allocate_blocks {
         volume.snapshot_area = Some(area);
     } else {
         list.requested_area = Some(area);

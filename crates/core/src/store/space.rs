@@ -9,6 +9,11 @@ use crate::id::VolumeId;
 /// A node with less than this above its margin refuses some writes of the largest size.
 const FULL_TOLERANCE_BYTES: u64 = 1 << 20;
 
+/// Returns whether a node with `free_bytes` refuses writes that allocate blocks.
+pub fn is_margin_reached(free_bytes: u64, margin_bytes: u64) -> bool {
+    free_bytes < margin_bytes.saturating_add(FULL_TOLERANCE_BYTES.min(margin_bytes / 4))
+}
+
 /// What reserved space is for. A replica has at most one reservation for each purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ReservationPurpose {
@@ -85,8 +90,7 @@ impl SpaceReport {
 
     /// Returns whether writes that allocate blocks are being refused.
     pub fn is_full(&self) -> bool {
-        let tolerance_bytes = FULL_TOLERANCE_BYTES.min(self.margin_bytes / 4);
-        self.free_bytes < self.margin_bytes.saturating_add(tolerance_bytes)
+        is_margin_reached(self.free_bytes, self.margin_bytes)
     }
 
     pub fn find_replica(&self, volume: VolumeId) -> Option<&ReplicaUsage> {

@@ -102,6 +102,10 @@ impl Store for MemoryStore {
         false
     }
 
+    fn is_space_exhausted(&self) -> bool {
+        false
+    }
+
     fn can_store_write(&self, _: VolumeId, _: &Write) -> bool {
         true
     }

@@ -323,11 +323,26 @@ fn second_creation_succeeds_near_the_margin() {
     assert!(create_snapshot_near_margin(&mut script));
 }
 
-/// Known issue: the owner cannot distinguish a node that is low on space from a full one.
 #[test]
-#[should_panic(expected = "the first creation times out")]
 fn first_creation_succeeds_near_the_margin() {
     assert!(create_snapshot_near_margin(&mut Script::start(1)), "the first creation times out");
+}
+
+/// A and B are too close to their margin for an ejection of C, so no write can allocate.
+#[test]
+fn first_creation_near_the_margin_adds_no_area_until_a_full_member_has_space() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.set_available_bytes(&[A, B], DISK_BYTES / 15);
+    script.set_available_bytes(&[C], DISK_BYTES / 100);
+    script.run_for(5 * SECOND);
+    script.request_snapshot("first");
+    script.run_for(15 * SECOND);
+    assert_eq!(script.get_record().volume.snapshot_area, None);
+
+    script.set_available_bytes(&[C], DISK_BYTES / 15);
+    script.run_for(2 * SECOND);
+    assert_eq!(script.get_record().snapshots.published.len(), 1);
 }
 
 /// Known issue: a deleted snapshot keeps its slot until its map is merged, and there is no spare one.

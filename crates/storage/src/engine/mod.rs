@@ -21,7 +21,10 @@ use mirrorvol_core::{
     digest::DigestLevel,
     id::{DiskId, VolumeId},
     replica::{Replica, ReplicaRecord, Write},
-    store::{LogIndex, ReadResult, ReadToken, Store, StoreHealth, space::ReservationPurpose},
+    store::{
+        LogIndex, ReadResult, ReadToken, Store, StoreHealth,
+        space::{ReservationPurpose, is_margin_reached},
+    },
 };
 use slab::Slab;
 
@@ -419,6 +422,10 @@ impl Store for Engine {
 
     fn is_space_low(&self) -> bool {
         self.space.ledger.is_low()
+    }
+
+    fn is_space_exhausted(&self) -> bool {
+        is_margin_reached(self.space.ledger.get_free_bytes(), self.space.ledger.get_margin_bytes())
     }
 
     fn can_store_write(&self, volume: VolumeId, write: &Write) -> bool {
