@@ -254,7 +254,7 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 90686697 disk-faults S | afc57a4 | **product, open** | Two members of a majority left in turn, and one generation removed both. The first one's departure does not reach back to its position, so its resync invalidates a current block | The seed, in `open_seeds.rs` |
 | 90700971 disk-faults S | afc57a4 | **open**, probably product | A read fails on two corrupt members at once after a takeover, without waiting for the third, which lags by one write | The same |
 | 90672157 restores | afc57a4 | **simulator, open** | The only member of a promotion was wiped. The reset acknowledges two writes that only non-members had stored | The same |
-| 90657933 space S | afc57a4 | open: its [exemption was undone](checked-test-changes.md#undone) | The operator did not remove the former disk that `min_takeover_position` awaits | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
+| 90657933 space S | afc57a4 | open: its [exemption was undone](checked-test-changes.md#undone) | The operator did not remove the former disk that `min_takeover_position` awaits. A new `Space` reply changed the run, so a scenario replaces the seed | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
 | 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
 | 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
 | 90182712 restores S | b1826d2 | product | A directory without its copy counted as format 2 | [Fixed](creation-in-empty-directory.md) |

@@ -51,12 +51,6 @@ fn final_write_needs_no_former_disk() {
 }
 
 #[test]
-#[should_panic(expected = "NoConvergence: the volume is unavailable")]
-fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
-    check_seed(90_657_933, Focus::Space, true);
-}
-
-#[test]
 #[should_panic(expected = "LastCopyRemoved: a resync invalidates block")]
 fn resync_keeps_an_unchanged_block_under_the_quorum_all() {
     check_seed(90_907_385, Focus::DiskFaults, false);

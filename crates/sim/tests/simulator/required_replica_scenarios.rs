@@ -1,7 +1,10 @@
 //! A member that the volume needs for writes, and that holds the last valid copy of a block.
 
 use mirrorvol_core::{block::Extent, message::OwnerRequest, record::ReplicaState};
-use mirrorvol_sim::simulation::{Corruption, Fault, NodeDelay, Query};
+use mirrorvol_sim::{
+    cluster::Process,
+    simulation::{Corruption, Fault, NodeDelay, Query},
+};
 
 use crate::script::{A, B, C, SECOND, Script, get_owner_request};
 
@@ -48,4 +51,31 @@ fn read_timeout_doubles_until_a_slow_required_member_answers() {
     let id = script.submit_write(1);
     script.inject_fault(Fault::SetNodeDelay(B, NodeDelay::from_disk(SECOND * 13 / 10)));
     assert!((0..4).any(|_| script.wait_for_acknowledgement(id)));
+}
+
+/// Known issue: after a gap, nothing shows that the entry which only A has prepared was never committed.
+#[test]
+#[should_panic(expected = "after the wipe of A, the volume is Unavailable")]
+fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(0);
+    script.run_for(SECOND);
+    script.cut_off_host(script.host, &[Process::Node(B), Process::Node(C), Process::Metadata]);
+    script.submit_write(1);
+    script.wait_until("the entry", |script| {
+        script.get_summary(A).prepared.as_ref().is_some_and(|entry| entry.members.len() == 1)
+    });
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.simulation.cluster.restart_metadata();
+    script.attach_writer();
+    script.wait_until("the confirmation", |it| it.get_record().min_takeover_position.is_some());
+    script.abandon_writer();
+    script.cut_power(&[A]);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    let availability = &script.get_record().report.availability;
+    assert!(script.are_in_sync(&[A, B, C]), "after the wipe of A, the volume is {availability:?}");
 }

@@ -139,6 +139,28 @@ fn single_uncompared_member_serves_no_snapshot() {
     assert!(matches!(outcome, Err(SnapshotReadError::Unavailable(_))), "{outcome:?}");
 }
 
+/// Known issue: the overwrite replaces the copies that differed, and all saved copies are equal.
+#[test]
+#[should_panic(expected = "is Stamp(1), not Stamp(2)")]
+fn snapshot_returns_no_old_block_that_format_2_has_saved() {
+    // The owner reads the block from one of the nodes.
+    for node in [A, B, C] {
+        let mut script = start_with_migrated_snapshot(node, 2);
+        // An owner of format 2 compares no members before it saves a block.
+        script.update_record(|record| record.are_members_compared = true);
+        script.attach_writer();
+        script.write_block(BLOCK);
+        script.release_writer();
+
+        script.update_record(|record| record.are_members_compared = false);
+        script.attach_writer();
+        script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+        script.scrub_volume();
+        // The oracle accepts the correct block or an error.
+        _ = read_snapshot_block(&mut script, BLOCK);
+    }
+}
+
 /// Both records have the same epoch, and the restored one the higher version. No owner has deleted the
 /// snapshot, so the oracle must not take its absence from the second list for a confirmed deletion.
 #[test]

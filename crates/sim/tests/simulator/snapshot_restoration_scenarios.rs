@@ -16,7 +16,7 @@ use mirrorvol_sim::{
     simulation::{Corruption, DISK_BYTES, Fault, Query},
 };
 
-use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
 impl Script {
     /// Leaves C stopped, as the only replica that holds block 1 of the snapshot.
@@ -979,4 +979,55 @@ fn writes_that_wait_for_an_absent_replica_block_no_other_write() {
     script.attach_writer();
     (0..200).for_each(|_| _ = script.submit_write(1));
     script.write_block(2);
+}
+
+/// Leaves a writable volume on A and B, and C stopped. `loss_index` selects what only C can read: a
+/// changed map page, a saved block, or a block that was not saved.
+fn start_before_restoration(loss_index: usize) -> Script {
+    if loss_index == 2 {
+        return Script::start_with_lost_entry();
+    }
+    let mut script = Script::start_with_outdated_replica();
+    script.lose_blocks_without_c(&[script.list_dependencies()[1 + loss_index]]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script
+}
+
+#[test]
+fn restoration_survives_a_power_loss_of_its_holder_or_a_source() {
+    for (loss_index, node) in (0..3).flat_map(|index| [(index, C), (index, A)]) {
+        for step_count in (0..).step_by(5) {
+            let mut script = start_before_restoration(loss_index);
+            let has_started = Rc::new(Cell::new(false));
+            let flag = has_started.clone();
+            script.hold_messages(move |channel, message| {
+                let request = get_owner_request(channel, message, &[C]);
+                flag.set(flag.get() || matches!(request, Some(OwnerRequest::Read { .. })));
+                false
+            });
+            script.start_nodes(&[C]);
+            script.wait_until("the first read of C", |_| has_started.get());
+            script.run_steps(step_count);
+            let is_last = !script.get_summary(C).is_intact();
+            script.cut_power(&[node]);
+            if step_count % 3 == 0 {
+                script.crash_writer();
+                script.attach_writer();
+            }
+            // Each write may wait for C, or replace a block whose entry is still lost.
+            BLOCKS.into_iter().chain([1, 2]).for_each(|block| _ = script.submit_write(block));
+            script.run_for(2 * SECOND);
+            script.start_nodes(&[node]);
+            script.assert_snapshots_are_whole();
+            for block in BLOCKS {
+                let query = Query::Read(script.get_snapshot(0), Extent::from_block(block));
+                assert_eq!(script.run_query(query, None), Ok(()), "step_count={step_count}");
+            }
+            if is_last {
+                break;
+            }
+        }
+    }
 }
