@@ -6,4 +6,4 @@
 - **Fix:** The controller takes such a volume over once, which raises the replicas' epoch.
 - **Test:** `rebuild_does_not_revert_the_detach_of_a_stopped_gateways_guest`.
   A model that tested this fix found the same mistake in `volume takeover`: `rebuild_does_not_revert_a_takeover_from_a_stopped_gateway`.
-- **Cost:** One takeover. The detach still succeeds if no replica answers, and is then only in etcd.
+- **Cost:** One takeover. A detach that reached no replica needed [another fix](offline-detach-reverted.md).

@@ -6,4 +6,6 @@
 - **Fix:** It examines every fence, so that gateway refuses the successor.
 - **Test:** `successor_of_an_unsaved_unix_guest_is_refused_until_the_fence_is_saved`.
 - **Cost:** The gateway refuses writable connections until the fence is saved or the fenced process exits.
-- **Open:** The fence is still lost if the successor uses another gateway (`fence_of_an_unsaved_unix_guest_survives_a_rebuild`). `volume detach` does not wait for the save either (`unsaved_detach_beside_a_reader_survives_a_rebuild`). No fix was attempted.
+- **Second symptom:** The fence was still lost if the successor used another gateway.
+- **Second fix:** The gateway keeps a copy of the file beside `nbd_socket`, which lasts as long as any Unix client. It refuses a writer that neither file has.
+  The tests are `fence_of_an_unsaved_unix_guest_survives_a_rebuild` and `unix_writer_is_refused_if_no_file_can_save_it`. The cost is one more unsynced write for each change.

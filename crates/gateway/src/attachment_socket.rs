@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     host_file::HostFile,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile, SocketPath},
+    state_directory::StateDirectory,
 };
 
 /// Any user can reach a socket whose name it knows, but cannot list the others.
@@ -74,6 +75,8 @@ pub struct AttachmentListener {
 pub struct SocketDirectory {
     /// `None` if the gateway has no `nbd_socket`.
     path: Option<PathBuf>,
+    /// The copies of the files in `state_dir`, in the same directory.
+    pub runtime_state: Option<StateDirectory>,
     listeners: mpsc::UnboundedSender<AttachmentListener>,
 }
 
@@ -87,7 +90,9 @@ impl SocketDirectory {
             prepare_directory(socket).map_err(|cause| SocketError::Io(socket.to_owned(), cause))
         });
         let (listeners, receiver) = mpsc::unbounded_channel();
-        Ok((Self { path: path.transpose()?, listeners }, receiver))
+        let path = path.transpose()?;
+        let runtime_state = path.as_deref().map(StateDirectory::from_runtime_directory);
+        Ok((Self { path, runtime_state, listeners }, receiver))
     }
 
     pub fn get_path(&self) -> Option<&Path> {

@@ -206,19 +206,24 @@ async fn add_connection(
     }
 }
 
-/// Polls only while this gateway has entries of running processes.
 pub async fn maintain_bindings(gateway: Arc<Gateway>) {
-    while adopt_stored_bindings(&gateway).await.is_err() {
+    let file = &gateway.snapshot_bindings.connections;
+    tokio::join!(follow_stored_bindings(&gateway), file.retry_failed_writes());
+}
+
+/// Polls only while this gateway has entries of running processes.
+async fn follow_stored_bindings(gateway: &Gateway) {
+    while adopt_stored_bindings(gateway).await.is_err() {
         sleep(RETRY_DELAY).await;
     }
     loop {
-        let Gateway { metadata, snapshot_bindings: bindings, .. } = &*gateway;
+        let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
         // The watch shows `snapshot unfence`. Its first update precedes the listing below.
         let mut watch = None;
         if !bindings.connections.get_value().is_empty() {
             watch.insert(metadata.watch_entries::<SnapshotClient>()).recv().await;
         }
-        let needs_poll = !matches!(delete_exited_clients(&gateway).await, Ok(0));
+        let needs_poll = !matches!(delete_exited_clients(gateway).await, Ok(0));
         let min_interval = sleep(MIN_LISTING_INTERVAL);
         tokio::select! {
             () = bindings.changes.notified() => {}

@@ -8,28 +8,38 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
-use mirrorvol_core::{attachment::SavedClients, id::Name};
+use mirrorvol_core::id::Name;
 use mirrorvol_wire::durable_file;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 use tokio_util::task::TaskTracker;
 
 use crate::host_file::{self, HostFile};
 
 const DIRECTORY_MODE: u32 = 0o700;
-const CLIENT_FILE_SUFFIX: &str = ".clients";
+pub const CLIENT_FILE_SUFFIX: &str = ".clients";
 /// Bounds a new connection's wait for the disk. The negotiation as a whole has 30 s.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A hung disk must leave blocking threads for the identification of new clients.
+const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
 
 pub const UNSAVED_CLIENT: &str = "the gateway cannot save this client in its state_dir; see the \
     gateway's log, and repair that file system or free space on it";
 
 pub struct StateDirectory {
     path: PathBuf,
-    _lock: File,
+    is_durable: bool,
+    write_permits: Arc<Semaphore>,
+    _lock: Option<File>,
 }
 
 impl StateDirectory {
@@ -42,7 +52,13 @@ impl StateDirectory {
         }
         let lock = File::open(path)?;
         lock.try_lock().map_err(io::Error::other)?;
-        Ok(Self { path: path.into(), _lock: lock })
+        Ok(Self { is_durable: true, _lock: Some(lock), ..Self::from_runtime_directory(path) })
+    }
+
+    /// `path` exists, and a restart of the host may remove it. So nothing is synced.
+    pub fn from_runtime_directory(path: &Path) -> Self {
+        let write_permits = Semaphore::new(MAX_CONCURRENT_WRITE_COUNT).into();
+        Self { path: path.into(), is_durable: false, write_permits, _lock: None }
     }
 
     /// A file must not be loaded again while its earlier `StateFile` is writing.
@@ -50,14 +66,11 @@ impl StateDirectory {
         let stored: T = HostFile::new(Some(&self.path), file_name).load_value();
         let state = FileState { latest: stored.clone(), stored, is_writing: false };
         let (path, state) = (self.path.join(file_name), watch::Sender::new(state));
-        StateFile { path, state, tasks: tasks.clone() }
+        let (is_durable, write_permits) = (self.is_durable, self.write_permits.clone());
+        StateFile { path, is_durable, write_permits, state, tasks: tasks.clone() }
     }
 
-    pub fn load_client_file(&self, volume: &Name, tasks: &TaskTracker) -> StateFile<SavedClients> {
-        self.load_file(&format!("{volume}{CLIENT_FILE_SUFFIX}"), tasks)
-    }
-
-    /// Returns the volumes that have a file for `load_client_file`.
+    /// Returns the volumes that have a file with `CLIENT_FILE_SUFFIX`.
     pub fn list_saved_volumes(&self) -> Vec<Name> {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         entries
@@ -75,12 +88,6 @@ pub trait StateValue:
     fn has_tcp_client(&self) -> bool;
 }
 
-impl StateValue for SavedClients {
-    fn has_tcp_client(&self) -> bool {
-        self.iter_clients().any(|client| client.is_tcp())
-    }
-}
-
 struct FileState<T> {
     latest: T,
     stored: T,
@@ -90,6 +97,8 @@ struct FileState<T> {
 #[derive(Clone)]
 pub struct StateFile<T> {
     path: PathBuf,
+    is_durable: bool,
+    write_permits: Arc<Semaphore>,
     state: watch::Sender<FileState<T>>,
     /// The gateway's shutdown waits for the last write.
     tasks: TaskTracker,
@@ -107,9 +116,21 @@ impl<T: StateValue> StateFile<T> {
             if !state.is_writing && state.latest != state.stored {
                 state.is_writing = true;
                 let file = self.clone();
-                self.tasks.spawn_blocking(move || while file.write_latest_value() {});
+                self.tasks.spawn(async move {
+                    let _permit = file.write_permits.clone().acquire_owned().await;
+                    spawn_blocking(move || while file.write_latest_value() {}).await
+                });
             }
         });
+    }
+
+    /// Never returns.
+    pub async fn retry_failed_writes(&self) {
+        let mut receiver = self.state.subscribe();
+        while receiver.wait_for(|it| !it.is_writing && it.latest != it.stored).await.is_ok() {
+            sleep(SAVE_RETRY_INTERVAL).await;
+            self.edit_value(|_| {});
+        }
     }
 
     pub fn is_writing(&self) -> bool {
@@ -141,7 +162,8 @@ impl<T: StateValue> StateFile<T> {
     /// Returns whether the value has changed during the write.
     fn write_latest_value(&self) -> bool {
         let value = self.get_value();
-        let needs_sync = value.has_tcp_client() || self.is_stored(T::has_tcp_client);
+        let needs_sync =
+            self.is_durable && (value.has_tcp_client() || self.is_stored(T::has_tcp_client));
         let result = write_file(&self.path, &value, needs_sync).inspect_err(
             |error| tracing::error!(path = ?self.path, %error, "cannot write to state_dir"),
         );
@@ -168,5 +190,39 @@ fn write_file<T: StateValue>(path: &Path, value: &T, needs_sync: bool) -> io::Re
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ if needs_sync => File::open(path.parent().ok_or(ErrorKind::InvalidInput)?)?.sync_all(),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+    use super::*;
+
+    impl StateValue for u64 {
+        fn has_tcp_client(&self) -> bool {
+            false
+        }
+    }
+
+    /// The open of a FIFO without a reader blocks, as it does on a hung disk.
+    #[test]
+    fn hung_writes_do_not_exhaust_the_blocking_pool() {
+        const THREAD_COUNT: usize = 100;
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().max_blocking_threads(THREAD_COUNT).build().unwrap();
+        let path = tempfile::tempdir().unwrap();
+        let (directory, tasks) = (StateDirectory::open(path.path()).unwrap(), TaskTracker::new());
+        let result = runtime.block_on(async {
+            for index in 0..THREAD_COUNT {
+                let fifo_path = path.path().join(format!("{index}.new"));
+                mknodat(CWD, &fifo_path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+                directory.load_file::<u64>(&index.to_string(), &tasks).edit_value(|it| *it = 1);
+            }
+            // The runtime starts its tasks in order, so this one follows the writes.
+            timeout(SAVE_TIMEOUT, tokio::spawn(async { spawn_blocking(|| ()).await })).await
+        });
+        runtime.shutdown_background();
+        assert!(result.is_ok(), "the hung writes occupy all {THREAD_COUNT} blocking threads");
     }
 }

@@ -27,7 +27,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     lifecycle::{DETACH_TIMEOUT, check_record_current},
-    revocations::{end_idle_epoch, enforce_revocations},
+    revocations::{end_idle_epoch, enforce_revocations, persist_revocations},
     volumes::read_status,
 };
 use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
@@ -117,6 +117,7 @@ async fn detach_volume(
     change_clients(&context, &name, detach).await?;
     enforce_revocations(&context, &name, id).await??;
     end_idle_epoch(&context, &name, fence_epoch).await?;
+    persist_revocations(&context, &name, id).await?;
     let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }
@@ -165,6 +166,7 @@ async fn set_sharing(
     change_clients(&context, &name, share).await?;
     if !request.is_enabled {
         enforce_revocations(&context, &name, None).await??;
+        persist_revocations(&context, &name, None).await?;
     }
     let message = if request.is_enabled { "sharing permitted" } else { "sharing revoked" };
     report_change(&context, &name, message.into()).await
@@ -202,6 +204,7 @@ async fn set_migration(
     };
     change_clients(&context, &name, set_permit).await?;
     enforce_revocations(&context, &name, None).await??;
+    persist_revocations(&context, &name, None).await?;
     let message = match join_names(&gateways).as_str() {
         "" => "migration permit revoked".into(),
         names => format!("migration permitted between {names}"),
@@ -230,6 +233,7 @@ async fn take_over_volume(
     change_clients(&context, &name, reserve).await?;
     enforce_revocations(&context, &name, None).await??;
     end_idle_epoch(&context, &name, fence_epoch).await?;
+    persist_revocations(&context, &name, None).await?;
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
 }
 
@@ -257,7 +261,10 @@ pub async fn change_clients(
     context.metadata.check_cluster().await?;
     let change = |record: &mut VolumeRecord| {
         check_record_current(context, record)?;
-        command(record).map_err(|error| explain_error(name, &error))
+        let previous = record.clone();
+        command(record).map_err(|error| explain_error(name, &error))?;
+        record.note_unsaved_revocations(&previous);
+        Ok(())
     };
     context
         .update_volume_with(&context.metadata.create_idempotent_client(), name, change)

@@ -9,8 +9,9 @@ use mirrorvol_core::{
     counter::Epoch,
     id::{AttachmentId, Name, join_names},
     message::AdminRequest,
-    record::{Availability, StoredRecord, VolumeRecord},
+    record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
 };
+use mirrorvol_metadata::GatewayRegistration;
 use mirrorvol_policy::{assessment::is_marked_outdated, lineage::Answer};
 
 use super::attachments::wait_for_record;
@@ -77,6 +78,53 @@ pub async fn end_idle_epoch(
     Ok(())
 }
 
+/// Fails unless the end of attachment `id`, or of all ended ones, would outlast a loss of etcd.
+pub async fn persist_revocations(
+    context: &Arc<Context>,
+    name: &Name,
+    id: Option<AttachmentId>,
+) -> Result<(), Failure> {
+    let find_unsaved = |record: &VolumeRecord| record.iter_unsaved_revocations(id).next().cloned();
+    let await_save = async |version, time_limit| {
+        let is_saved = |it: &VolumeRecord| it.version >= version && find_unsaved(it).is_none();
+        wait_for_record(context, name, time_limit, |it| is_saved(it).then_some(())).await;
+        context.read_volume(name).await
+    };
+    let can_fence = |record: &VolumeRecord| {
+        record.owner.as_ref().is_none_or(|owner| owner.kind != OwnerKind::Gateway)
+            || record.can_fence_for(record.iter_unsaved_revocations(id))
+    };
+    let mut stored = context.read_volume(name).await?;
+    if let Some(Revocation { gateway, .. }) = find_unsaved(&stored.record)
+        && context.metadata.get_entry::<GatewayRegistration>(&gateway).await?.is_some()
+    {
+        let timeout = if can_fence(&stored.record) {
+            SHORT_CONFIRMATION_TIMEOUT
+        } else {
+            LONG_CONFIRMATION_TIMEOUT
+        };
+        stored = await_save(stored.record.version, timeout).await?;
+    }
+    for _ in 0..MAX_TAKEOVER_ATTEMPTS {
+        if find_unsaved(&stored.record).is_none() || !can_fence(&stored.record) {
+            break;
+        }
+        let version = stored.record.version;
+        let has_finished = fence_owner(context, stored).await?;
+        stored = await_save(version, SHORT_CONFIRMATION_TIMEOUT).await?;
+        if has_finished {
+            break;
+        }
+    }
+    let Some(Revocation { id, gateway, .. }) = find_unsaved(&stored.record) else { return Ok(()) };
+    let message = format!(
+        "attachment {id} has ended, but a loss of etcd would give volume {name} back to its client: \
+         neither the state_dir of gateway {gateway} nor the replicas have stored the end. Stop that \
+         client, or see `mirrorvol cluster status` and that gateway's log, and repeat this command"
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
+}
+
 /// Fences, at the replicas, an owner that a rebuilt or refused record does not name. Returns whether
 /// that found the volume to have no replica.
 pub async fn fence_unknown_owner(
@@ -139,9 +187,9 @@ async fn fence_owner(context: &Arc<Context>, stored: StoredRecord) -> Result<boo
         Err(_) => return Ok(false),
     };
     let acquired = &status.record;
-    if acquired.has_fenced_former_owners(&status.availability)
-        && acquired.iter_pending_revocations(None).next().is_some()
-    {
+    let mut revocations =
+        acquired.iter_pending_revocations(None).chain(acquired.iter_unsaved_revocations(None));
+    if acquired.has_fenced_former_owners(&status.availability) && revocations.next().is_some() {
         let confirm = |record: &mut VolumeRecord| {
             if record.volume.id == acquired.volume.id {
                 record.attachments.confirm_revocations_before(acquired.epoch);

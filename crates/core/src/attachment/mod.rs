@@ -11,10 +11,12 @@
 //! - The active attachments are on one gateway, or on the two gateways of a migration permit.
 //! - Each gateway has one writing attachment at most, unless the volume is shared. So has each
 //!   socket of `volume attach` one writing process. A TCP client has one writing connection.
-//! - A command that ends an attachment succeeds only once no gateway can serve its client.
+//! - A command that ends an attachment succeeds only once no gateway can serve its client, even
+//!   after a loss of the metadata store.
 
 mod admission;
 mod commands;
+mod durability;
 mod manager;
 mod migration;
 mod requests;

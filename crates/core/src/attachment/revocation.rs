@@ -24,7 +24,7 @@ pub struct Revocation {
     pub gateway: Name,
     pub access: Access,
     /// Every owner of a later epoch has read the revocation.
-    epoch: Epoch,
+    pub(super) epoch: Epoch,
 }
 
 /// What a command must do before it reports that its clients have lost the volume.
@@ -57,12 +57,7 @@ impl VolumeRecord {
         let has_ended = |id| !present.find_by_id(id).is_some_and(Attachment::is_active);
         let added: Vec<_> = (previous.iter_active())
             .filter(|entry| has_ended(entry.id) || has_lost_sharing(entry))
-            .map(|Attachment { id, gateway, access, .. }| Revocation {
-                id: *id,
-                gateway: gateway.clone(),
-                access: *access,
-                epoch: self.epoch,
-            })
+            .map(|entry| Revocation::new(entry, self.epoch))
             .collect();
         let revocations = (present.revocations.iter())
             .filter(|earlier| !added.iter().any(|later| later.has_same_subject(earlier)))
@@ -127,13 +122,18 @@ impl VolumeRecord {
             return Enforcement::Complete;
         }
         let mut remaining = self.attachments.iter_active();
-        let can_fence = pending.any(|revocation| revocation.access == Access::ReadWrite)
-            || !remaining.clone().any(Attachment::is_active_writer);
+        let can_fence = self.can_fence_for(pending);
         if can_fence && !remaining.any(|entry| owner == Some(&entry.gateway)) {
             Enforcement::FenceOwner
         } else {
             Enforcement::AwaitGateway { can_fence }
         }
+    }
+
+    /// Returns whether a takeover may enforce `revocations`. Those of readers interrupt no writer.
+    pub fn can_fence_for<'a>(&self, mut revocations: impl Iterator<Item = &'a Revocation>) -> bool {
+        revocations.any(|revocation| revocation.access == Access::ReadWrite)
+            || !self.attachments.iter_all().any(Attachment::is_active_writer)
     }
 
     /// Returns whether the takeover of this record's owner has reached a member of every write
@@ -152,7 +152,11 @@ impl VolumeRecord {
 }
 
 impl Revocation {
-    fn has_same_subject(&self, other: &Self) -> bool {
+    pub(super) fn new(entry: &Attachment, epoch: Epoch) -> Self {
+        Self { id: entry.id, gateway: entry.gateway.clone(), access: entry.access, epoch }
+    }
+
+    pub(super) fn has_same_subject(&self, other: &Self) -> bool {
         (self.id, &self.gateway, self.access) == (other.id, &other.gateway, other.access)
     }
 }
@@ -173,5 +177,6 @@ impl Attachments {
     /// Requires `has_fenced_former_owners` for the owner of `epoch`.
     pub fn confirm_revocations_before(&mut self, epoch: Epoch) {
         self.revocations.retain(|revocation| revocation.epoch >= epoch);
+        self.unsaved_revocations.retain(|revocation| revocation.epoch >= epoch);
     }
 }

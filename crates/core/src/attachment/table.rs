@@ -272,6 +272,8 @@ pub struct Attachments {
     has_given_up_writes: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) revocations: Vec<Revocation>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) unsaved_revocations: Vec<Revocation>,
     /// The ids that `volume detach` was last given, newest first. A command that failed before its
     /// revocation was confirmed can so be repeated, while a mistyped id is refused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -1,5 +1,6 @@
 //! The volumes that have a connection, an attachment or a fence on this gateway. Each has one task.
 
+mod client_files;
 mod observation;
 mod task;
 
@@ -65,7 +66,9 @@ fn send_message(gateway: &Arc<Gateway>, name: Name, message: Message) -> Arc<Vol
 /// Starts the task of each volume that has an attachment or a fence on this gateway.
 pub async fn follow_index(gateway: Arc<Gateway>) {
     // etcd may have lost their keys.
-    for name in gateway.state_directory.list_saved_volumes() {
+    let directories =
+        gateway.socket_directory.runtime_state.iter().chain([&gateway.state_directory]);
+    for name in directories.flat_map(|directory| directory.list_saved_volumes()) {
         gateway.volumes.lock().entry(name).or_insert_with_key(|it| VolumeTask::start(&gateway, it));
     }
     let mut watch = gateway.metadata.watch_gateway_volumes(&gateway.name);

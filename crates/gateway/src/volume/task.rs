@@ -10,8 +10,8 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Access, Action, AttachmentManager, ClientConnection, CloseCause, ConnectionId,
-        MetadataFailure, Observation, SavedClients, StoredVolume, WriterScope,
+        Action, AttachmentManager, ClientConnection, CloseCause, ConnectionId, MetadataFailure,
+        Observation, StoredVolume, WriterScope,
     },
     id::{AttachmentId, Name},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -25,14 +25,17 @@ use tokio::{
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::{Message, OpenReply, OpenedVolume, VolumeHandle, observation::observe_volume};
+use super::{
+    Message, OpenReply, OpenedVolume, VolumeHandle, client_files::ClientFiles,
+    observation::observe_volume,
+};
 use crate::{
     attachment_socket::{AttachedExport, VolumeSockets},
     connection::Connection,
     daemon::Gateway,
     process::list_exited,
     refusal::{describe_refusal, explain_refusal},
-    state_directory::{StateFile, UNSAVED_CLIENT},
+    state_directory::{SAVE_RETRY_INTERVAL, UNSAVED_CLIENT},
 };
 
 /// How soon the exit of a client without a connection ends its attachment or fence.
@@ -41,9 +44,6 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds a new connection's wait for the unread commands of closed TCP connections.
 const LAST_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bounds a new connection's wait for a change of the client file that no fence depends on.
-const OPTIONAL_SAVE_TIMEOUT: Duration = Duration::from_secs(1);
-const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 enum CallResult {
     Read(Result<Box<(StoredVolume, Observation)>, MetadataFailure>),
@@ -71,7 +71,7 @@ pub struct VolumeTask {
     handle: Arc<VolumeHandle>,
     messages: mpsc::UnboundedReceiver<Message>,
     manager: AttachmentManager,
-    client_file: StateFile<SavedClients>,
+    client_files: ClientFiles,
     /// The origin of the manager's time.
     start_time: Instant,
     /// Each has its reply channel until it is accepted.
@@ -108,15 +108,15 @@ impl VolumeTask {
             limiter: Default::default(),
         });
         let writer_changes = gateway.socket_directory.get_writer_file(name).load_value();
-        let client_file = gateway.state_directory.load_client_file(name, &gateway.tasks);
-        let saved_clients = client_file.get_value();
+        let client_files = ClientFiles::load_files(gateway, name);
+        let saved_clients = client_files.get_clients();
         let task = Self {
             gateway: gateway.clone(),
             name: name.clone(),
             handle: handle.clone(),
             messages,
             manager: AttachmentManager::new(gateway.name.clone(), writer_changes, saved_clients),
-            client_file,
+            client_files,
             start_time: Instant::now(),
             connections: BTreeMap::new(),
             ownership: None,
@@ -135,12 +135,17 @@ impl VolumeTask {
     async fn run_until_finished(mut self) {
         loop {
             let deadline = self.perform_actions();
+            let (is_writing, now) = (self.client_files.is_writing(), self.get_time());
+            if !is_writing
+                && self.manager.handle_finished_save(|it| self.client_files.has_fence(it), now)
+            {
+                continue;
+            }
             let is_finished = self.manager.is_finished()
                 && self.index_key.as_ref().is_none_or(|key| key.is_read_finished);
             let is_stopped = self.gateway.shutdown.is_cancelled() && self.manager.is_released();
             // The volume's next task loads the file.
-            let is_awaiting_file = (is_finished || is_stopped) && self.client_file.is_writing();
-            if (is_finished || is_stopped) && !is_awaiting_file && self.remove_handle() {
+            if (is_finished || is_stopped) && !is_writing && self.remove_handle() {
                 if let Some(IndexKey { revision, .. }) = self.index_key.filter(|_| is_finished) {
                     // After a failure, the gateway's next start deletes the key.
                     let key = Stored { revision, value: self.name };
@@ -152,7 +157,7 @@ impl VolumeTask {
                 }
                 return;
             }
-            self.handle_next_input(deadline, is_awaiting_file).await;
+            self.handle_next_input(deadline, is_writing).await;
         }
     }
 
@@ -166,10 +171,10 @@ impl VolumeTask {
         self.start_time.elapsed()
     }
 
-    async fn handle_next_input(&mut self, deadline: Option<Instant>, is_awaiting_file: bool) {
+    async fn handle_next_input(&mut self, deadline: Option<Instant>, is_writing: bool) {
         let has_unconnected = !self.manager.list_unconnected_processes().is_empty();
         let has_rivals = !self.manager.list_rivals().is_empty();
-        let can_stop = self.manager.is_released() && !is_awaiting_file;
+        let can_stop = self.manager.is_released() && !is_writing;
         tokio::select! {
             biased;
             _ = wait_if_present(self.ownership.as_mut().map(|(_, status)| status.changed())) => {
@@ -185,14 +190,14 @@ impl VolumeTask {
                 self.report_exits().await;
             }
             () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals().await,
-            () = sleep_until(self.save_retry_time.into()), if self.client_file.is_outdated() => {
+            () = sleep_until(self.save_retry_time.into()), if self.client_files.is_outdated() => {
                 self.save_retry_time = Instant::now() + SAVE_RETRY_INTERVAL;
-                self.client_file.edit_value(|_| {});
+                self.client_files.retry_writes();
             }
             () = self.handle.waiting_requests.notified() => {}
             () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
             () = self.gateway.shutdown.cancelled(), if can_stop => {}
-            () = self.client_file.wait_until_idle(), if is_awaiting_file => {}
+            () = self.client_files.wait_until_idle(), if is_writing => {}
         }
     }
 
@@ -359,26 +364,17 @@ impl VolumeTask {
         deadline.into_iter().chain(expiry_time).min()
     }
 
-    /// Refuses a TCP client that the file lacks, and a writer whose predecessor's fence it lacks. A loss
-    /// of etcd would leave either without a fence.
     fn reply_after_save(
         &self,
         connection: Arc<Connection>,
         reply: OpenReply,
         opened: OpenedVolume,
     ) {
-        let (file, name) = (self.client_file.clone(), self.name.clone());
-        let expected = file.get_value();
+        let (files, name) = (self.client_files.clone(), self.name.clone());
+        let expected = files.get_clients();
         tokio::spawn(async move {
             let client = &connection.client;
-            let is_sufficient = |stored: &SavedClients| {
-                (!client.is_tcp() || stored.iter_clients().any(|it| it == client))
-                    && (opened.access == Access::ReadOnly
-                        || !stored.lacks_fence_of(&expected, client))
-            };
-            let complete_save = file.wait_until_stored(|stored| *stored == expected);
-            timeout(OPTIONAL_SAVE_TIMEOUT, complete_save).await.ok();
-            if file.wait_until_stored(is_sufficient).await {
+            if files.wait_for_client(client, opened.access, &expected).await {
                 reply.send(Ok(opened)).ok();
             } else {
                 tracing::warn!(volume = %name, %client, "refused a client: {UNSAVED_CLIENT}");
@@ -424,7 +420,7 @@ impl VolumeTask {
             Action::SaveWriterChanges(changes) => {
                 gateway.socket_directory.get_writer_file(name).save_value(&changes);
             }
-            Action::SaveClients(clients) => self.client_file.edit_value(|it| *it = *clients),
+            Action::SaveClients(clients) => self.client_files.save_clients(*clients),
             Action::Accept { connection: id, size_bytes, access } => {
                 let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");
                 handle.clients.add_connection(id, connection.clone());

@@ -288,7 +288,6 @@ fn check_fence_of_stopped_gateway(command: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "the rebuild reverted a successful detach")]
 fn rebuild_does_not_revert_a_detach_that_reached_no_replica() {
     let (cluster, guest) = start_cluster();
     cluster.stop(&["gateway-0"]);
@@ -310,6 +309,34 @@ fn rebuild_does_not_revert_a_detach_that_reached_no_replica() {
         guest.write_block(2);
         assert!(!is_detached, "the rebuild reverted a successful detach: the guest wrote again");
     }
+}
+
+#[test]
+fn repeated_detach_fails_until_a_replica_or_the_gateway_has_stored_it() {
+    for process in ["node", "gateway-0"] {
+        let (cluster, _guest) = start_cluster();
+        cluster.stop(&["gateway-0"]);
+        cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+        cluster.stop(&["node"]);
+        for _ in 0..2 {
+            cluster.assert_refused(&["volume", "detach", VOLUME], "repeat this command");
+        }
+        cluster.start_processes(&[process]);
+        wait_until("the detach succeeds", || cluster.run_command(&["volume", "detach", VOLUME]));
+    }
+}
+
+#[test]
+fn failed_write_of_the_snapshot_bindings_is_repeated() {
+    let cluster = start_tcp_cluster();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let path = get_state_directory(&cluster, "gateway-0").join("snapshots.bindings");
+    let temporary_path = path.with_added_extension("new");
+    fs::create_dir(&temporary_path).unwrap();
+    let _reader = Guest::start_reader(&cluster.get_uri("gateway-0", "vm@daily"));
+    assert!(!path.exists());
+    fs::remove_dir(temporary_path).unwrap();
+    wait_until("the binding is saved", || fs::metadata(&path));
 }
 
 #[test]

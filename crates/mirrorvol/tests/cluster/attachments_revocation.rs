@@ -95,6 +95,28 @@ fn rebuild_does_not_revert_a_takeover_from_a_gateway_that_stops_afterwards() {
     check_fence_after_rebuild(&cluster);
 }
 
+#[test]
+fn rebuild_does_not_restore_the_active_source_of_a_stopped_gateway() {
+    let cluster = start_tcp_cluster();
+    let source = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    source.write_block(1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = Guest::start(&cluster.get_uri("gateway-1", VOLUME));
+    destination.verify_block(1);
+    wait_for_saved_epoch(&cluster);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&REVOKE_MIGRATION);
+    destination.write_block(3);
+    destination.disconnect();
+    wait_for_release(&cluster);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    let status = cluster.wait_for_status(VOLUME, "lists the source", |status| {
+        status.attachments.len() + status.fenced_clients.len() > 0
+    });
+    assert_eq!(status.attachments, [], "the rebuild has restored the source");
+}
+
 /// Returns a detached Unix guest of `gateway-0` that the disabled `state_dir` lacks.
 fn detach_unsaved_guest(cluster: &TestCluster) -> Guest {
     disable_state_directory(cluster);
@@ -115,7 +137,6 @@ fn successor_of_an_unsaved_unix_guest_is_refused_until_the_fence_is_saved() {
 }
 
 #[test]
-#[should_panic(expected = "the detached Unix guest has no fence")]
 fn fence_of_an_unsaved_unix_guest_survives_a_rebuild() {
     let cluster = start_tcp_cluster();
     let former = detach_unsaved_guest(&cluster);
@@ -133,7 +154,16 @@ fn fence_of_an_unsaved_unix_guest_survives_a_rebuild() {
 }
 
 #[test]
-#[should_panic(expected = "the rebuild reverted the fence of vm/former")]
+fn unix_writer_is_refused_if_no_file_can_save_it() {
+    let cluster = start_tcp_cluster();
+    disable_state_directory(&cluster);
+    let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
+    fs::create_dir(socket.with_added_extension("d").join("vm.clients.new")).unwrap();
+    let uri = cluster.get_uri("gateway-0", VOLUME);
+    Guest::assert_refused(&uri, "cannot save this client in its state_dir");
+}
+
+#[test]
 fn unsaved_detach_beside_a_reader_survives_a_rebuild() {
     let cluster = start_tcp_cluster();
     let former = start_writer(&cluster, "gateway-0", "vm/former", 1);

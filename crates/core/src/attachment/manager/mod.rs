@@ -24,7 +24,7 @@ use self::{
     writers::WriterChanges,
 };
 use super::{
-    Access, Attachment, Attachments, ClientIdentity, ProcessIdentity, Refusal,
+    Access, Attachment, Attachments, ClientIdentity, ProcessIdentity, Refusal, Revocation,
     admission::{check_selection, get_owning_gateway, is_handover_requested},
 };
 use crate::{
@@ -65,6 +65,8 @@ pub struct AttachmentManager {
     rebuilt_at_ms: u64,
     /// What the caller has stored.
     saved_clients: SavedClients,
+    /// The unsaved revocations of the cached record that the caller's files have.
+    saved_revocations: Vec<Revocation>,
     connections: Connections,
     ownership: Ownership,
     /// The present owner has had a generation of its own.
@@ -94,6 +96,7 @@ impl AttachmentManager {
             rebuilt_at_ms: saved_clients.rebuilt_at_ms,
             read_time: (!saved_clients.attachments.is_empty()).then_some(Duration::ZERO),
             saved_clients,
+            saved_revocations: Vec::new(),
             connections,
             ownership: Ownership::None,
             was_writable: false,
@@ -171,6 +174,32 @@ impl AttachmentManager {
     /// after `poll_action` has returned `None`.
     pub fn can_write(&self) -> bool {
         self.cache.get_record().is_none_or(|record| record.can_forward_writes(&self.gateway))
+    }
+
+    /// Reports that the caller has finished, or failed, the last `Action::SaveClients`. `has_saved_fence`
+    /// tells whether its files have the fence of an entry. Returns whether `poll_action` is due.
+    pub fn handle_finished_save(
+        &mut self,
+        has_saved_fence: impl Fn(&Attachment) -> bool,
+        now: Duration,
+    ) -> bool {
+        let Some(record) = self.cache.get_record() else { return false };
+        let is_saved = |Revocation { id, .. }: &&Revocation| {
+            let entry = record.attachments.find_by_id(*id).filter(|it| !it.is_explicit());
+            !record.has_attachment_ended(*id) || entry.is_none_or(&has_saved_fence)
+        };
+        let saved: Vec<_> = self.iter_unsaved_revocations().filter(is_saved).cloned().collect();
+        let needs_swap = saved.iter().any(|it| !self.saved_revocations.contains(it));
+        self.saved_revocations = saved;
+        if needs_swap {
+            self.schedule_read(now);
+        }
+        needs_swap
+    }
+
+    fn iter_unsaved_revocations(&self) -> impl Iterator<Item = &Revocation> {
+        let revocations = self.cache.get_attachments().unsaved_revocations.iter();
+        revocations.filter(|revocation| revocation.gateway == self.gateway)
     }
 
     /// Reads the volume no later than `time`.
@@ -284,6 +313,7 @@ impl AttachmentManager {
             && self.iter_attachments().next().is_none()
             && self.connections.writer_changes.is_empty()
             && self.saved_clients.attachments.is_empty()
+            && self.iter_unsaved_revocations().next().is_none()
             && !self.cache.get_attachments().has_revocation_for(&self.gateway)
     }
 

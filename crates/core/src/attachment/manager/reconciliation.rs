@@ -254,6 +254,7 @@ impl AttachmentManager {
             self.connections.writer_changes.apply_changes(attachments);
             attachments.reset_unused_sockets(&self.gateway);
             attachments.confirm_revocations(&self.gateway);
+            attachments.unsaved_revocations.retain(|it| !self.saved_revocations.contains(it));
             for (id, state) in &observation.sockets {
                 if let Some(entry) = attachments.edit_entry(*id) {
                     entry.socket = Some(state.clone());

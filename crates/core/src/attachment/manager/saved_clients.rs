@@ -9,7 +9,7 @@ use super::cache::RecordCache;
 use crate::{
     attachment::{Access, Attachment, AttachmentState, Attachments, ClientIdentity},
     counter::Epoch,
-    id::{Name, VolumeId},
+    id::{AttachmentId, Name, VolumeId},
     lineage::GenerationId,
     record::VolumeRecord,
 };
@@ -67,6 +67,12 @@ impl SavedClients {
         })
     }
 
+    /// Returns whether a rebuild from `self` fences the client of attachment `id`.
+    pub fn has_fence(&self, id: AttachmentId) -> bool {
+        let entry = self.attachments.find_by_id(id);
+        entry.is_some_and(|entry| entry.has_lost_volume(self.is_reserved_elsewhere))
+    }
+
     pub(super) fn get_volume_id(&self) -> Option<VolumeId> {
         self.volume.map(|(id, ..)| id)
     }
@@ -77,8 +83,10 @@ impl SavedClients {
         let mut merged = record.attachments.clone();
         let is_rebuilt = merged.last_rebuild_epoch > epoch;
         // An intact record shows whether a displacement was reverted.
-        let is_fence = |entry: &Attachment| {
-            entry.state == AttachmentState::Fenced && (is_rebuilt || entry.displaced_by.is_none())
+        let is_fence = |entry: &Attachment| match entry.state {
+            AttachmentState::Active => false,
+            AttachmentState::Suspended => is_rebuilt && self.is_reserved_elsewhere,
+            AttachmentState::Fenced => is_rebuilt || entry.displaced_by.is_none(),
         };
         merged.fence_entries(|entry| self.attachments.find_by_id(entry.id).is_some_and(is_fence));
         if record.can_restore_clients(epoch, head) && merged.iter_unfenced().next().is_none() {
