@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{OpenError, Recovery, check_frame};
 use crate::{
     buffer::PAGE_BYTES,
-    disk::{Disk, DiskError, FileId},
+    disk::{Disk, FileId},
     format::{
         DiskLabel, NodeIdentity, Stamp,
         checkpoint::{CheckpointHeader, StoredReplica},
@@ -31,17 +31,16 @@ pub struct Headers {
 
 impl<D: Disk> Recovery<'_, D> {
     pub(super) fn read_headers(&mut self, identity: &NodeIdentity) -> Result<Headers, OpenError> {
-        let mut unreadable_file = None;
         let mut watermarks = Vec::new();
         for slot in 0..WATERMARK_SLOT_COUNT {
-            let page = self.read_pages(FileId::Watermark, slot, 1, &mut unreadable_file)?;
+            let page = self.read_pages(FileId::Watermark, slot, 1)?;
             watermarks.extend(check_frame(FileId::Watermark, Watermark::decode_page(&page))?);
         }
         let watermark = watermarks.into_iter().max_by_key(|watermark| watermark.stamp.number);
         let mut candidates = Vec::new();
         for slot in [0, 1] {
             let file = FileId::Checkpoint(slot);
-            let page = self.read_pages(file, 0, 1, &mut unreadable_file)?;
+            let page = self.read_pages(file, 0, 1)?;
             let header = check_frame(file, CheckpointHeader::decode_header(&page))?;
             candidates.extend(header.map(|header| (slot, header)));
         }
@@ -58,41 +57,29 @@ impl<D: Disk> Recovery<'_, D> {
         for (index, (slot, header)) in candidates.into_iter().enumerate() {
             let file = FileId::Checkpoint(slot);
             let page_count = header.length.min(self.lengths[&file]) / PAGE_BYTES as u64;
-            let pages = self.read_pages(file, 0, page_count, &mut unreadable_file)?;
+            let pages = self.read_pages(file, 0, page_count)?;
             if let Some(replicas) = check_frame(file, header.decode_replicas(&pages))? {
                 let checkpoint =
                     Some(LoadedCheckpoint { slot, header, replicas, is_fallback: index > 0 });
                 return Ok(Headers { watermark, checkpoint });
             }
         }
-        // The error may be temporary, and a format is not.
-        match unreadable_file {
-            Some(file) => Err(OpenError::Disk {
-                operation: format!("read of {file}"),
-                error: DiskError::Device,
-            }),
-            None => Ok(Headers { watermark, checkpoint: None }),
-        }
+        Ok(Headers { watermark, checkpoint: None })
     }
 
-    /// Returns no bytes if the file is missing or unreadable.
+    /// Returns no bytes if the file is missing.
     fn read_pages(
         &mut self,
         file: FileId,
         first_page: u64,
         page_count: u64,
-        unreadable_file: &mut Option<FileId>,
     ) -> Result<Bytes, OpenError> {
         if !self.lengths.contains_key(&file) {
             return Ok(Bytes::new());
         }
         let [start, end] =
             [first_page, first_page + page_count].map(|page| page * PAGE_BYTES as u64);
-        let pages = self.read_range(file, start..end)?;
-        if pages.is_none() {
-            *unreadable_file = Some(file);
-        }
-        Ok(pages.unwrap_or_default())
+        Ok(self.read_range(file, start..end)?.unwrap_or_default())
     }
 }
 

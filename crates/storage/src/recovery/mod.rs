@@ -5,10 +5,10 @@
 //! | finding | result |
 //! | --- | --- |
 //! | a header names another node or cluster, or has another format version | refuse |
-//! | no valid checkpoint, and a header was unreadable | refuse |
+//! | a read of the log, the index, the watermark, a checkpoint or a rebuilt table keeps failing | refuse |
 //! | no valid checkpoint | format with a new disk id; images become orphans |
 //! | the watermark is missing, invalid, or older than a checkpoint or a stamp | all damaged |
-//! | the log has the wrong size, or is unreadable | all damaged |
+//! | the log is missing or has the wrong size | all damaged |
 //! | the replay does not pass the watermark or a stamp | all damaged |
 //! | a later batch shows that the first invalid batch was durable | all damaged |
 //! | an image or table is missing, short, unstamped or older than the checkpoint | damaged |
@@ -56,6 +56,8 @@ use crate::{
 const LOG_CHUNK_BYTES: u64 = 128 << 10;
 /// What the reserve file gives up each time that an operation finds the file system full.
 const RESERVE_STEP_BYTES: u64 = 64 << 10;
+/// How often a read is repeated after `DiskError::Device`.
+const READ_RETRY_COUNT: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -68,6 +70,13 @@ pub enum OpenError {
     ForeignDirectory { file: FileId, cluster: ClusterId, node: Name },
     #[error("cannot use {file}: {reason}. Start the release that wrote it")]
     UnsupportedFormat { file: FileId, reason: String },
+    /// The error may be temporary, and a recovery without the file would discard its data for good.
+    #[error(
+        "cannot read {0}: input/output error. It may hold the last copy of acknowledged writes, so \
+         nothing was discarded. Fix the disk and start the node again. If the file has bad sectors, \
+         replace the disk, or replace the file with a copy from `dd bs=4096 conv=noerror,sync,sparse`"
+    )]
+    UnreadableFile(FileId),
     #[error(
         "{operation} failed: {error}. Check the disk, its free space and the permissions of the \
          data directory, or start the node on an empty directory"
@@ -184,7 +193,7 @@ impl<D: Disk> Recovery<'_, D> {
     /// Like a checkpoint, takes the space from the reserve file if the file system is full.
     fn execute_with_reserve(&mut self, operation: &Operation) -> Result<Bytes, DiskError> {
         loop {
-            let result = self.disk.execute_operation(operation.clone());
+            let result = self.execute_with_retries(operation);
             if result != Err(DiskError::NoSpace) || operation.is_sync() {
                 return result;
             }
@@ -199,13 +208,30 @@ impl<D: Disk> Recovery<'_, D> {
         }
     }
 
-    /// Returns `None` if the file is missing or its data is lost.
+    /// Repeats only reads, since a successful retry of a sync proves nothing.
+    fn execute_with_retries(&mut self, operation: &Operation) -> Result<Bytes, DiskError> {
+        let mut retry_count = find_read_file(operation).map_or(0, |_| READ_RETRY_COUNT);
+        loop {
+            match self.disk.execute_operation(operation.clone()) {
+                Err(DiskError::Device) if retry_count > 0 => retry_count -= 1,
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns `None` if `file` is missing, or is an unreadable file of one replica. That replica
+    /// then counts as damaged, and keeps its blocks and checksums.
     fn read_range(
         &mut self,
         file: FileId,
         range: std::ops::Range<u64>,
     ) -> Result<Option<Bytes>, OpenError> {
         match self.run_operation(Operation::Read { file, range }) {
+            Err(OpenError::Disk { error: DiskError::Device, .. })
+                if file.get_volume().is_none() =>
+            {
+                Err(OpenError::UnreadableFile(file))
+            }
             Err(OpenError::Disk { error: DiskError::NotFound | DiskError::Device, .. }) => Ok(None),
             result => result.map(Some),
         }
@@ -455,6 +481,13 @@ impl<D: Disk> Recovery<'_, D> {
             replica.stamp_policy = StampPolicy::Always;
         }
         Ok(())
+    }
+}
+
+fn find_read_file(operation: &Operation) -> Option<FileId> {
+    match *operation {
+        Operation::Read { file, .. } | Operation::ReadUncached { file, .. } => Some(file),
+        _ => None,
     }
 }
 

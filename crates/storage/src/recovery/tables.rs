@@ -5,7 +5,7 @@
 
 use mirrorvol_core::block::CHECKSUM_BYTES;
 
-use super::{Fault, OpenError, Recovery, stamps::StampSurvey};
+use super::{Fault, OpenError, Recovery, find_read_file, stamps::StampSurvey};
 use crate::{
     buffer::PAGE_BYTES,
     config::StorageConfig,
@@ -85,7 +85,13 @@ impl<D: Disk> Recovery<'_, D> {
                 return Ok(result);
             }
             for (key, operation) in operations {
-                match self.execute_with_reserve(&operation) {
+                let result = self.execute_with_reserve(&operation);
+                // The job would treat the checksums in that range as lost.
+                if let (Err(DiskError::Device), Some(file)) = (&result, find_read_file(&operation))
+                {
+                    return Err(OpenError::UnreadableFile(file));
+                }
+                match result {
                     // It says nothing about the stored data, so it must not count as damage.
                     Err(error @ DiskError::Other(_)) => {
                         return Err(OpenError::Disk { operation: operation.to_string(), error });

@@ -453,7 +453,7 @@ fn unreadable_or_foreign_directory_is_refused_untouched() {
         let error = Engine::open(&mut disk, build_small_config(), &identity, 1).err().unwrap();
         match read_error_percent {
             0 => assert!(error.to_string().contains("node node-0 of cluster 0000000000000007")),
-            _ => assert!(matches!(error, OpenError::Disk { .. })),
+            _ => assert!(matches!(error, OpenError::UnreadableFile(FileId::Watermark))),
         }
         assert_eq!(disk.get_file_ids(), store.disk.get_file_ids());
         assert!(disk.get_file_ids().into_iter().all(|file| disk.has_same_file(&store.disk, file)));

@@ -9,6 +9,7 @@ mod direct;
 mod migration;
 mod model;
 mod page_cache;
+mod read_errors;
 mod released_direct;
 mod space;
 mod tables;
