@@ -258,6 +258,8 @@ pub enum ReplicaRecord {
     /// Drops the prepared entry, which will never be committed.
     Abandon,
     AddCopyTarget(CopyTarget),
+    /// A rebuild has changed the volume's name, which the next one must keep.
+    Rename(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -329,6 +331,7 @@ impl Replica {
             ReplicaRecord::Fence(fence) => self.fence = *fence,
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
             ReplicaRecord::Abandon => summary.prepared = None,
+            ReplicaRecord::Rename(name) => self.label.name = name.clone(),
             ReplicaRecord::AddCopyTarget(target) => {
                 summary.copy_targets.retain(|other| other.node != target.node);
                 summary.copy_targets.push(target.clone());

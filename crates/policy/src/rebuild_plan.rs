@@ -64,7 +64,8 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
     });
     let mut orphans_by_name: BTreeMap<&Name, Vec<&[ReplicaDetails]>> = BTreeMap::new();
     for (_, replicas) in orphans {
-        orphans_by_name.entry(&replicas[0].label.name).or_default().push(replicas);
+        let newest = replicas.iter().max_by_key(|it| it.fence.epoch).expect("a replica exists");
+        orphans_by_name.entry(&newest.label.name).or_default().push(replicas);
     }
     for (name, volumes) in orphans_by_name {
         let is_recorded = names.contains(name);

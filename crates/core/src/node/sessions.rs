@@ -113,7 +113,7 @@ impl Sessions {
         if context.store.get_replica(volume).is_none() {
             context.check_space()?;
             let instance = InstanceId(context.allocate_serial());
-            context.store.create_replica(Replica::new(descriptor, label, instance));
+            context.store.create_replica(Replica::new(descriptor, label.clone(), instance));
         }
         let replica = context.get_replica(volume)?;
         if replica.volume.checksum_key != descriptor.checksum_key {
@@ -132,6 +132,7 @@ impl Sessions {
         if !is_same_owner && !context.store.has_log_space() {
             return Err(NodeError::DiskFull);
         }
+        let is_renamed = replica.label.name != label.name;
         let mut summary = Box::new(replica.summary.clone());
         // An owner that has committed an unforced generation knows all earlier ones.
         let last = replica.summary.lineage.get_last();
@@ -147,6 +148,9 @@ impl Sessions {
             (!is_same_owner).then_some(NodeError::Fenced { epoch }),
         );
         if !is_same_owner {
+            if is_renamed {
+                context.store.append_record(volume, ReplicaRecord::Rename(label.name));
+            }
             context.store.append_record(volume, ReplicaRecord::Fence(fence));
         }
         let hasher = BlockHasher::new(descriptor.checksum_key);

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mirrorvol_api::SnapshotStatus;
+use mirrorvol_api::{SnapshotStatus, VolumeStatus};
 use mirrorvol_core::record::{OwnerReport, VolumeRecord};
 use mirrorvol_metadata::get_unix_time_ms;
 
@@ -418,4 +418,33 @@ fn running_gateway_restores_the_idle_socket_that_a_rebuild_has_removed() {
     rebuild_metadata(&cluster, Some(&backup));
     cluster.wait_for_status(VOLUME, "has its attachment", |status| status.attachments.len() == 1);
     wait_until("the guest starts", || Guest::try_start(&uri, |command| command)).write_block(1);
+}
+
+#[test]
+fn second_loss_of_etcd_keeps_the_names_from_the_first_rebuild() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    // Without a tombstone, the replicas of the first volume remain.
+    while let Some(stored) = Disk::block_on(client.read_record(&name)).unwrap() {
+        Disk::block_on(client.delete_entry::<VolumeRecord>(&name, stored.revision)).unwrap();
+    }
+    wait_until("the name is free", || {
+        cluster.run_command(&["volume", "create", VOLUME, "--size", &VOLUME_BYTES.to_string()])
+    });
+    cluster.fill_regions(&[(0, 2)]);
+    let list_names = || {
+        wait_until("both volumes are healthy", || {
+            let list: Vec<VolumeStatus> =
+                cluster.query_json(&["volume", "list"]).map_err(|_| Vec::new())?;
+            let healthy = list.into_iter().filter(|it| it.state == VolumeState::Healthy);
+            let names = Vec::from_iter(healthy.map(|volume| volume.name));
+            if names.len() == 2 { Ok(names) } else { Err(names) }
+        })
+    };
+    cluster.run(&REBUILD);
+    let expected = list_names();
+    rebuild_metadata(&cluster, None);
+    assert_eq!(list_names(), expected, "the second rebuild renamed a volume");
 }

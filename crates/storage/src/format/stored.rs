@@ -62,6 +62,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     AddSnapshotArea(area: StoredArea),
     Abandon,
     AddCopyTarget(target: StoredCopyTarget),
+    Rename(name: Name),
 });
 
 define_stored_struct!(StoredState for Replica {
