@@ -1,7 +1,12 @@
 //! A restore erases the commit of an entry that its members have prepared, but not activated.
 
-use mirrorvol_core::{lineage::WriteQuorum, message::OwnerRequest};
-use mirrorvol_sim::{cluster::Process, content::Stamp, naming::NodeIndex};
+use mirrorvol_core::{lineage::WriteQuorum, message::OwnerRequest, store::Store};
+use mirrorvol_sim::{
+    cluster::{Message, Process},
+    content::Stamp,
+    naming::{NodeIndex, get_node_name},
+    simulation::Fault,
+};
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
@@ -208,4 +213,70 @@ fn members_do_not_serve_without_an_unassigned_member_of_their_prepared_entry() {
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
+}
+
+/// Like `erase_ejection`, but the metadata store only restarts, before the commit has reached it.
+fn interrupt_ejection(script: &mut Script, members: &[NodeIndex]) {
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    script.hold_messages(|_, message| matches!(message, Message::SwapRecord { .. }));
+    let ejected_nodes = [A, B, C].into_iter().filter(|node| !members.contains(node));
+    script.cut_off_host(script.host, &Vec::from_iter(ejected_nodes.clone().map(Process::Node)));
+    script.submit_write(BLOCKS[0]);
+    ejected_nodes.for_each(|node| script.break_connection(script.host, node));
+    script.wait_until("the prepared ejection", |script| {
+        members.iter().all(|&node| {
+            script
+                .get_summary(node)
+                .prepared
+                .as_ref()
+                .is_some_and(|it| it.members.len() == members.len())
+        })
+    });
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.abandon_writer();
+    script.simulation.cluster.restart_metadata();
+}
+
+/// So a new owner must refuse in both cases, or lose the acknowledged write in one.
+#[test]
+fn restart_before_a_commit_equals_a_restore_after_it() {
+    let [mut restarted, mut restored] = [(); 2].map(|()| Script::start(1));
+    interrupt_ejection(&mut restarted, &[A, B]);
+    erase_ejection(&mut restored, &[A, B]);
+    assert_eq!(restarted.get_record(), restored.get_record());
+    for node in [A, B, C] {
+        assert_eq!(restarted.get_replica(node), restored.get_replica(node), "node {node}");
+    }
+}
+
+/// Only A has the last write, which was not acknowledged. It gets `fault` after the confirmation.
+fn fail_only_member_of_interrupted_ejection(fault: Fault) -> Script {
+    let mut script = Script::start_with(1, 1, 3);
+    interrupt_ejection(&mut script, &[A]);
+    confirm_record(&mut script);
+    script.abandon_writer();
+    script.inject_fault(fault);
+    script.attach_writer();
+    script
+}
+
+/// Known issue: the write may have been acknowledged by a commit that a restore has erased.
+#[test]
+#[should_panic(expected = "one failed node has stopped the volume")]
+fn one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change() {
+    let mut script = fail_only_member_of_interrupted_ejection(Fault::CutPower(A));
+    script.run_for(20 * SECOND);
+    assert!(script.read_block(BLOCKS[1]).is_some(), "one failed node has stopped the volume");
+}
+
+#[test]
+fn removal_of_the_former_disk_ends_the_wait_after_a_gap_during_a_generation_change() {
+    let mut script = fail_only_member_of_interrupted_ejection(Fault::WipeDisk(A));
+    script.start_nodes(&[A]);
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+    let disk_id = script.simulation.cluster.get_node(A).unwrap().get_store().get_disk_id();
+    script.update_record(|record| record.remove_former_disk(&get_node_name(A), disk_id));
+    script.assert_converged(&[]);
 }
