@@ -10,7 +10,7 @@ mod head;
 
 use std::collections::BTreeSet;
 
-pub use self::disks::check_former_disks;
+pub use self::disks::{check_former_disks, mark_replaced_disks};
 pub(crate) use self::head::list_recent_members;
 use self::head::{Candidate, list_heads};
 use crate::{

@@ -36,10 +36,10 @@ pub struct Assignment {
     /// sets it with the assignment, and the owner when the member leaves or another disk is resynced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_disk_id: Option<DiskId>,
-    /// The disk that the node had before its replica was copied to another one. It may have the blocks
-    /// that no source could supply, so the owner keeps it until no block is lost.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replaced_disk_id: Option<DiskId>,
+    /// The node's replica was copied to another disk. A former one may have the blocks that no source
+    /// could supply, so the owner keeps this set until it knows that no block is lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_replaced_disk: bool,
     /// The head and the epoch in which the replica's unfinished resync began, if no acknowledged write
     /// was dropped since. It classifies a resync that is older than the retained history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -53,7 +53,7 @@ impl Assignment {
             is_retiring: false,
             gap_term: None,
             target_disk_id: None,
-            replaced_disk_id: None,
+            has_replaced_disk: false,
             stream_origin: None,
         }
     }
@@ -460,6 +460,11 @@ impl VolumeRecord {
         self.last_scrub.request < self.required_scrub_request
     }
 
+    /// Returns whether only a scrub can show that no replaced disk holds the last copy of a block.
+    pub fn has_unverified_replacement(&self) -> bool {
+        self.has_unknown_lost_blocks() && self.assignments.iter().any(|it| it.has_replaced_disk)
+    }
+
     /// Returns whether any replica may hold the last copy of a block of the volume or of a snapshot.
     pub fn requires_all_replicas(&self) -> bool {
         !self.lost_blocks.extents.is_empty()
@@ -500,8 +505,8 @@ impl VolumeRecord {
 
     /// Like `awaits_former_disk`, and includes a disk that may have only lost blocks.
     pub fn has_former_disk(&self, node: &Name, disk_id: DiskId) -> bool {
-        let replaced_disk_id = self.find_assignment(node).and_then(|it| it.replaced_disk_id);
-        self.awaits_former_disk(node, disk_id) || replaced_disk_id.is_some_and(|id| id != disk_id)
+        self.awaits_former_disk(node, disk_id)
+            || self.find_assignment(node).is_some_and(|it| it.has_replaced_disk)
     }
 
     /// Returns whether `node` has another replica than `instance`, whose quarantine no operator has
@@ -514,7 +519,7 @@ impl VolumeRecord {
     /// Gives up the disk that `node` had before `disk_id`, if the volume `has_former_disk`.
     pub fn remove_former_disk(&mut self, node: &Name, disk_id: DiskId) {
         for assignment in self.assignments.iter_mut().filter(|it| it.node == *node) {
-            assignment.replaced_disk_id = None;
+            assignment.has_replaced_disk = false;
         }
         if !self.awaits_former_disk(node, disk_id) {
             return;

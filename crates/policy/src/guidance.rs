@@ -278,7 +278,7 @@ fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
         snapshots.map(|it| format!("`mirrorvol snapshot delete {}@{}`", status.name, it.name)),
     );
     let has_replaced_disk = |node: &Name, _| {
-        assessment.record.find_assignment(node).is_some_and(|it| it.replaced_disk_id.is_some())
+        assessment.record.find_assignment(node).is_some_and(|it| it.has_replaced_disk)
     };
     let nodes = join_names(&list_nodes(assessment, |node, state| {
         has_replaced_disk(node, state)
@@ -658,7 +658,7 @@ mod tests {
         assert!(options.contains("@tuesday`") && !options.contains("@sunday"), "{options}");
         assert!(options.contains("on node-2-0 is") && options.contains("@monday`"), "{options}");
 
-        fleet.edit_record().assignments[0].replaced_disk_id = Some(mirrorvol_core::id::DiskId(99));
+        fleet.edit_record().assignments[0].has_replaced_disk = true;
         let options = join_options(&fleet);
         assert!(options.contains("--former-disk`"), "{options}");
     }

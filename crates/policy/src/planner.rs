@@ -216,6 +216,10 @@ impl Planner {
     ) -> Vec<RecordUpdate> {
         let interval = self.policy.scrub_interval;
         let get_age = |record: &VolumeRecord| {
+            // The volume's bitmaps grow until that scrub has ended.
+            if record.has_unverified_replacement() {
+                return Duration::MAX;
+            }
             let (now, times) = (
                 Duration::from_millis(unix_millis),
                 [record.scrub_request, record.periodic_scrub_millis],

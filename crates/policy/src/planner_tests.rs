@@ -501,3 +501,14 @@ fn replacement_is_assigned_with_the_disk_of_its_node() {
         Some(view.find_live_process(node).unwrap().disk_id)
     );
 }
+
+#[test]
+fn replaced_disk_of_a_rebuilt_volume_causes_one_scrub() {
+    let mut scenario = Scenario::new(3, 1, 1);
+    scenario.fleet.edit_record().required_scrub_request = 1;
+    assert_eq!(scenario.advance_time(SECOND), 0);
+    scenario.fleet.edit_record().assignments[0].has_replaced_disk = true;
+    assert_eq!(scenario.advance_time(SECOND), 1);
+    scenario.fleet.finish_scrubs();
+    assert_eq!(scenario.advance_time(SECOND), 0);
+}

@@ -11,7 +11,9 @@ use mirrorvol_core::{
     id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
     lineage::{GenerationId, WriteQuorum},
     message::{AdminRequest, ReplicaDetails},
-    rebuild::{RebuildInput, RebuildRefusal, check_former_disks, rebuild_record},
+    rebuild::{
+        RebuildInput, RebuildRefusal, check_former_disks, mark_replaced_disks, rebuild_record,
+    },
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
 };
 
@@ -134,6 +136,7 @@ fn derive_record(
     };
     let mut rebuilt = rebuild_record(&input)?;
     check_former_disks(&input, &rebuilt, &survey.answered_disks)?;
+    mark_replaced_disks(&input, &mut rebuilt, &survey.answered_disks);
     rebuilt.remove_revocable_access();
     // No replica shows a change to `all` that no generation has followed.
     Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })

@@ -356,15 +356,15 @@ impl Reporter<'_> {
 
     fn record_replaced_disks(&self, record: &mut VolumeRecord) {
         let (Some(head), stored) = (&record.head, self.volume.record.get_stored()) else { return };
-        for Assignment { node, replaced_disk_id, .. } in &mut record.assignments {
+        let may_have_lost_blocks =
+            !record.lost_blocks.extents.is_empty() || record.has_unknown_lost_blocks();
+        for Assignment { node, has_replaced_disk, .. } in &mut record.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == *node);
             if let Some(open) = session.and_then(Session::get_open).filter(|it| !it.is_idle()) {
-                let disk_ids =
-                    replaced_disk_id.iter().copied().chain(stored.find_expected_disk(node));
-                *replaced_disk_id = { disk_ids }.find(|&id| id != open.member.disk_id);
+                *has_replaced_disk |= stored.awaits_former_disk(node, open.member.disk_id);
             }
-            if head.find_member(node).is_some() && record.lost_blocks.extents.is_empty() {
-                *replaced_disk_id = None;
+            if head.find_member(node).is_some() && !may_have_lost_blocks {
+                *has_replaced_disk = false;
             }
         }
     }

@@ -472,8 +472,9 @@ impl OwnedVolume {
             followers.map(|open| open.durable_sequence).fold(acked_sequence, Sequence::min);
         let base_limit = self.sessions.iter().all(is_reached_by).then_some(common_sequence);
         // A member's former disk may hold the lost blocks, and only its departure proves them current.
-        let base_limit =
-            base_limit.filter(|_| self.record.get_stored().lost_blocks.extents.is_empty());
+        let has_no_lost_blocks = self.record.get_stored().lost_blocks.extents.is_empty()
+            && !self.record.get_stored().has_unverified_replacement();
+        let base_limit = base_limit.filter(|_| has_no_lost_blocks);
         self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit });
     }
 

@@ -51,6 +51,8 @@ pub enum Fault {
     BackUpDisk(NodeIndex),
     /// This and the following faults cut the node's power first.
     RestoreDisk(NodeIndex),
+    /// Like `RestoreDisk`, and the replaced disk becomes the copy.
+    SwapDisk(NodeIndex),
     RestoreFiles(NodeIndex, Vec<FileId>),
     CorruptFile(NodeIndex, FileId),
     RemoveFile(NodeIndex, FileId),
@@ -130,6 +132,13 @@ impl Simulation {
                 let backup = machine.backup.insert(machine.disk.clone());
                 backup.faults.silent = None;
                 backup.cut_power();
+            }
+            Fault::SwapDisk(node) => {
+                let backup = self.machines[node].backup.take();
+                self.inject_fault(Fault::BackUpDisk(node))?;
+                let replaced = std::mem::replace(&mut self.machines[node].backup, backup);
+                self.inject_fault(Fault::RestoreDisk(node))?;
+                self.machines[node].backup = replaced;
             }
             Fault::RestoreDisk(node) => {
                 if let Some(backup) = self.machines[node].backup.clone() {

@@ -12,9 +12,10 @@ use mirrorvol_core::{
     replica::ReplicaRecord,
     store::Store,
 };
-use mirrorvol_policy::rebuild_plan::{FleetSurvey, plan_rebuild};
+use mirrorvol_policy::rebuild_plan::{FleetSurvey, RebuildStep, plan_rebuild};
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
+    content::Stamp,
     naming::{NodeIndex, get_node_name},
     simulation::{Corruption, Fault},
 };
@@ -340,7 +341,11 @@ fn rebuild_after_loss_of_promoted_replica(
     script.crash_writer();
     faults.into_iter().for_each(|fault| script.inject_fault(fault));
     script.start_nodes(running_nodes);
+    plan_lost_record(&script, running_nodes).result
+}
 
+/// Plans a rebuild into an empty metadata store, in which only `running_nodes` answer.
+fn plan_lost_record(script: &Script, running_nodes: &[NodeIndex]) -> RebuildStep {
     let cluster = &script.simulation.cluster;
     let get_node = |&index| (get_node_name(index), cluster.get_node(index).unwrap());
     let nodes = Vec::from_iter(running_nodes.iter().map(get_node));
@@ -352,13 +357,16 @@ fn rebuild_after_loss_of_promoted_replica(
         replicas: [(VolumeId(0), replicas.collect())].into(),
         answered_nodes: nodes.iter().map(|(name, _)| name.clone()).collect(),
         answered_disks: disks.collect(),
-        absent_nodes: (A..=E).filter(|it| !running_nodes.contains(it)).map(get_node_name).collect(),
+        absent_nodes: (0..cluster.get_node_count())
+            .filter(|it| !running_nodes.contains(it))
+            .map(get_node_name)
+            .collect(),
         lost_nodes: BTreeSet::new(),
         kept_generations: Vec::new(),
         min_epoch: Default::default(),
         term: cluster.continuity.terms.last,
     };
-    plan_rebuild(&survey).0.remove(0).result
+    plan_rebuild(&survey).0.remove(0)
 }
 
 #[test]
@@ -413,4 +421,69 @@ fn owner_keeps_serving_after_a_rebuild_refuses_its_restored_record() {
     let has_owner = script.simulation.cluster.get_coordinator(script.host).is_some();
     assert!(has_owner, "the refusal has ended the running owner");
     script.write_block(BLOCKS[1]);
+}
+
+/// The restart empties the caches of `node`.
+fn restart_with_read_errors(script: &mut Script, node: NodeIndex) {
+    script.inject_fault(Fault::ShutDownNode(node));
+    script.start_nodes(&[node]);
+    script.inject_fault(Fault::SetReadErrorPercent(node, 100));
+}
+
+/// B joins on a blank disk while no source can read the first region, and its own disk becomes the
+/// backup. Returns the stamp of block 1.
+fn start_with_unmounted_disk() -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    let [_, stamp] = [2, 1].map(|block| script.write_block(block));
+    script.release_writer();
+    script.inject_fault(Fault::BackUpDisk(B));
+    script.inject_fault(Fault::WipeDisk(B));
+    [A, C].into_iter().for_each(|node| restart_with_read_errors(&mut script, node));
+    script.start_nodes(&[B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(SECOND);
+    (script, stamp)
+}
+
+#[test]
+fn disk_that_is_mounted_after_a_rebuild_keeps_its_unchanged_blocks() {
+    let (mut script, stamp) = start_with_unmounted_disk();
+    script.release_writer();
+    let (_, rebuilt) = plan_lost_record(&script, &[A, B, C]).write.unwrap();
+    let cluster = &mut script.simulation.cluster;
+    cluster.restore_record(0, cluster.read_record(0));
+    cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    script.write_block(2);
+    script.run_for(5 * SECOND);
+
+    script.inject_fault(Fault::RestoreDisk(B));
+    script.wait_until_in_sync(&[A, C]);
+    script.run_for(SECOND);
+    restart_with_read_errors(&mut script, C);
+    script.start_nodes(&[B]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.run_for(SECOND);
+    assert_eq!(script.read_block(1), Some(stamp), "the last copy of block 1 is lost");
+}
+
+/// The resync of B's own disk is interrupted, and no generation is committed meanwhile.
+#[test]
+fn return_of_a_temporary_disk_does_not_end_the_wait_for_the_unmounted_one() {
+    let (mut script, _) = start_with_unmounted_disk();
+    let member = script.get_record().head.as_ref().unwrap().members[B].clone();
+    script.cut_power(&[A]);
+    script.wait_until_in_sync(&[B, C]);
+    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+    for _ in 0..2 {
+        script.run_for(SECOND);
+        script.inject_fault(Fault::SwapDisk(B));
+        script.start_nodes(&[B]);
+        script.run_for(SECOND);
+    }
+    let record = script.get_record();
+    assert!(!record.lost_blocks.extents.is_empty());
+    assert!(record.has_former_disk(&member.node, member.disk_id), "the former disk is forgotten");
 }
