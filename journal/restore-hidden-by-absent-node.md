@@ -13,3 +13,4 @@
 - **Not fixed:** A node's check passes if it has lost its file, or if it stopped before advancing its counter after the backup. A node that joined after the backup is not awaited.
   The restore stays hidden only if one of these holds for every node. For an absent node that nothing names no fix exists, since the others equal a complete
   cluster after a power loss: `write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore`.
+  Nor can the wait be limited to the dead node's own volumes: in `write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_member`, nothing that runs links the volume to that node.

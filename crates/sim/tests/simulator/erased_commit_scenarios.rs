@@ -8,7 +8,7 @@ use mirrorvol_sim::{
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
 
 /// Acknowledges a write on `members` by the commit that ejects the other nodes, which keep running.
 /// Then erases that commit. No replica knows of the acknowledgement. Returns the write's stamp.
@@ -279,4 +279,27 @@ fn removal_of_the_former_disk_ends_the_wait_after_a_gap_during_a_generation_chan
     let disk_id = script.simulation.cluster.get_node(A).unwrap().get_store().get_disk_id();
     script.update_record(|record| record.remove_former_disk(&get_node_name(A), disk_id));
     script.assert_converged(&[]);
+}
+
+/// Known issue: the promotion may have replaced an entry whose commit a restore has erased.
+#[test]
+#[should_panic(expected = "one failed node has stopped the volume")]
+fn one_faulty_node_stops_no_volume_after_a_gap_during_its_promotion() {
+    let mut script = Script::start(1);
+    script.cut_off_host(script.host, &[B, C].map(Process::Node));
+    let sequence = script.get_summary(A).sequence;
+    script.submit_write(BLOCKS[0]);
+    script.wait_until("the write", |script| script.get_summary(A).sequence > sequence);
+    script.abandon_writer();
+    script.host += 1;
+    expect_no_violation(script.simulation.start_owner(script.host, Some(A)));
+    script.wait_until("the prepared promotion", |script| script.get_summary(A).prepared.is_some());
+    script.abandon_writer();
+    script.simulation.cluster.restart_metadata();
+    confirm_record(&mut script);
+    script.abandon_writer();
+    script.cut_power(&[A]);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    assert!(script.read_block(BLOCKS[1]).is_some(), "one failed node has stopped the volume");
 }

@@ -39,12 +39,6 @@ fn read_uses_an_added_member_before_its_owner_knows_of_the_commit() {
 }
 
 #[test]
-#[should_panic(expected = "Unavailable: the working nodes serve no write or no read")]
-fn one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change() {
-    check_seed(90_503_917, Focus::General, false);
-}
-
-#[test]
 #[should_panic(expected = "sectors: 2024..2032 } ended with None")]
 fn final_write_needs_no_former_disk() {
     check_seed(90_456_119, Focus::Space, true);
@@ -66,10 +60,4 @@ fn no_snapshot_is_deleted_or_from_another_history() {
 #[should_panic(expected = "NoConvergence: the members are not the assigned replicas")]
 fn members_converge_to_the_assigned_replicas() {
     check_seed(90_855_785, Focus::General, false);
-}
-
-#[test]
-#[should_panic(expected = "Unavailable: the working nodes serve no write or no read")]
-fn working_nodes_serve_reads_and_writes() {
-    check_seed(90_951_657, Focus::General, false);
 }
