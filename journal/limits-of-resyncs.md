@@ -14,6 +14,12 @@ positions, and its promotion damages each snapshot that it held whole before. It
 | Mark only the changed blocks as lost at the promotion | Not built. It keeps only blocks that the promoted volume has anyway, or whose page is unchanged |
 | An undo file or a reflink of the target | Not built, and the only complete fix. It needs a read before each overwrite, its own space accounting, recovery and deletion, and free space for a resync that needs none today |
 
+No order of the pulls is safe in general. The target's snapshot consists of its directory, maps, pool and unsaved blocks, and during its absence a merge can move entries and reuse their slots and pool blocks.
+So some old content must outlive its overwrite, which needs the undo file.
+
+The loss gives no wrong data. The target serves no snapshot, status calls its image mixed, the promotion's preview names the snapshots, and [its commit](damaged-snapshot-listed-as-ready.md) lists them as damaged.
+Until that commit they stay `ready`, since nothing distinguishes a destroyed source from an absent one.
+
 ## A returning block that may be current stays unreadable
 
 This is no loss, and no automatic fix exists. Every current replica has lost the block and its checksum, no region digest matches, and the bitmaps are inexact. Take two runs that differ only in

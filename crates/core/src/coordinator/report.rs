@@ -50,7 +50,7 @@ impl Reporter<'_> {
                         record.snapshots.request_confirmation();
                         for open in entry.members.iter().filter_map(|it| self.volume.find_open(it))
                         {
-                            record.snapshots.note_promotion(&open.summary.lineage);
+                            record.snapshots.note_promotion(&open.summary);
                         }
                     }
                 }

@@ -12,8 +12,8 @@ use crate::{
     block::{Extent, cover_bytes},
     counter::Epoch,
     id::{Name, NameError, SnapshotId},
-    lineage::Lineage,
     record::VolumeRecord,
+    replica::ReplicaSummary,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -181,8 +181,15 @@ impl SnapshotList {
         self.request_confirmation();
     }
 
-    /// Forgets the damage from promotions that are not in the promoted replica's `lineage`.
-    pub fn note_promotion(&mut self, lineage: &Lineage) {
+    /// Lists the damage that this promotion causes, and forgets that of promotions which are not in
+    /// the promoted replica's `lineage`.
+    pub fn note_promotion(
+        &mut self,
+        ReplicaSummary { lineage, resync_epoch, .. }: &ReplicaSummary,
+    ) {
+        if resync_epoch.is_some() {
+            self.damaged = self.published.iter().map(|snapshot| snapshot.id).collect();
+        }
         // Any generation before the retained history may have been forced.
         let truncated = lineage.get_first().filter(|first| first.number > 1);
         let forced = lineage.iter().filter(|entry| entry.is_forced()).chain(truncated);

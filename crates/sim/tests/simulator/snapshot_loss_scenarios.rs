@@ -173,6 +173,24 @@ fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() 
     }
 }
 
+/// The promoted node can fail before any owner has read its directory.
+#[test]
+fn commit_that_promotes_a_partial_replica_lists_its_snapshots_as_damaged() {
+    let mut script = Script::start_with_partial_replica();
+    script.host += 1;
+    script.simulation.start_owner(script.host, Some(C)).unwrap();
+    script.wait_until("the commit", |script| script.get_record().last_forced_epoch > Epoch::ZERO);
+    script.cut_power(&[C]);
+    script.run_for(10 * SECOND);
+    let list = &script.get_record().snapshots;
+    assert!(list.is_damaged(&list.published[0]), "the damaged snapshot is listed as ready");
+
+    script.start_nodes(&[C]);
+    script.abandon_writer();
+    script.force_promote(C);
+    assert_eq!(script.list_damage(), [true]);
+}
+
 /// Known issue: a resync overwrites its target in place. C held the snapshot whole until then.
 #[test]
 #[should_panic(expected = "the snapshot of a partly resynced replica is damaged")]
