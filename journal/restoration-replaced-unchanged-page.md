@@ -12,5 +12,4 @@ Now only a write to the same block does.
 
 **Test.** `restoration_keeps_the_last_copy_of_an_unchanged_page`.
 
-**Cost.** One read and one inspection for each corrupt page. By reading, ordinary writes still replace a page whose checksum every source has lost too.
-Two scenarios that corrupted its table entry or sector lost no block; whether the nodes still knew that checksum was not traced.
+**Cost.** One read and one inspection for each corrupt page. A page whose checksum is lost too has [its own entry](restoration-replaced-page-without-checksum.md).

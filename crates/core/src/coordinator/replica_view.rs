@@ -188,6 +188,13 @@ impl ReplicaView<'_> {
         resync::get_common_sequence(self.volume, self.session.get_open()?)
     }
 
+    /// Returns whether its blocks are exactly those that the sources had at `find_common_sequence`.
+    pub fn is_at_common_sequence(&self) -> bool {
+        self.session.get_open().is_some_and(|open| {
+            open.summary.is_intact() && Some(open.summary.sequence) == self.find_common_sequence()
+        })
+    }
+
     fn get_idle_dependencies(&self) -> Option<Dependencies> {
         let open = self.session.get_open()?;
         open.is_idle().then_some(open.dependencies)

@@ -1031,3 +1031,54 @@ fn restoration_survives_a_power_loss_of_its_holder_or_a_source() {
         }
     }
 }
+
+/// Leaves C stopped, and the first snapshot's page and its checksum corrupt on A and B.
+fn lose_page_and_checksum(script: &mut Script) {
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    // These writes make the nodes merge the page's checksum into their tables.
+    (3..LONG_RUN_BLOCKS).for_each(|block| _ = script.write_block(block));
+    script.release_writer();
+    script.run_for(60 * SECOND);
+    let block = script.get_area().get_map_block(0, 0);
+    for node in [A, B] {
+        for corruption in [Corruption::DataBit, Corruption::ChecksumBit] {
+            script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        }
+    }
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    script.scrub_volume();
+    assert!(script.get_record().lost_blocks.extents.contains(&Extent::from_block(block)));
+}
+
+/// C cannot read block 2, so only its page shows that the snapshot has the volume's block.
+#[test]
+fn restoration_keeps_an_unchanged_page_whose_checksum_the_sources_have_lost() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    script.corrupt_copies(&[(C, 2)], Corruption::DataBit);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.attach_writer();
+    lose_page_and_checksum(&mut script);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.scrub_volume();
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
+    script.assert_snapshots_are_whole();
+}
+
+/// The page of C lacks the entry of block 1, so it would give the snapshot a later write.
+#[test]
+fn restoration_does_not_revert_a_changed_page_whose_checksum_the_sources_have_lost() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    script.run_for(60 * SECOND);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.write_block(1);
+    lose_page_and_checksum(&mut script);
+    script.start_nodes(&[C]);
+    script.assert_snapshots_are_whole();
+}

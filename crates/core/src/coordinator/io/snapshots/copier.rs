@@ -50,7 +50,13 @@ enum Stage {
     /// `earlier_layers` come first. They show which other snapshots need its blocks.
     Reading { read: BlockRead, is_partial: bool, earlier_layers: Option<Vec<DirectoryEntry>> },
     /// It reads `map_blocks`, which are the pages of a snapshot that has `contents`.
-    Restoring { read: BlockRead, map_blocks: Vec<u64>, contents: BTreeMap<u64, Bytes> },
+    /// `known_pages` has the present content of some of them.
+    Restoring {
+        read: BlockRead,
+        map_blocks: Vec<u64>,
+        known_pages: BTreeMap<u64, Bytes>,
+        contents: BTreeMap<u64, Bytes>,
+    },
     /// The content of a lost block is `None`.
     Allocating { map_block: u64, page: MapPage, old_blocks: BTreeMap<u64, Option<Bytes>> },
     /// `serial` completes as soon as it is sequenced. `map_blocks` are the pages that it writes.
@@ -107,6 +113,25 @@ fn write_blocks(
     let blocks = Vec::from_iter(old_blocks.keys().copied());
     let has_lost_entries = blocks.iter().any(|&it| page.get_entry(it) == Some(SavedBlock::Lost));
     Stage::Writing { serial, map_blocks: vec![map_block], blocks, addresses, has_lost_entries }
+}
+
+/// Rewrites the unreadable `map_blocks` that `known_pages` has, if any. `pages` has each one's content.
+fn rewrite_lost_pages(
+    io: &mut SnapshotIo,
+    map_blocks: &[u64],
+    pages: &Contents,
+    known_pages: &BTreeMap<u64, Bytes>,
+) -> Option<Stage> {
+    let lost_blocks = map_blocks.iter().zip(pages).filter(|it| it.1.is_none()).map(|it| *it.0);
+    let map_blocks = Vec::from_iter(lost_blocks.filter(|block| known_pages.contains_key(block)));
+    (!map_blocks.is_empty()).then(|| Stage::Writing {
+        serial: io
+            .start_writes(map_blocks.iter().map(|it| build_write(*it, known_pages[it].clone()))),
+        map_blocks,
+        blocks: Vec::new(),
+        addresses: Vec::new(),
+        has_lost_entries: false,
+    })
 }
 
 /// Rewrites the suspect pool blocks that `contents` covers or, if there are none, the lost entries of
@@ -358,12 +383,20 @@ impl Copier {
                     }
                     self.plan_copy(io, layers, held, page_index, claims, contents)
                 }
-                Stage::Restoring { read, map_blocks, contents } => match read.poll_contents(io)? {
-                    Ok(pages) => {
-                        plan_restoration(io, map_blocks, LayerPages::from_blocks(&pages), contents)
+                Stage::Restoring { read, map_blocks, known_pages, contents } => {
+                    match read.poll_contents(io)? {
+                        Ok(pages) => rewrite_lost_pages(io, map_blocks, &pages, known_pages)
+                            .unwrap_or_else(|| {
+                                plan_restoration(
+                                    io,
+                                    map_blocks,
+                                    LayerPages::from_blocks(&pages),
+                                    contents,
+                                )
+                            }),
+                        Err(error) => return Some(Err(error)),
                     }
-                    Err(error) => return Some(Err(error)),
-                },
+                }
                 Stage::Allocating { old_blocks, .. } if old_blocks.is_empty() => {
                     return Some(Ok(()));
                 }
@@ -482,11 +515,12 @@ impl Copier {
         io: &mut SnapshotIo,
         layers: &[DirectoryEntry],
         page_index: u64,
+        known_pages: BTreeMap<u64, Bytes>,
         contents: BTreeMap<u64, Bytes>,
     ) {
         let map_blocks = Vec::from_iter(io.area.list_map_blocks(layers, page_index));
         let read = BlockRead::start(io, map_blocks.clone());
-        let stage = Stage::Restoring { read, map_blocks, contents };
+        let stage = Stage::Restoring { read, map_blocks, known_pages, contents };
         self.copies.insert(page_index, PageCopy { claims: Claims::new(), stage });
     }
 

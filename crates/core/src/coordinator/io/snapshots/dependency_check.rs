@@ -43,6 +43,8 @@ pub struct DependencyCheck {
     /// The changed blocks that no inspection has covered, once a source has listed them.
     unverified_blocks: Option<BlockSet>,
     is_directory_changed: bool,
+    /// The blocks that a source has listed as changed, or that were written during this check.
+    changed_blocks: BlockSet,
     /// The index, within its map, of each verified page that is not known to be empty.
     page_indexes: BlockSet,
     /// An absent replica may have lost entries for these snapshots of the target. The stream would
@@ -78,6 +80,7 @@ impl DependencyCheck {
             stage,
             unverified_blocks: None,
             is_directory_changed: false,
+            changed_blocks: BlockSet::default(),
             page_indexes: BlockSet::default(),
             endangered_snapshots: Vec::new(),
         }
@@ -95,6 +98,7 @@ impl DependencyCheck {
     }
 
     pub fn note_write(&mut self, extent: Extent) {
+        self.changed_blocks.insert_range(extent.to_range());
         match &mut self.stage {
             Stage::Paused { .. } | Stage::ListingChanges(_) | Stage::Verifying(_) => {}
             Stage::CheckingDirectory(check) => check.note_write(extent),
@@ -113,6 +117,9 @@ impl DependencyCheck {
         let Some(index) = target.map(|it| it.get_index()) else {
             return false;
         };
+        // Only the maps matter, and their size bounds the set.
+        self.changed_blocks.remove_range(0..io.area.first_block);
+        self.changed_blocks.remove_range(io.area.get_pool());
         while let Some(stage) = self.poll_next_stage(io, index, may_have_lost_entries) {
             self.stage = stage;
         }
@@ -121,15 +128,17 @@ impl DependencyCheck {
                 let snapshot = check.get_blocking_snapshot();
                 snapshot.map_or(Dependencies::Checking, Dependencies::OnlyDirectory)
             }
-            Stage::Restoring(restorer) => match restorer.poll_permission(io, index, access) {
-                Some(()) => (self.endangered_snapshots.iter().copied())
-                    .find(|&id| io.may_inherit_writes() && is_kept(io, id))
-                    .map_or(Dependencies::Readable, Dependencies::UnsettledLoss),
-                None => {
-                    let snapshot = restorer.get_blocking_snapshot();
-                    snapshot.map_or(Dependencies::Checking, Dependencies::OnlyCopy)
+            Stage::Restoring(restorer) => {
+                match restorer.poll_permission(io, index, &self.changed_blocks, access) {
+                    Some(()) => (self.endangered_snapshots.iter().copied())
+                        .find(|&id| io.may_inherit_writes() && is_kept(io, id))
+                        .map_or(Dependencies::Readable, Dependencies::UnsettledLoss),
+                    None => {
+                        let snapshot = restorer.get_blocking_snapshot();
+                        snapshot.map_or(Dependencies::Checking, Dependencies::OnlyCopy)
+                    }
                 }
-            },
+            }
             _ => Dependencies::Checking,
         };
         if io.volume.set_dependencies(index, state) {
@@ -199,6 +208,10 @@ impl DependencyCheck {
             let target = Some(volume.get_replica(target_index)).filter(|it| it.is_open())?;
             let sequence = target.find_common_sequence();
             let extents = [Extent::from_range(first_block..end_block)];
+            // The source may lack the unacknowledged writes.
+            for write in volume.get_window().list_overlapping(extents[0]) {
+                self.changed_blocks.insert_range(write.extent.to_range());
+            }
             let build_request = |id, extent| OwnerRequest::ListChanges { id, extent, sequence };
             return Some(Stage::ListingChanges(SessionBatch::start(
                 volume,
@@ -226,6 +239,7 @@ impl DependencyCheck {
     fn note_changes(&mut self, io: &SnapshotIo, mut changed_blocks: BlockSet) {
         self.is_directory_changed = changed_blocks.contains(io.area.get_directory_block());
         changed_blocks.remove_range(io.area.first_block..io.area.get_map(0).start);
+        self.changed_blocks.insert_all(&changed_blocks);
         self.unverified_blocks = Some(changed_blocks);
     }
 

@@ -9,7 +9,8 @@
 //! 3. Another outdated replica has the blocks too, and its own check then keeps it.
 //!
 //! Ordinary writes replace a corrupt page, and the entries that they do not restore become lost. So
-//! the `SourceRepair` of such a page comes first.
+//! the `SourceRepair` of such a page comes first. If the source lacks its checksum and the bitmap shows
+//! that it is unchanged, an ordinary write stores the replica's page.
 //!
 //! If none works, it repeats them, and the replica's resync waits.
 
@@ -102,6 +103,8 @@ pub struct Restorer {
     last_attempt: Option<(Plan, u32)>,
     /// The completed repairs at the present page index.
     page_repair_count: u32,
+    /// The replica's copies of the pages that the last `SourceRepair` could not repair.
+    replica_pages: BlockMap,
     /// No method could store the last plan's blocks of this snapshot.
     blocking_snapshot: Option<SnapshotId>,
     step: Step,
@@ -145,6 +148,7 @@ impl Restorer {
             other_holders: Vec::new(),
             last_attempt: None,
             page_repair_count: 0,
+            replica_pages: BlockMap::new(),
             blocking_snapshot: None,
             step: RESUME,
         }
@@ -177,10 +181,12 @@ impl Restorer {
     }
 
     /// Returns `Some` once the replica, whose open session is at `index`, may be overwritten.
+    /// `changed_blocks` has each map block that was written after the replica's common sequence.
     pub fn poll_permission(
         &mut self,
         io: &mut SnapshotIo,
         index: usize,
+        changed_blocks: &BlockSet,
         access: &mut Option<WriteAccess>,
     ) -> Option<()> {
         loop {
@@ -194,7 +200,7 @@ impl Restorer {
             else {
                 return Some(());
             };
-            self.step = self.poll_next_step(io, index, page_index, access)?;
+            self.step = self.poll_next_step(io, index, page_index, changed_blocks, access)?;
         }
     }
 
@@ -203,6 +209,7 @@ impl Restorer {
         io: &mut SnapshotIo,
         index: usize,
         page_index: u64,
+        changed_blocks: &BlockSet,
         access: &mut Option<WriteAccess>,
     ) -> Option<Step> {
         let (area, pause) = (io.area, start_pause(io));
@@ -258,7 +265,10 @@ impl Restorer {
                     self.page_repair_count += 1;
                     RESUME
                 }
-                Ok(false) => start_pool_read(io, plan.clone()),
+                Ok(false) => {
+                    self.replica_pages = repair.take_candidates();
+                    start_pool_read(io, plan.clone())
+                }
                 Err(_) => pause,
             },
             Step::ReadingSourcePool(plan, read) => {
@@ -292,7 +302,10 @@ impl Restorer {
                         return None;
                     }
                     if let Some(layers) = directory.find_layers(plan.snapshot) {
-                        copier.start_restoration(io, layers, page_index, restored.clone());
+                        let is_comparable = io.volume.get_replica(index).is_at_common_sequence();
+                        let mut pages = std::mem::take(&mut self.replica_pages);
+                        pages.retain(|&block, _| is_comparable && !changed_blocks.contains(block));
+                        copier.start_restoration(io, layers, page_index, pages, restored.clone());
                     }
                     if self.last_attempt.as_ref().is_some_and(|it| it.1 <= MAX_WRITE_ATTEMPT_COUNT)
                     {

@@ -48,6 +48,10 @@ impl SourceRepair {
         self.candidates.retain(|block, _| !extent.to_range().contains(block));
     }
 
+    pub fn take_candidates(&mut self) -> BlockMap {
+        std::mem::take(&mut self.candidates)
+    }
+
     /// Returns whether the source has durably rewritten any block.
     pub fn poll_result(&mut self, io: &mut SnapshotIo) -> Option<Result<bool, SessionEnded>> {
         let volume = &mut *io.volume;
