@@ -256,6 +256,12 @@ pub fn identify_reply(reply: &OwnerReply) -> Option<TimedRequest> {
         OwnerReply::Durable { sequence } => Some(TimedRequest::Write { sequence }),
         OwnerReply::Probed { id } => Some(TimedRequest::Probe { id }),
         OwnerReply::Confirmed { round } => Some(TimedRequest::Confirmation { round }),
+        // This reply follows a commit, unlike its peers' replies, and every probe would repeat it.
+        OwnerReply::Read { id: PROBE_READ_ID, ref corrupt_blocks, .. }
+            if !corrupt_blocks.is_empty() =>
+        {
+            Some(TimedRequest::UntimedRead { id: PROBE_READ_ID })
+        }
         OwnerReply::Read { id, .. } => Some(TimedRequest::Read { id }),
         _ => None,
     }

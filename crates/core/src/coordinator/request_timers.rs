@@ -22,10 +22,22 @@ const MAX_SAMPLE_COUNT: usize = 64;
 /// Identifies a request, or the reply to it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum TimedRequest {
-    Write { sequence: Sequence },
-    Probe { id: u64 },
-    Confirmation { round: u64 },
-    Read { id: u64 },
+    Write {
+        sequence: Sequence,
+    },
+    Probe {
+        id: u64,
+    },
+    Confirmation {
+        round: u64,
+    },
+    Read {
+        id: u64,
+    },
+    /// A reply that ends the timer of its read without a sample.
+    UntimedRead {
+        id: u64,
+    },
 }
 
 impl TimedRequest {
@@ -33,7 +45,7 @@ impl TimedRequest {
         match self {
             Self::Write { .. } | Self::Probe { .. } => RequestKind::Commit,
             Self::Confirmation { .. } => RequestKind::Confirmation,
-            Self::Read { .. } => RequestKind::Read,
+            Self::Read { .. } | Self::UntimedRead { .. } => RequestKind::Read,
         }
     }
 
@@ -141,6 +153,10 @@ impl RequestTimers {
     ) -> Option<LatencySample> {
         let kind = reply.get_kind();
         let slot = &mut self.timers[kind as usize];
+        if let TimedRequest::UntimedRead { id } = reply {
+            slot.take_if(|timer| timer.request == TimedRequest::Read { id });
+            return None;
+        }
         let Timer { request, start_time, sample_time, peer_replies } = slot.clone()?;
         let latency = now - start_time;
         let peer_reply = peer_replies[usize::from(kind == RequestKind::Commit && peer_count > 1)];

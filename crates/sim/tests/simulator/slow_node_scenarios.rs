@@ -219,3 +219,24 @@ fn rejoin_exchanges_only_the_generations_that_the_replica_missed() {
     assert_eq!(script.get_summary(C).lineage, script.get_summary(A).lineage);
     assert_eq!(script.get_summary(C).lineage.iter().count(), 7);
 }
+
+/// Each disk operation takes 8 ms, so a reply that follows a commit is late beside a plain read.
+#[test]
+fn slow_node_rejoins_although_the_probed_block_is_corrupt() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(LONG_RUN_BLOCKS - 1);
+    script.run_for(20 * SECOND);
+    let usual_delay = NodeDelay::from_disk(8 * MILLISECOND);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::SetNodeDelay(node, usual_delay)));
+    script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::from_disk(60 * MILLISECOND)));
+    while script.list_slow_nodes() != [C] {
+        script.write_block(BLOCKS[1]);
+        assert!(script.simulation.get_time() < 40 * SECOND, "C does not become slow");
+    }
+    let (block, corruption) = (LONG_RUN_BLOCKS - 1, Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block, corruption });
+    assert_eq!(script.read_block(block), Some(stamp));
+
+    script.inject_fault(Fault::SetNodeDelay(C, usual_delay));
+    script.wait_until_in_sync(&[A, B, C]);
+}
