@@ -6,13 +6,15 @@ use super::{BlockSet, MAX_CHANGED_BLOCK_BYTES, REGION_BLOCKS, RegionSet, list_re
 use crate::{
     block::Extent,
     counter::Sequence,
-    id::{DiskId, Name},
+    id::{DiskId, MAX_NAME_LENGTH, Name},
     lineage::{Generation, Member},
 };
 
 /// The largest encoding of a `Changes` without blocks. The log has space for a record with that much.
 pub const MAX_ADOPTED_BYTES: usize = 1920 << 10;
 const MAX_EXTENT_BYTES: usize = 11;
+/// Covers a departure's node, disk id, base and length prefixes.
+const MAX_DEPARTURE_HEADER_BYTES: usize = MAX_NAME_LENGTH + 64;
 
 /// What a replica has changed after sequence `base`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,7 +111,9 @@ impl Departure {
     }
 
     pub fn get_encoded_bytes(&self) -> usize {
-        self.changes.get_encoded_bytes() + self.last_writes.len() * MAX_EXTENT_BYTES
+        MAX_DEPARTURE_HEADER_BYTES
+            + self.changes.get_encoded_bytes()
+            + self.last_writes.len() * MAX_EXTENT_BYTES
     }
 }
 

@@ -32,12 +32,12 @@ fn build_bitmap(departure_count: u64) -> IntentBitmap {
 }
 
 #[test]
-fn changes_cover_every_later_write_and_are_exact_at_the_newest_departures() {
+fn changes_cover_every_later_write_and_are_exact_at_each_departure() {
     let bitmap = build_bitmap(5);
     for sequence in 0..=55 {
         let changes = bitmap.list_changes_since(Sequence(sequence));
         let first_block = match sequence {
-            ..17 => 1,
+            ..7 => 1,
             ..50 if sequence % 10 >= 7 => sequence + 1,
             _ => sequence / 10 * 10 + 1,
         };
@@ -86,7 +86,7 @@ fn largest_bitmap_reply_fits_a_frame() {
     let mut bitmap = IntentBitmap::default();
     let mut regions = (0..MAX_BLOCK_COUNT / REGION_BLOCKS).step_by(2);
     let mut reply_bytes = Vec::new();
-    for index in 0..=MAX_DEPARTURE_COUNT as u64 {
+    for index in 0..=MIN_DEPARTURE_COUNT as u64 {
         // Each set stays below `MAX_CHANGED_BLOCK_BYTES`, and their union exceeds it.
         for region in regions.by_ref().take(1 << 21) {
             bitmap.mark_extent(Extent::from_block(region * REGION_BLOCKS));
@@ -100,4 +100,15 @@ fn largest_bitmap_reply_fits_a_frame() {
     }
     let max_bytes = reply_bytes.into_iter().max().unwrap();
     assert!((MAX_CHANGED_BLOCK_BYTES..MAX_FRAME_BYTES).contains(&max_bytes), "{max_bytes} bytes");
+}
+
+#[test]
+fn oldest_departures_are_dropped_only_beyond_their_total_size() {
+    let mut bitmap = build_bitmap(20);
+    assert_eq!(bitmap.departures.len(), 20);
+    // Every second block: 3 MiB in each departure, of which ten fit.
+    bitmap.newer_blocks.0 = Some(BlockSet::from_bits(&vec![0x55; 3 << 20]));
+    bitmap.add_departure(Some(&build_member(21)), Vec::new(), Sequence(300));
+    let nodes = Vec::from_iter(bitmap.departures.into_iter().filter_map(|it| it.node));
+    assert_eq!(nodes, Vec::from_iter((11..=21).map(parse_node)));
 }

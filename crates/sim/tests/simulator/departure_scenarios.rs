@@ -344,3 +344,20 @@ fn disk_that_is_mounted_late_keeps_its_unchanged_blocks() {
     script.wait_until_in_sync(&[A, C]);
     assert_exact_return(&mut script, C, unchanged);
 }
+
+#[test]
+fn departures_of_many_later_disks_do_not_evict_an_earlier_one() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(MISSED_BLOCK);
+    let unchanged = script.write_block(UNCHANGED_BLOCK);
+    script.cut_power(&[B]);
+    script.write_block(MISSED_BLOCK);
+    for (wiped, source) in [(A, C), (C, A)].repeat(3) {
+        script.inject_fault(Fault::WipeDisk(wiped));
+        script.wait_until_in_sync(&[source]);
+        script.start_nodes(&[wiped]);
+        script.wait_until_in_sync(&[A, C]);
+    }
+    script.cut_power(&[A]);
+    assert_exact_return(&mut script, C, unchanged);
+}
