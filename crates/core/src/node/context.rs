@@ -178,6 +178,17 @@ impl<S: Store> Context<S> {
         self.await_durability(DurableAction::SendReply(owner.connection, reply));
     }
 
+    /// Sends a reply that has waited for a commit, unless it answers a read of a replica whose resync
+    /// or quarantine has begun meanwhile. The owner has abandoned that read.
+    pub fn send_delayed_reply(&mut self, connection: ConnectionId, reply: Reply) {
+        if let Reply::Owner { volume, body: OwnerReply::Read { .. }, .. } = reply
+            && self.store.get_replica(volume).is_some_and(|it| !it.summary.is_intact())
+        {
+            return;
+        }
+        self.send_reply(connection, reply);
+    }
+
     /// Has the retained writes past `fork_sequence` saved, if there are any.
     pub fn save_retained_writes(
         &mut self,

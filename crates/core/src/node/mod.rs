@@ -250,7 +250,7 @@ impl<S: Store> Node<S> {
                     oldest_start_time = oldest_start_time.or(start_time);
                 }
                 DurableAction::SendReply(connection, reply) => {
-                    self.context.send_reply(connection, *reply)
+                    self.context.send_delayed_reply(connection, *reply)
                 }
                 DurableAction::ReturnPermit(permit) => self.context.scheduler.return_permit(permit),
             }

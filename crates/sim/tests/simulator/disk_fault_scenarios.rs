@@ -1,11 +1,16 @@
-//! Disk faults whose effect depends on the state of a checkpoint.
+//! Disk faults whose effect depends on the state of a checkpoint or a commit.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range, rc::Rc};
 
 use fastrand::Rng;
-use mirrorvol_core::{id::VolumeId, record::OwnerKind};
+use mirrorvol_core::{
+    block::Extent,
+    id::VolumeId,
+    message::{MIN_BATCH_REQUEST_ID, OwnerReply, OwnerRequest, Reply, Request},
+    record::OwnerKind,
+};
 use mirrorvol_sim::{
-    cluster::{ClusterConfig, create_record},
+    cluster::{ClusterConfig, Message, Process, create_record},
     content::{BLOCK_SECTORS, Layout},
     oracle::{Operation, OperationKind},
     simulation::{Corruption, DISK_BYTES, Fault, Simulation, Timing},
@@ -119,4 +124,37 @@ fn restored_image_from_an_abandoned_checkpoint_damages_every_replica() {
     script.wait_until("the generation with C", is_other_replica_intact);
     script.inject_fault(Fault::RestoreFiles(C, vec![IMAGE]));
     assert!(is_other_replica_intact(&script));
+}
+
+/// The injected request is that of a snapshot's restoration, which the owner has abandoned.
+#[test]
+fn reply_for_a_corrupt_block_is_dropped_if_a_resync_begins_before_its_commit() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(0);
+    script.corrupt_copies(&[(C, 0)], Corruption::DataBit);
+    script.cut_power(&[C]);
+    script.attach_writer();
+    script.write_block(1);
+    let opened_session = Rc::new(Cell::new(None));
+    let recorded_session = opened_session.clone();
+    script.hold_messages(move |_, message| match message {
+        Message::Reply(Reply::Owner { session, body: OwnerReply::Opened { .. }, .. }) => {
+            recorded_session.set(Some(*session));
+            true
+        }
+        _ => false,
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the session", |_| opened_session.get().is_some());
+    let body = OwnerRequest::Read { id: MIN_BATCH_REQUEST_ID, extent: Extent::from_block(0) };
+    let request =
+        Request::Owner { volume: VolumeId(0), session: opened_session.get().unwrap(), body };
+    script.simulation.cluster.network.send_request(Process::Host(script.host), C, true, request);
+    script.wait_until("the read", |script| script.get_statistics(C).read_bytes > 0);
+    script.inject_fault(Fault::SetDiskHung(C, true));
+    script.release_messages();
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    script.inject_fault(Fault::SetDiskHung(C, false));
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_block(0), Some(stamp));
 }
