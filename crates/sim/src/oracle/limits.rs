@@ -63,8 +63,9 @@ pub struct OwnerKnowledge {
     former_answers: Vec<(NodeIndex, Position)>,
     /// The resync targets among the answers.
     streams: BTreeMap<NodeIndex, Stream>,
-    /// The `acked_sequence` of each replica that has answered as quarantined.
-    quarantined_sequences: BTreeMap<NodeIndex, Sequence>,
+    /// The `acked_sequence` of each replica that has answered as quarantined, or during a resync
+    /// from a promotion.
+    diverged_sequences: BTreeMap<NodeIndex, Sequence>,
     /// The nodes that have answered with an undamaged history, or during its first copy.
     history_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
@@ -170,14 +171,14 @@ impl OwnerKnowledge {
         match reply {
             OwnerReply::Opened { summary, .. } => {
                 self.pre_reset_nodes.extend(oracle.has_discarded_sequence(summary).then_some(node));
-                self.record_answer(node, summary);
+                self.record_answer(oracle, node, summary);
             }
             OwnerReply::Closed(_) => self.end_session(node),
             _ => {}
         }
     }
 
-    fn record_answer(&mut self, node: NodeIndex, summary: &ReplicaSummary) {
+    fn record_answer(&mut self, oracle: &Oracle, node: NodeIndex, summary: &ReplicaSummary) {
         let is_blank = summary.lineage.get_last().is_none()
             && summary.prepared.is_none()
             && summary.resync_epoch.is_none();
@@ -189,9 +190,9 @@ impl OwnerKnowledge {
             {
                 self.streams.insert(node, stream);
             }
-            self.quarantined_sequences.remove(&node);
-            if summary.is_quarantined {
-                self.quarantined_sequences.insert(node, summary.acked_sequence);
+            self.diverged_sequences.remove(&node);
+            if summary.is_quarantined || oracle.is_copying_promotion(summary) {
+                self.diverged_sequences.insert(node, summary.acked_sequence);
             }
             self.former_answers.retain(|answer| answer.0 != node);
             let position = summary.get_position();
@@ -211,6 +212,12 @@ impl Oracle {
     /// Returns whether a reset has returned to a sequence below `sequence`.
     pub fn has_reset_below(&self, sequence: Sequence) -> bool {
         self.resets.iter().any(|reset| reset.sequence < sequence)
+    }
+
+    /// Returns whether the unfinished resync of `summary` copies a promotion that its position precedes.
+    fn is_copying_promotion(&self, summary: &ReplicaSummary) -> bool {
+        self.lacks_promotion(summary.lineage.get_last_id())
+            && summary.stream_generation.is_some_and(|it| !self.lacks_promotion(it))
     }
 
     /// Returns whether `summary` has an acknowledged sequence from before a reset to a lower one.
@@ -275,11 +282,10 @@ impl Oracle {
             .map(|stream| Position { generation: head, sequence: stream.acked_sequence })
             .filter(|&position| self.history.get_image(position).is_some());
         // If the newest head is lost, the reset makes the highest trace acknowledged. No owner may
-        // adopt a quarantined replica's position, so only its `acked_sequence` is a trace then.
+        // adopt a diverged replica's position, so only its `acked_sequence` is a trace then.
         let is_head_lost = head != self.record.get_head_id();
         let answered = knowledge.answers.iter().map(|&(node, position)| {
-            let acked_sequence =
-                knowledge.quarantined_sequences.get(&node).filter(|_| is_head_lost);
+            let acked_sequence = knowledge.diverged_sequences.get(&node).filter(|_| is_head_lost);
             acked_sequence.map_or(position, |&sequence| Position { sequence, ..position })
         });
         let traces = answered.chain(floor).chain(streamed);
@@ -338,10 +344,15 @@ impl Oracle {
         (reset.replaced_head == self.record.get_head_id()).then_some(reset.head)
     }
 
-    /// Returns whether the owner of `head` has had the oracle reset from `previous` to its parent.
+    /// Returns whether an operator has given up `previous`, and the owner of `head` has had the
+    /// oracle reset from it to its parent.
     pub(super) fn follows_reset(&self, head: &Generation, previous: GenerationId) -> bool {
         let expected = (head.epoch, previous, head.parent_id);
-        self.resets.last().is_some_and(|it| (it.epoch, it.replaced_head, it.head) == expected)
+        self.lost_head == Some(previous)
+            && self
+                .resets
+                .last()
+                .is_some_and(|it| (it.epoch, it.replaced_head, it.head) == expected)
     }
 
     fn create_adoption(&mut self, position: Position, epoch: Epoch) -> Adoption {
@@ -359,16 +370,16 @@ impl Oracle {
     /// the acknowledged content of sector `index`. It need not be assigned or running. If the head
     /// is lost, a partial copy of it has no position from which the volume could continue.
     fn has_intact_copy(&self, index: usize, is_head_lost: bool) -> bool {
-        let nodes = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_removed);
-        let snapshots = nodes.filter_map(|node| self.find_intact_snapshot(node));
-        let replicas = snapshots.filter(|it| {
-            let summary = &it.replica.summary;
-            !(summary.is_damaged || (is_head_lost && summary.resync_epoch.is_some()))
-        });
-        !self.is_promotion_inactive()
-            && replicas.map(|snapshot| snapshot.image[index]).any(|stamp| {
-                self.acknowledged_writes.contains(&stamp) && !self.registers[index].is_stale(stamp)
+        let has_copy = |node: NodeIndex| {
+            self.find_intact_snapshot(node).is_some_and(|snapshot| {
+                let (summary, stamp) = (&snapshot.replica.summary, snapshot.image[index]);
+                !(summary.is_damaged || (is_head_lost && summary.resync_epoch.is_some()))
+                    && self.nodes[node].last_removed_write < Some(stamp)
+                    && self.acknowledged_writes.contains(&stamp)
+                    && !self.registers[index].is_stale(stamp)
             })
+        };
+        !self.is_promotion_inactive() && (0..self.nodes.len()).any(has_copy)
     }
 
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`. A sector with an

@@ -63,8 +63,8 @@ struct NodeModel {
     /// The data of incarnations up to this one is gone.
     lost_incarnation: u64,
     rolled_back_incarnation: u64,
-    /// An operator has given up the present disk, which a restart does not undo.
-    is_removed: bool,
+    /// The last request before an operator gave up the present disk, which a restart does not undo.
+    last_removed_write: Option<Stamp>,
     faults: NodeFaults,
 }
 
@@ -88,6 +88,8 @@ pub struct Oracle {
     possibly_lost_ranges: BTreeSet<(u64, u64)>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
+    /// The last head of which the operator has named every member as lost.
+    lost_head: Option<GenerationId>,
 
     /// Each time that the exemption was granted.
     resets: Vec<Adoption>,
@@ -134,6 +136,7 @@ impl Oracle {
             nodes: vec![NodeModel::default(); node_count],
             possibly_lost_ranges: BTreeSet::new(),
             discards: Vec::new(),
+            lost_head: None,
 
             resets: Vec::new(),
             max_epoch: Epoch::ZERO,
@@ -250,7 +253,17 @@ impl Oracle {
     }
 
     pub fn set_node_removal(&mut self, node: NodeIndex, is_removed: bool) {
-        self.nodes[node].is_removed = is_removed;
+        self.nodes[node].last_removed_write = is_removed.then_some(Stamp(self.request_count));
+    }
+
+    /// The operator has named `lost_nodes` with `cluster rebuild --lost-node`.
+    pub fn record_lost_nodes(&mut self, lost_nodes: &[NodeIndex]) {
+        if self.iterate_members().all(|it| lost_nodes.contains(&get_node_index(&it.node))) {
+            self.lost_head = Some(self.record.get_head_id());
+        }
+        for &node in lost_nodes {
+            self.set_node_removal(node, self.nodes[node].last_removed_write.is_some());
+        }
     }
 
     /// Checks a successful write to the metadata store.

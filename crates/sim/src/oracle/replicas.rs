@@ -387,13 +387,19 @@ impl Oracle {
             "{action} of node {node} discards a history that precedes an incomplete promotion"
         );
         let head_end = Position { generation: head, sequence: Sequence::MAX };
-        let ends = self.nodes[node].replica.discarded_positions.iter().chain([&head_end]);
+        let ReplicaModel { discarded_writes, discarded_positions, .. } = &self.nodes[node].replica;
+        // A discard gives up no write that the replica's present history has again.
+        let is_discarded = |index, stamp| {
+            let has_stamp = |&end: &Position| self.history.contains_stamp(end, index, stamp);
+            (discarded_writes.contains(&stamp) || discarded_positions.iter().any(has_stamp))
+                && !has_stamp(&target.replica.summary.get_position())
+        };
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
                     || self.saved_writes.contains(&stamp)
-                    || self.nodes[node].replica.discarded_writes.contains(&stamp)
-                    || ends.clone().any(|&end| self.history.contains_stamp(end, index, stamp)),
+                    || self.history.contains_stamp(head_end, index, stamp)
+                    || is_discarded(index, stamp),
                 SilentDiscard,
                 "{action} of node {node} discards {stamp:?} in {}",
                 self.layout.describe_sector(index)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     bitmap::BlockSet,
-    block::{Extent, iterate_blocks},
+    block::{BLOCK_BYTES, Extent, iterate_blocks},
     counter::{Epoch, Sequence},
     id::OwnerId,
     id::SnapshotId,
@@ -45,6 +45,15 @@ struct Head {
     is_partial: Option<bool>,
 }
 
+/// What has ever depended on one block of the pool.
+#[derive(Clone, Debug, Default, Hash)]
+struct PoolBlock {
+    /// The volume's blocks whose map entries have named it.
+    blocks: BTreeSet<u64>,
+    /// The snapshots that were created before its last write.
+    snapshot_ids: BTreeSet<SnapshotId>,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct SnapshotModel {
     heads: BTreeMap<GenerationId, Head>,
@@ -72,6 +81,7 @@ pub(super) struct SnapshotModel {
     reset_count: usize,
     /// The blocks of the snapshot area that some write has filled.
     written_blocks: BTreeSet<u64>,
+    pool_blocks: BTreeMap<u64, PoolBlock>,
     /// A write to these failed, was in flight at a creation, or is missing from a later head. So
     /// they may have been saved for a snapshot without changing before the next one.
     uncertain_blocks: BlockSet,
@@ -108,6 +118,20 @@ impl SnapshotModel {
         })
     }
 
+    /// A write has stored `data` at `address`, a block of `area`.
+    fn record_area_block(&mut self, area: SnapshotArea, address: u64, data: &[u8]) {
+        self.written_blocks.insert(address);
+        if area.get_pool().contains(&address) {
+            self.pool_blocks.entry(address).or_default().snapshot_ids.extend(self.creations.keys());
+        }
+        let Some(page_index) = area.find_page_index(address) else { return };
+        for (block, &entry) in (page_index * PAGE_BLOCKS..).zip(data.as_chunks().0) {
+            if let Some(pool_block) = self.pool_blocks.get_mut(&u32::from_le_bytes(entry).into()) {
+                pool_block.blocks.insert(block);
+            }
+        }
+    }
+
     pub fn record_unfinished_operation(&mut self, Operation { kind, sectors }: &Operation) {
         if matches!(kind, OperationKind::Write | OperationKind::WriteZeros { .. })
             && !self.creations.is_empty()
@@ -142,7 +166,9 @@ impl Oracle {
             return;
         };
         if write.extent.first_block >= area.first_block {
-            self.snapshots.written_blocks.extend(write.extent.to_range());
+            for (address, data) in write.extent.to_range().zip(blocks.data.chunks(BLOCK_BYTES)) {
+                self.snapshots.record_area_block(area, address, data);
+            }
         }
         if (area.get_header_block(0)..area.get_map(0).start).contains(&write.extent.first_block) {
             let id = blocks.data.first_chunk().copied().map(u64::from_le_bytes);
@@ -290,11 +316,15 @@ impl Oracle {
         slots.any(|slot| self.may_be_lost(area.get_map_block(slot, block / PAGE_BLOCKS)))
     }
 
-    /// Returns whether the faults explain that no member can read `block` of some snapshot.
-    pub fn may_lose_snapshot_block(&self, block: u64) -> bool {
+    /// Returns whether the faults explain that no member can read `block` of the snapshot `id`.
+    pub fn may_lose_snapshot_block(&self, id: SnapshotId, block: u64) -> bool {
         self.may_be_lost(block)
             || self.may_have_lost_page(block)
-            || self.find_area().get_pool().any(|address| self.may_be_lost(address))
+            || self.snapshots.pool_blocks.iter().any(|(&address, it)| {
+                it.blocks.contains(&block)
+                    && it.snapshot_ids.contains(&id)
+                    && self.may_be_lost(address)
+            })
     }
 
     /// Checks the faults that the record reports. This holds at any time.
@@ -313,7 +343,8 @@ impl Oracle {
             );
             for extent in list.list_lost_extents(snapshot) {
                 let ends = [extent.first_block, extent.get_end() - 1];
-                let is_explained = ends.iter().all(|&block| self.may_lose_snapshot_block(block));
+                let is_explained =
+                    ends.iter().all(|&block| self.may_lose_snapshot_block(id, block));
                 ensure!(is_explained, WrongSnapshot, "no fault explains {extent:?} of {id:?}");
             }
         }

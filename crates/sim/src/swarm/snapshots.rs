@@ -205,9 +205,9 @@ impl Run {
                 {
                     is_reported
                 }
-                (Err(SnapshotReadError::Corrupt { .. }), Query::Read(_, extent)) => {
-                    extent.to_range().any(|block| oracle.may_lose_snapshot_block(block))
-                }
+                (Err(SnapshotReadError::Corrupt { .. }), Query::Read(snapshot, extent)) => extent
+                    .to_range()
+                    .any(|block| oracle.may_lose_snapshot_block(snapshot.id, block)),
                 (Err(SnapshotReadError::Corrupt { block }), _) => oracle.may_be_lost(*block),
                 (Err(_), _) => false,
             };

@@ -20,6 +20,7 @@ mod metadata_scenarios;
 mod open_loop;
 mod open_seeds;
 mod oracle_checks;
+mod oracle_exemption_checks;
 mod oracle_session_checks;
 mod preallocation_scenarios;
 mod protocol_scenarios;

@@ -13,7 +13,6 @@ use mirrorvol_sim::{
     simulation::{Corruption, Fault},
     violation::Check,
 };
-use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script};
 
@@ -240,82 +239,4 @@ fn rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion() {
 fn joined_replica_supplies_the_last_write_of_a_rebuilt_head() {
     let (mut script, stamp) = rebuild_after_lost_prepare(1);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
-}
-
-#[test]
-fn rebuilt_head_may_replace_a_promotion_whose_member_was_given_up() {
-    let mut script = Script::start(1);
-    let stamp = script.write_block(BLOCKS[0]);
-    script.release_writer();
-    let backup = script.simulation.cluster.read_record(0);
-    script.cut_power(&[A]);
-    script.attach_writer();
-    script.write_block(BLOCKS[1]);
-    script.release_writer();
-    script.simulation.cluster.restore_record(0, backup);
-    // A commit in a new epoch ends the effects of the restore.
-    script.update_record(|record| record.epoch += 2);
-    script.start_nodes(&[A]);
-    script.cut_power(&[B, C]);
-    script.force_promote(A);
-    script.run_for(SECOND);
-    script.abandon_writer();
-    script.inject_fault(Fault::WipeDisk(A));
-    script.start_nodes(&[A, B, C]);
-    script.simulation.cluster.finish_rebuild();
-    let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
-    script.update_record(|record| *record = rebuilt);
-    // One of the two owners loses the acquisition.
-    (0..2).for_each(|_| script.attach_writer());
-    script.run_for(20 * SECOND);
-    script.host = script.simulation.cluster.find_owner(0).unwrap();
-    script.write_block(BLOCKS[1]);
-    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
-}
-
-#[test]
-fn removed_node_that_restarts_holds_no_intact_copy() {
-    let mut script = Script::start_with(1, 1, 3);
-    let stamp = script.write_block(BLOCKS[0]);
-    let backup = script.simulation.cluster.read_record(0);
-    script.cut_power(&[B, C]);
-    script.write_block(BLOCKS[0]);
-    script.abandon_writer();
-    script.cut_power(&[A]);
-    script.remove_node(A);
-    script.simulation.cluster.get_oracle_mut(0).set_node_removal(A, true);
-    script.start_nodes(&[B, C]);
-    // The result of a rebuild that gives up A while it is down.
-    script.simulation.cluster.restore_record(0, backup);
-    script.simulation.cluster.finish_rebuild();
-    script.remove_node(A);
-    script.start_nodes(&[A]);
-    script.attach_writer();
-    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
-}
-
-#[test]
-fn old_image_may_return_an_overwritten_write_of_a_discarded_history() {
-    let mut script = Script::start(1);
-    script.cut_power(&[C]);
-    script.write_block(BLOCKS[0]);
-    script.release_writer();
-    script.inject_fault(Fault::ShutDownNode(A));
-    script.inject_fault(Fault::BackUpDisk(A));
-    script.start_nodes(&[A]);
-    script.attach_writer();
-    script.write_block(BLOCKS[0]);
-    script.release_writer();
-    script.inject_fault(Fault::ShutDownNode(A));
-    script.start_nodes(&[A, C]);
-    script.force_promote(C);
-    script.discard_quarantined(&[A, B]);
-    script.wait_until("the discard", |script| !script.get_summary(A).is_quarantined);
-    script.abandon_writer();
-    script.run_for(SECOND);
-    let id = script.get_record().volume.id;
-    script.inject_fault(Fault::RestoreFiles(A, vec![FileId::Image(id), FileId::Table(id)]));
-    script.start_nodes(&[A]);
-    script.attach_writer();
-    script.wait_until_in_sync(&[A, B, C]);
 }

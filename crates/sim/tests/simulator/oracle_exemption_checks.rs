@@ -1,0 +1,291 @@
+//! Each exemption for data that is given up or destroyed, beside a counterexample that must fail.
+
+use mirrorvol_core::{
+    coordinator::{IoReply, RequestId},
+    message::{OwnerReply, OwnerRequest, SessionId},
+    replica::{ReplicaRecord, ReplicaSummary},
+    store::LogIndex,
+};
+use mirrorvol_sim::{
+    cluster::Process,
+    content::Stamp,
+    observed_store::StoreChange,
+    oracle::{Operation, OperationKind, OwnerKnowledge},
+    simulation::{Corruption, Fault},
+    violation::Check,
+};
+use mirrorvol_storage::FileId;
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+/// Returns the first check that fails within 20 s.
+fn find_failed_check(script: &mut Script) -> Option<Check> {
+    let limit = script.simulation.get_time() + 20 * SECOND;
+    loop {
+        match script.simulation.run_step(limit) {
+            Ok(true) => {}
+            result => return result.err().map(|violation| violation.check),
+        }
+    }
+}
+
+/// A is promoted and wiped, and a rebuild selects the other history. Returns a stamp of `BLOCKS[0]`.
+fn rebuild_without_promoted_member() -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A]);
+    script.attach_writer();
+    script.write_block(BLOCKS[1]);
+    script.release_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    // A commit in a new epoch ends the effects of the restore.
+    script.update_record(|record| record.epoch += 2);
+    script.start_nodes(&[A]);
+    script.cut_power(&[B, C]);
+    script.force_promote(A);
+    script.run_for(SECOND);
+    script.abandon_writer();
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A, B, C]);
+    script.simulation.cluster.finish_rebuild();
+    let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
+    script.update_record(|record| *record = rebuilt);
+    // One of the two owners loses the acquisition.
+    (0..2).for_each(|_| script.attach_writer());
+    (script, stamp)
+}
+
+#[test]
+fn rebuilt_head_replaces_no_promotion_unless_the_operator_names_its_member() {
+    let (mut script, _) = rebuild_without_promoted_member();
+    script.simulation.cluster.get_oracle_mut(0).record_lost_nodes(&[B]);
+    assert_eq!(find_failed_check(&mut script), Some(Check::LostWrite));
+}
+
+#[test]
+fn rebuilt_head_may_replace_a_promotion_whose_member_was_given_up() {
+    let (mut script, stamp) = rebuild_without_promoted_member();
+    script.simulation.cluster.get_oracle_mut(0).record_lost_nodes(&[A]);
+    script.run_for(20 * SECOND);
+    script.host = script.simulation.cluster.find_owner(0).unwrap();
+    script.write_block(BLOCKS[1]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// Only A has the last write, and a new owner starts without it. Returns the stamp before that write.
+fn start_without_removed_node(is_removed_before_write: bool) -> (Script, Stamp) {
+    let mut script = Script::start_with(1, 1, 3);
+    let stamp = script.write_block(BLOCKS[0]);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[B, C]);
+    script.simulation.cluster.get_oracle_mut(0).set_node_removal(A, is_removed_before_write);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.cut_power(&[A]);
+    script.remove_node(A);
+    if !is_removed_before_write {
+        script.simulation.cluster.get_oracle_mut(0).set_node_removal(A, true);
+    }
+    script.start_nodes(&[B, C]);
+    // The result of a rebuild that gives up A while it is down.
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    script.remove_node(A);
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    (script, stamp)
+}
+
+#[test]
+fn removed_node_that_restarts_holds_no_intact_copy() {
+    let (mut script, stamp) = start_without_removed_node(false);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn removal_gives_up_no_later_write() {
+    let (mut script, _) = start_without_removed_node(true);
+    assert_eq!(find_failed_check(&mut script), Some(Check::LostWrite));
+}
+
+#[test]
+fn old_image_may_return_an_overwritten_write_of_a_discarded_history() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.start_nodes(&[A, C]);
+    script.force_promote(C);
+    script.discard_quarantined(&[A, B]);
+    script.wait_until("the discard", |script| !script.get_summary(A).is_quarantined);
+    script.abandon_writer();
+    script.run_for(SECOND);
+    let id = script.get_record().volume.id;
+    script.inject_fault(Fault::RestoreFiles(A, vec![FileId::Image(id), FileId::Table(id)]));
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+}
+
+/// The first write belongs to the discarded history and to the kept one. A second promotion lacks it.
+#[test]
+fn discard_gives_up_no_write_of_the_kept_history() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::BackUpDisk(C));
+    script.write_block(BLOCKS[0]);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[1]);
+    script.release_writer();
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.discard_quarantined(&[A, B]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.release_writer();
+    script.restart_from_backup(C);
+    script.cut_off_host(script.host + 1, &[Process::Node(A)]);
+    script.force_promote(C);
+
+    let (mut replica, generation) =
+        (script.get_replica(A).clone(), Some(script.get_record().get_head_id()));
+    let record = ReplicaRecord::BeginResync { stream_start: Default::default(), generation };
+    replica.apply_record(&record);
+    let (volume, index) = (replica.volume.id, LogIndex(u64::MAX));
+    let change = StoreChange { volume, index, record: Some(record), replica: Some(replica) };
+    let result = script.simulation.cluster.get_oracle_mut(0).check_change(A, change);
+    assert_eq!(result.err().map(|it| it.check), Some(Check::SilentDiscard));
+}
+
+#[test]
+fn lost_pool_block_explains_only_its_own_block_of_earlier_snapshots() {
+    let mut script = Script::start_with_snapshot();
+    (0..2).for_each(|block| _ = script.write_block(block));
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    let address = script.get_first_saved_block();
+    script.corrupt_copies(&[A, B, C].map(|node| (node, address)), Corruption::DataBit);
+    let oracle = script.simulation.cluster.get_oracle(0);
+    let actual = [(0, 0), (0, 1), (1, 0)]
+        .map(|(index, block)| oracle.may_lose_snapshot_block(script.get_snapshot(index).id, block));
+    assert_eq!(actual, [true, false, false]);
+}
+
+/// A and C store an unacknowledged write. A is promoted, and is wiped during the resync of C. etcd is
+/// restored and rebuilt. Returns the stamps of the two acknowledged writes to `BLOCKS[0]`.
+fn rebuild_during_copy_of_lost_promotion() -> (Script, [Stamp; 2]) {
+    let mut script = Script::start_with(1, 1, 3);
+    let stamps = [(); 2].map(|()| script.write_block(BLOCKS[0]));
+    let backup = script.simulation.cluster.read_record(0);
+    script.hold_writes([(B, script.get_summary(B).sequence)]);
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.hold_messages(|channel, _| channel.get_ends() == (Process::Node(C), Process::Node(A)));
+    script.cut_off_host(script.host + 1, &[Process::Node(B)]);
+    script.force_promote(A);
+    script.wait_until("the resync", |script| script.get_summary(C).resync_epoch.is_some());
+    script.run_for(SECOND / 10);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.abandon_writer();
+    script.start_nodes(&[A]);
+    script.run_for(SECOND);
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
+    script.update_record(|record| *record = rebuilt);
+    (script, stamps)
+}
+
+#[test]
+fn reset_after_a_lost_promotion_acknowledges_no_write_that_the_members_lack() {
+    let (mut script, [_, kept]) = rebuild_during_copy_of_lost_promotion();
+    script.attach_writer();
+    script.wait_until_quarantined(&[C]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(kept));
+}
+
+/// Returns the check that fails if an owner whose only answer is `summary` from C reads `stamp`.
+fn forge_read_after_answer(
+    script: &Script,
+    summary: ReplicaSummary,
+    stamp: Stamp,
+) -> Option<Check> {
+    let (mut oracle, mut record) =
+        (script.simulation.cluster.get_oracle(0).clone(), script.get_record().clone());
+    record.floor = Default::default();
+    let (mut knowledge, session) = (OwnerKnowledge::default(), SessionId::default());
+    let (volume, label, epoch) = (record.volume, script.get_replica(C).label.clone(), record.epoch);
+    knowledge.record_request(C, session, &OwnerRequest::Open { volume, label, epoch });
+    let reply = OwnerReply::Opened {
+        member: record.head.as_ref().unwrap().members[C].clone(),
+        summary: summary.into(),
+        stream_sequence: Default::default(),
+        is_full: false,
+    };
+    knowledge.record_reply(&oracle, C, session, &reply);
+    oracle.record_proof(&mut knowledge, &record, record.get_head_id());
+    let read = Operation::from_block(OperationKind::Read, BLOCKS[0]);
+    let result = Ok(IoReply::Data(vec![stamp.encode_sectors(read.sectors.clone())]));
+    let id = RequestId { client: 0, tag: oracle.start_request(read, epoch).0 };
+    oracle.check_reply(&knowledge, id, &result).err().map(|violation| violation.check)
+}
+
+#[test]
+fn copy_of_a_lost_promotion_remains_a_trace_of_its_acknowledged_writes() {
+    let (mut script, [replaced, kept]) = rebuild_during_copy_of_lost_promotion();
+    script.inject_fault(Fault::WipeDisk(B));
+    let mut summary = script.get_summary(C).clone();
+    assert_eq!(forge_read_after_answer(&script, summary.clone(), kept), None);
+    assert_eq!(forge_read_after_answer(&script, summary.clone(), replaced), Some(Check::StaleRead));
+
+    // The position of a resync within the adopted head is a trace too.
+    summary.stream_generation = Some(script.get_record().get_head_id());
+    assert_eq!(forge_read_after_answer(&script, summary, kept), Some(Check::StaleRead));
+}
+
+/// The owner crashes during a creation. A and B have stored `write_count` of its writes: the header,
+/// the directory's copy and the directory. C has stored all, and is wiped.
+fn interrupt_creation(write_count: u64) -> Script {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot_deletion("first");
+    script.wait_for_snapshot_count(0);
+    script.run_for(SECOND);
+    let sequence = script.get_summary(A).sequence;
+    script.hold_writes([A, B].map(|node| (node, sequence + write_count)));
+    script.request_snapshot("second");
+    script.run_for(SECOND / 100);
+    assert_eq!(script.get_summary(C).sequence, sequence + 3);
+    script.abandon_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.run_for(60 * SECOND);
+    script
+}
+
+fn corrupt_directory(script: &mut Script) {
+    let (block, corruption) = (script.get_area().get_directory_block(), Corruption::DataBit);
+    for node in [A, B] {
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+    }
+}
+
+#[test]
+#[should_panic(expected = "was deleted, or belongs to another history")]
+fn copy_of_a_lost_directory_completes_an_interrupted_creation() {
+    let mut script = interrupt_creation(2);
+    let epoch = script.get_record().epoch;
+    corrupt_directory(&mut script);
+    script.attach_writer();
+    script.wait_for_snapshot_count(1);
+    assert_eq!(script.get_snapshot(0).epoch, epoch);
+    script.write_block(0);
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
+    assert_eq!(script.simulation.cluster.get_oracle(0).check_snapshot_list(), Ok(()));
+}
