@@ -179,7 +179,7 @@ impl Run {
         }
         self.simulation.cluster.is_marked_outdated = true;
         self.simulation.coverage.count_state("metadata: lost");
-        self.apply_rebuild(steps)
+        self.apply_rebuild(steps, &survey.lost_nodes)
     }
 
     pub(super) fn is_metadata_outdated(&self, volume: VolumeIndex) -> bool {
@@ -266,7 +266,7 @@ impl Run {
     pub(super) fn rebuild_metadata(&mut self, accepts_blank_members: bool) -> CheckResult {
         let mut survey = self.survey_fleet();
         if !accepts_blank_members {
-            return self.apply_rebuild(plan_rebuild(&survey).0);
+            return self.apply_rebuild(plan_rebuild(&survey).0, &survey.lost_nodes);
         }
         let is_refused = |step: &RebuildStep| step.result.is_err() && step.fences.is_empty();
         let has_refusal = |survey: &FleetSurvey| plan_rebuild(survey).0.iter().any(is_refused);
@@ -280,6 +280,7 @@ impl Run {
             }
         }
         let (mut steps, _) = plan_rebuild(&survey);
+        let mut chosen_nodes = BTreeSet::new();
         for index in (0..steps.len()).rev() {
             if !is_refused(&steps[index]) {
                 continue;
@@ -287,17 +288,18 @@ impl Run {
             for node in self.rank_nodes(&steps[index].volume) {
                 let is_lost = survey.lost_nodes.remove(&node);
                 let (choices, _) = plan_rebuild(&survey);
-                survey.lost_nodes.extend(is_lost.then_some(node));
+                survey.lost_nodes.extend(is_lost.then(|| node.clone()));
                 // There is no step if the stored record already names the chosen history.
                 let choice = choices.into_iter().find(|it| it.volume == steps[index].volume);
                 if !choice.as_ref().is_some_and(is_refused) {
                     self.simulation.coverage.count_state("operator: history chosen for a rebuild");
                     steps.splice(index..=index, choice);
+                    chosen_nodes.insert(node);
                     break;
                 }
             }
         }
-        self.apply_rebuild(steps)
+        self.apply_rebuild(steps, &(&survey.lost_nodes - &chosen_nodes))
     }
 
     /// Returns the members of the last commit of the volume `name`, intact ones first, then all nodes.
@@ -357,7 +359,16 @@ impl Run {
         }
     }
 
-    fn apply_rebuild(&mut self, steps: Vec<RebuildStep>) -> CheckResult {
+    fn apply_rebuild(
+        &mut self,
+        steps: Vec<RebuildStep>,
+        lost_nodes: &BTreeSet<Name>,
+    ) -> CheckResult {
+        let lost_nodes = Vec::from_iter(lost_nodes.iter().map(get_node_index));
+        self.simulation
+            .cluster
+            .iterate_oracles_mut()
+            .for_each(|it| it.record_lost_nodes(&lost_nodes));
         if self.simulation.cluster.is_marked_outdated {
             self.simulation.cluster.finish_rebuild();
             self.has_witnessed_restore = false;
