@@ -75,7 +75,7 @@ These could hide a product fault. Their seeds fail again, and one of each is an 
 | change | what it can hide |
 | --- | --- |
 | f6b04f0 added a second patch to the planted bug `surplus-removed-from-unconfirmed-record` | The loss of only one of the two guards |
-| f6b04f0 and 5cdb2ca: `follows_reset`, `is_removed` and `discarded_positions` | Each widens a check, but only for data that a reset, `node remove` or a discard has already given up. Each has a scenario in `oracle_checks.rs`, and none a counterexample that must fail |
+| f6b04f0 and 5cdb2ca: `follows_reset`, `is_removed` and `discarded_positions` | Each widens a check, but only for data that a reset, `node remove` or a discard has already given up. Each has a scenario in `oracle_checks.rs`, and was [narrowed later](#third-check) |
 | ac075d0 runs `--not-restored` in a rollback test. 120bc1b starts the wiped node in `resync_from_a_restored_head_discards_none_of_its_writes` | The new wait for every node after a restart of etcd, which is documented and has its own tests. The assertions are unchanged |
 
 ### As strict
@@ -90,3 +90,19 @@ These could hide a product fault. Their seeds fail again, and one of each is an 
 | a5a4948: the rotation test waits until the gateway has published the certificate | The assertions are unchanged. No test covers a revocation before that publication |
 | f6b04f0: a `Contended` close is compared with the stored record | That is the record with which the owner contends |
 | The planted bugs `departure-not-recorded` and `prepared-departure-is-ignored`, and the tests of the bitmap, the log's capacity and the absent replacement | They follow changed signatures or moved code |
+
+## Third check
+
+Another model that wrote none of these exemptions narrowed them. The verdicts are model-labelled. The former check accepted each counterexample,
+which is in `oracle_exemption_checks.rs`.
+
+| exemption | it now needs | counterexample |
+| --- | --- | --- |
+| `follows_reset` | `--lost-node` for every member of the replaced head | `rebuilt_head_replaces_no_promotion_unless_the_operator_names_its_member` |
+| `is_removed` | A write from before `node remove`, or before its repetition with `--lost-node` | `removal_gives_up_no_later_write` |
+| `discarded_positions`, `discarded_writes` | A write that the replica's present history lacks | `discard_gives_up_no_write_of_the_kept_history` |
+| A lost block of the pool | An entry of that block that named it, and a snapshot from before its write; or an entry that the owner stored as lost | `lost_pool_block_explains_only_its_own_block_of_earlier_snapshots` |
+
+**Seed 90672157: the verdict "simulator" is right.** The last acknowledged write is 14, and both members hold it. Writes 15 and 16 were never acknowledged or read.
+The promotion that had committed them was wiped, and their last holder, a target of that promotion's resync, is quarantined. The reset took that target's position for a trace.
+It now takes its `acked_sequence`, as for a quarantined replica. `copy_of_a_lost_promotion_remains_a_trace_of_its_acknowledged_writes` has two counterexamples.

@@ -15,12 +15,6 @@ fn check_seed(seed: u64, focus: Focus, has_snapshots: bool) {
 }
 
 #[test]
-#[should_panic(expected = "LastCopyRemoved: a resync invalidates block 145")]
-fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
-    check_seed(90_686_697, Focus::DiskFaults, true);
-}
-
-#[test]
 #[should_panic(expected = "failed: block 253 has no valid copy")]
 fn read_awaits_a_lagging_member_that_has_the_only_valid_copy() {
     check_seed(90_700_971, Focus::DiskFaults, true);

@@ -289,3 +289,29 @@ fn copy_of_a_lost_directory_completes_an_interrupted_creation() {
     assert_eq!(script.read_first_snapshot(None), Ok(()));
     assert_eq!(script.simulation.cluster.get_oracle(0).check_snapshot_list(), Ok(()));
 }
+
+/// The adopted history has the acknowledged write, and then an unacknowledged one that B lacks.
+#[test]
+#[should_panic(expected = "LostWrite")]
+fn reset_may_adopt_a_later_write_than_an_intact_replica_holds() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    let (backup, sequence) =
+        (script.simulation.cluster.read_record(0), script.get_summary(B).sequence);
+    script.hold_writes([(B, sequence), (C, sequence)]);
+    let id = script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_off_host(script.host + 1, &[A, B].map(Process::Node));
+    script.force_promote(C);
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.cluster.finish_rebuild();
+    let rebuilt = script.simulation.cluster.derive_record(&[C]).unwrap();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
+}
