@@ -312,6 +312,7 @@ fn reset_may_adopt_a_later_write_than_an_intact_replica_holds() {
     script.simulation.cluster.finish_rebuild();
     let rebuilt = script.simulation.cluster.derive_record(&[C]).unwrap();
     script.update_record(|record| *record = rebuilt);
+    script.cut_power(&[C]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
 }
