@@ -339,6 +339,32 @@ fn ejections_beyond_the_retained_history_cost_an_absent_replica_only_its_missed_
     script.assert_converged(&[(BLOCKS[0], unchanged), (BLOCKS[1], missed)]);
 }
 
+/// The record had the fork of C, but the promoted B lacks a write from before that fork.
+#[test]
+fn replica_older_than_the_retained_history_is_quarantined_after_a_promotion() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[B]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(3 * SECOND);
+    let last_id = script.get_summary(C).lineage.get_last_id();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.write_block(BLOCKS[1]);
+    assert!(script.get_record().forks.values().any(|fork| fork.generation == last_id));
+    script.release_writer();
+    script.cut_power(&[A]);
+    script.start_nodes(&[B]);
+    script.force_promote(B);
+    for _ in 0..RETAINED_GENERATION_COUNT + 2 {
+        let head_id = script.get_record().get_head_id();
+        script.crash_writer();
+        script.simulation.start_owner(script.host, None).unwrap();
+        script.wait_until("the commit", |script| script.get_record().get_head_id() != head_id);
+    }
+    script.start_nodes(&[C]);
+    script.wait_until_quarantined(&[C]);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+}
+
 #[test]
 fn rebuild_finds_a_first_generation_that_its_owner_has_abandoned() {
     let mut script = Script::start_detached(1, 3, 3);
