@@ -3,6 +3,6 @@
 - **Found by** a model that read the code.
 - **Symptom.** A client sent its request, and so its token, to a controller whose certificate was revoked.
 - **Cause.** Clients had no revocation list.
-- **Fix.** `credentials revoke` writes `revoked.crl` to each operator's and viewer's directory, and the TLS client enforces it. Daemons still do not check etcd's members: nothing shows which certificate a member uses, so an early `--replaced` would cut off the whole cluster.
+- **Fix.** `credentials revoke` writes `revoked.crl` to each operator's and viewer's directory, and the TLS client enforces it.
 - **Test.** `access::client_refuses_a_revoked_controller`.
 - **Cost.** The file must be copied to each operator and viewer.

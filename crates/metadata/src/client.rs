@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicI64};
 
 use bytes::Bytes;
 use mirrorvol_core::id::Name;
-use mirrorvol_wire::Credentials;
+use mirrorvol_wire::credentials::{Credentials, Serial};
 use prometheus_client::registry::Registry;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, watch};
@@ -70,8 +70,7 @@ impl Client {
     /// Connects on first use. Must be called in a tokio runtime.
     pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self, Error> {
         let start_check: StartCheck = |transport| Box::pin(establish_format(transport));
-        let tls_config = credentials.build_client_config();
-        let transport = Arc::new(Transport::new(endpoints, tls_config, start_check)?);
+        let transport = Arc::new(Transport::new(endpoints, credentials, start_check)?);
         let priority = Priority::Urgent;
         Ok(Self {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
@@ -88,6 +87,11 @@ impl Client {
             is_idempotent: false,
             allocation_token: None,
         })
+    }
+
+    /// Returns each running etcd member's endpoint, and the serial number of its present certificate.
+    pub async fn read_member_serials(&self) -> Vec<(String, Serial)> {
+        self.transport.read_member_serials().await
     }
 
     /// Returns a client for periodic work, whose batches never delay those of `self`.

@@ -200,17 +200,8 @@ async fn set_revocations(
         .verify_revocation_list(request.crl)
         .map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
     let added_serials = list.get_serials() - credentials.get_revocations().get_list().get_serials();
-    let daemons = context.metadata.list_daemon_certificates().await?;
-    if !request.is_forced
-        && let Some(daemon) =
-            daemons.iter().find(|it| added_serials.contains(&it.certificate.serial))
-    {
-        let message = format!(
-            "{} is running with a certificate that this would revoke; stop it, install its renewed \
-             credentials, or add --force to disconnect it",
-            daemon.subject
-        );
-        return Err(Failure::new(ErrorCode::Conflict, message));
+    if !request.is_forced {
+        check_daemon_certificates(&context, &added_serials).await?;
     }
     if request.is_rotation && !request.is_forced {
         check_client_certificates(&context, &added_serials).await?;
@@ -225,6 +216,26 @@ async fn set_revocations(
         format!("revoked {} certificates and their tokens", added_serials.len()),
     );
     Ok(Json(Empty {}))
+}
+
+/// Fails if a running daemon or etcd member presents one of `serials`.
+async fn check_daemon_certificates(
+    context: &Context,
+    serials: &BTreeSet<Serial>,
+) -> Result<(), Failure> {
+    let daemons = context.metadata.list_daemon_certificates().await?.into_iter();
+    let members = context.metadata.read_member_serials().await.into_iter();
+    let mut subjects = daemons
+        .map(|daemon| (daemon.subject, daemon.certificate.serial))
+        .chain(members.map(|(endpoint, serial)| (format!("the etcd member {endpoint}"), serial)));
+    let Some((subject, _)) = subjects.find(|(_, serial)| serials.contains(serial)) else {
+        return Ok(());
+    };
+    let message = format!(
+        "{subject} is running with a certificate that this would revoke; stop it, install its \
+         renewed credentials, or add --force to disconnect it"
+    );
+    Err(Failure::new(ErrorCode::Conflict, message))
 }
 
 /// Fails if an open NBD connection uses one of `serials`. QEMU does not load a renewed certificate

@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod connections;
+pub mod connector;
 pub mod messages;
 pub mod precondition;
 pub mod regression;

@@ -23,17 +23,12 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use hyper_util::rt::TokioIo;
-use mirrorvol_wire::Role;
+use mirrorvol_wire::credentials::{Credentials, Serial};
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rustls::ClientConfig;
-use tokio::{
-    net::TcpStream,
-    time::{Instant, sleep, sleep_until, timeout},
-};
-use tokio_rustls::TlsConnector;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{
     Code, Request, Status,
     client::Grpc,
@@ -45,7 +40,8 @@ use tonic_prost::ProstCodec;
 
 use super::{
     add_jitter,
-    connections::{ConnectionCounts, enable_keepalive},
+    connections::ConnectionCounts,
+    connector::{CONNECT_TIMEOUT, Connector},
     messages::{Call, StatusRequest},
     precondition::Precondition,
     regression::RegressionDetector,
@@ -57,7 +53,6 @@ use crate::Error;
 pub type StartCheck = fn(&Transport) -> BoxFuture<'_, Result<(), Error>>;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// The mean delay before each attempt to connect to one member while the others work.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// etcd closes a connection that pings more often than every 5 s.
@@ -129,6 +124,7 @@ impl Metrics {
 
 struct Member {
     endpoint: String,
+    connector: Connector,
     channel: Channel,
 }
 
@@ -148,21 +144,17 @@ pub struct Transport {
 impl Transport {
     pub fn new(
         endpoints: &[String],
-        mut tls_config: ClientConfig,
+        credentials: &Credentials,
         start_check: StartCheck,
     ) -> Result<Self, Error> {
         if endpoints.is_empty() {
             return Err(Error::NoEndpoints);
         }
-        tls_config.alpn_protocols = vec![b"h2".to_vec()];
-        let connector = TlsConnector::from(Arc::new(tls_config));
         let terms = Arc::new(TermTracker::new(endpoints.len()));
         let connection_counts = ConnectionCounts::new(endpoints.len());
         let members = endpoints.iter().enumerate().map(|(index, endpoint)| {
-            match create_channel(endpoint, &connector, index, &terms, &connection_counts) {
-                Some(channel) => Ok(Member { endpoint: endpoint.clone(), channel }),
-                None => Err(Error::InvalidEndpoint(endpoint.clone())),
-            }
+            create_member(endpoint, credentials, index, &terms, &connection_counts)
+                .ok_or_else(|| Error::InvalidEndpoint(endpoint.clone()))
         });
         Ok(Self {
             members: members.collect::<Result<_, _>>()?,
@@ -320,6 +312,13 @@ impl Transport {
         }
     }
 
+    pub async fn read_member_serials(&self) -> Vec<(String, Serial)> {
+        let read_serial = async |member: &Member| {
+            Some((member.endpoint.clone(), member.connector.read_serial().await?))
+        };
+        join_all(self.members.iter().map(read_serial)).await.into_iter().flatten().collect()
+    }
+
     pub fn iter_endpoints(&self) -> impl ExactSizeIterator<Item = &String> {
         self.members.iter().map(|member| &member.endpoint)
     }
@@ -396,35 +395,28 @@ fn get_cause(status: &Status) -> String {
     sources.last().map_or_else(|| status.message().into(), ToString::to_string)
 }
 
-fn create_channel(
+fn create_member(
     endpoint: &str,
-    connector: &TlsConnector,
+    credentials: &Credentials,
     member_index: usize,
     terms: &Arc<TermTracker>,
     counts: &ConnectionCounts,
-) -> Option<Channel> {
+) -> Option<Member> {
     let uri: Uri = endpoint.parse().ok()?;
-    if uri.scheme_str() != Some("https") || uri.path() != "/" {
-        return None;
-    }
-    let host = uri.host()?.trim_matches(['[', ']']).to_owned();
-    let address = (host, uri.port_u16()?);
-    let (connector, terms, counts) = (connector.clone(), terms.clone(), counts.clone());
+    let connector = Connector::new(&uri, credentials)?;
+    let state = (connector.clone(), terms.clone(), counts.clone());
     let connect = tower::service_fn(move |_: Uri| {
-        let (address, connector) = (address.clone(), connector.clone());
-        let (terms, counts) = (terms.clone(), counts.clone());
+        let (connector, terms, counts) = state.clone();
         async move {
-            let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
-            enable_keepalive(&stream)?;
-            let stream = connector.connect(Role::Etcd.get_server_name(), stream).await?;
+            let stream = connector.open_stream().await?;
             terms.record_connection(member_index);
             io::Result::Ok(TokioIo::new(counts.track_stream(member_index, stream)))
         }
     });
-    let endpoint = Endpoint::from(uri)
+    let channel = Endpoint::from(uri)
         .connect_timeout(CONNECT_TIMEOUT)
         .http2_keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(CALL_TIMEOUT);
-    Some(endpoint.connect_with_connector_lazy(connect))
+        .keep_alive_timeout(CALL_TIMEOUT)
+        .connect_with_connector_lazy(connect);
+    Some(Member { endpoint: endpoint.into(), connector, channel })
 }

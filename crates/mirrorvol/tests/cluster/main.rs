@@ -21,6 +21,7 @@ mod creation;
 mod disk_faults;
 mod divergence;
 mod ended_owners;
+mod etcd_certificates;
 mod etcd_usage;
 mod field_scenarios;
 mod fleet;

@@ -13,7 +13,7 @@ use std::{
 use mirrorvol_api::ClusterEvent;
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_metadata::GatewayRegistration;
-use mirrorvol_wire::credentials::{Credentials, CredentialsTree, Serial};
+use mirrorvol_wire::credentials::{CredentialsTree, Serial};
 
 use crate::{
     access::{exchange_bytes, load_tls_config},
@@ -261,19 +261,6 @@ fn revocation_succeeds_after_50_000_others() {
     cluster.start_processes(&["controller"]);
     wait_until("the controller answers", || cluster.run_command(&["node", "list"]));
     assert_eq!(cluster.call_with_token(&cluster.read_token("operator/bob"), "GET /v1/nodes"), 401);
-}
-
-#[test]
-#[should_panic(expected = "a daemon sent its request to a revoked etcd member")]
-fn daemon_refuses_a_revoked_etcd_member() {
-    let cluster = TestCluster::start(Topology::default());
-    cluster.run_credentials_command(&["revoke", "etcd/etcd-0", "--yes"]).unwrap();
-    let credentials = Credentials::load(&cluster.get_credentials_dir("gateway/gateway-0")).unwrap();
-    let der = fs::read(cluster.get_credentials_dir("authority/revoked.crl")).unwrap();
-    credentials.get_revocations().extend_list(credentials.verify_revocation_list(der).unwrap());
-    let config = Some(credentials.build_client_config());
-    let response = exchange_bytes(&cluster, "etcd-0", config, b"GET /version HTTP/1.0\r\n\r\n");
-    assert!(response.is_empty(), "a daemon sent its request to a revoked etcd member");
 }
 
 #[test]

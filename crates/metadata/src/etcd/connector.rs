@@ -1,0 +1,76 @@
+//! TLS connections to one etcd member, which end when its certificate is revoked.
+
+use std::{io, net::Shutdown, os::fd::AsFd, sync::Arc, time::Duration};
+
+use mirrorvol_wire::{
+    Role,
+    credentials::{Credentials, Revocations, Serial},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
+use tonic::transport::Uri;
+
+use super::connections::enable_keepalive;
+
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Clone)]
+pub struct Connector {
+    address: (String, u16),
+    tls_connector: TlsConnector,
+    revocations: Arc<Revocations>,
+}
+
+impl Connector {
+    /// Returns `None` unless `uri` is `https://HOST:PORT`.
+    pub fn new(uri: &Uri, credentials: &Credentials) -> Option<Self> {
+        if uri.scheme_str() != Some("https") || uri.path() != "/" {
+            return None;
+        }
+        let mut tls_config = credentials.build_client_config();
+        tls_config.alpn_protocols = vec![b"h2".to_vec()];
+        Some(Self {
+            address: (uri.host()?.trim_matches(['[', ']']).to_owned(), uri.port_u16()?),
+            tls_connector: Arc::new(tls_config).into(),
+            revocations: credentials.get_revocations().clone(),
+        })
+    }
+
+    pub async fn open_stream(&self) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
+        let (stream, serial) = self.complete_handshake().await?;
+        if self.revocations.is_revoked(&serial) {
+            return Err(io::Error::other(
+                "the member's certificate is revoked; run `mirrorvol credentials renew etcd/NAME`, \
+                 and install the new files",
+            ));
+        }
+        let socket = std::net::TcpStream::from(stream.get_ref().0.as_fd().try_clone_to_owned()?);
+        let revocations = self.revocations.clone();
+        let shutdown_task = AbortOnDropHandle::new(tokio::spawn(async move {
+            revocations.wait_for_revocation(serial).await;
+            socket.shutdown(Shutdown::Both)
+        }));
+        // The callback only owns the task.
+        Ok(InspectReader::new(stream, move |_| _ = &shutdown_task))
+    }
+
+    /// Returns the serial number that the member presents to a new connection, if it accepts one.
+    pub async fn read_serial(&self) -> Option<Serial> {
+        let (_, serial) = timeout(CONNECT_TIMEOUT, self.complete_handshake()).await.ok()?.ok()?;
+        Some(serial)
+    }
+
+    async fn complete_handshake(&self) -> io::Result<(TlsStream<TcpStream>, Serial)> {
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
+        enable_keepalive(&stream)?;
+        let stream = self.tls_connector.connect(Role::Etcd.get_server_name(), stream).await?;
+        let serial = Serial::from_peer(stream.get_ref().1).ok_or(io::ErrorKind::InvalidData)?;
+        Ok((stream, serial))
+    }
+}
