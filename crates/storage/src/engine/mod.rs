@@ -334,7 +334,10 @@ impl Engine {
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
             (Purpose::Reserve, result) => self.handle_measurement(result),
             (Purpose::Probe, Ok(_)) => {}
-            (Purpose::Probe, Err(error)) => {
+            (Purpose::FailedRead { number, key }, Ok(_)) => {
+                self.deliver_read_result(number, key, Err(DiskError::Device));
+            }
+            (Purpose::Probe | Purpose::FailedRead { .. }, Err(error)) => {
                 self.health = StoreHealth::Failed(format!("{}: {error}", Operation::Probe));
             }
             (Purpose::Removal(file), Ok(_)) => {

@@ -14,14 +14,31 @@ const MAX_BACKGROUND_READS: usize = 32;
 
 /// Why an operation was submitted. A `key` identifies it within its job.
 pub enum Purpose {
-    Commit { end_position: u64 },
-    Read { number: u64, key: usize, is_background: bool },
+    Commit {
+        end_position: u64,
+    },
+    Read {
+        number: u64,
+        key: usize,
+        is_background: bool,
+    },
     Checkpoint(Step),
-    DirectWrite { file: FileId, numbers: Vec<u64> },
-    TableJob { job_key: usize, key: usize },
+    DirectWrite {
+        file: FileId,
+        numbers: Vec<u64>,
+    },
+    TableJob {
+        job_key: usize,
+        key: usize,
+    },
     Removal(FileId),
     Reserve,
     Probe,
+    /// A probe after which an operation of a read gets its error.
+    FailedRead {
+        number: u64,
+        key: usize,
+    },
 }
 
 impl Purpose {

@@ -3,7 +3,11 @@
 use mirrorvol_core::{block::Extent, id::VolumeId, store::ReadToken};
 
 use super::{Engine, Purpose};
-use crate::{job::OperationResult, read::ReadJob};
+use crate::{
+    disk::{DiskError, Operation},
+    job::OperationResult,
+    read::ReadJob,
+};
 
 /// A guest reads one extent. A read with more operations at once is background work.
 const MAX_FOREGROUND_OPERATIONS: usize = 8;
@@ -34,6 +38,15 @@ impl Engine {
 
     pub(super) fn handle_read(&mut self, number: u64, key: usize, result: OperationResult) {
         self.statistics.read_error_count += u64::from(result.is_err());
+        // The node commits a record before it reports unreadable blocks, so that a disk which fails
+        // every operation reports none. Without log space, a probe takes the place of that commit.
+        if result == Err(DiskError::Device) && !self.can_log_record() {
+            return self.submit_operation(Operation::Probe, Purpose::FailedRead { number, key });
+        }
+        self.deliver_read_result(number, key, result);
+    }
+
+    pub(super) fn deliver_read_result(&mut self, number: u64, key: usize, result: OperationResult) {
         let read = self.reads.get_mut(&number).expect("a read outlives its operations");
         read.job.complete_operation(key, result);
         self.continue_read(number);

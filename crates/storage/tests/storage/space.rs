@@ -8,7 +8,7 @@ use mirrorvol_core::{
     counter::Sequence,
     id::VolumeId,
     replica::{Content, MAX_WINDOW_BYTES, ReplicaRecord, Write},
-    store::{Store, StoreHealth, space::ReservationPurpose},
+    store::{ReadToken, Store, StoreHealth, space::ReservationPurpose},
 };
 use mirrorvol_storage::{Disk, Engine, Fault, FileId, Operation, SimulatedDisk, StorageConfig};
 
@@ -232,11 +232,7 @@ fn every_admitted_write_is_applied_whenever_another_program_fills_the_disk() {
     }
 }
 
-#[test]
-fn deletion_frees_space_after_other_records_have_filled_the_log() {
-    let mut store = build_store(5);
-    store.write_blocks(VOLUME, 0..8);
-    store.run_checkpoint();
+fn fill_log(store: &mut TestStore) {
     store.disk.faults.is_full = true;
     store.write_blocks(VOLUME, 8..16);
     store.run_checkpoint();
@@ -245,6 +241,35 @@ fn deletion_frees_space_after_other_records_have_filled_the_log() {
         store.append_record(VOLUME, ReplicaRecord::Fence(Default::default()));
         store.complete_operations();
     }
+}
+
+#[test]
+fn disk_with_a_full_log_reports_unreadable_blocks_only_if_its_writes_work() {
+    for are_writes_failing in [false, true] {
+        let mut store = build_store(5);
+        store.write_blocks(VOLUME, 0..8);
+        store.assert_log_is_applied();
+        fill_log(&mut store);
+        store.disk.faults.read_error_percent = 100;
+        store.disk.faults.fail_next_write = are_writes_failing;
+        store.engine.verify_blocks(ReadToken(0), VOLUME, &[Extent::from_range(0..8)]);
+        assert!(store.engine.poll_read().is_none(), "the blocks are in memory");
+        store.engine.drive(&mut store.disk, store.now);
+        while store.engine.has_running_operations() {
+            store.disk.wait_for_completion();
+            store.engine.drive(&mut store.disk, store.now);
+        }
+        let has_result = store.engine.poll_read().is_some();
+        assert_eq!(has_result, !are_writes_failing, "are_writes_failing={are_writes_failing}");
+    }
+}
+
+#[test]
+fn deletion_frees_space_after_other_records_have_filled_the_log() {
+    let mut store = build_store(5);
+    store.write_blocks(VOLUME, 0..8);
+    store.run_checkpoint();
+    fill_log(&mut store);
     assert!(store.engine.has_capacity());
     store.delete_replica(VOLUME);
     store.complete_operations();
