@@ -217,6 +217,8 @@ fn lagging_member_is_no_copy_of_a_block_that_the_others_have_lost() {
     script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
     script.attach_writer();
     let id = script.submit_operation(script.host, Operation::from_block(Read, block));
+    assert_eq!(expect_no_violation(script.simulation.wait_for_reply(id)), None);
+    script.release_messages();
     let result = expect_no_violation(script.simulation.wait_for_reply(id));
     assert_eq!(result, Some(Err(IoError::Corrupt { block })));
 }

@@ -10,7 +10,7 @@ use mirrorvol_sim::{
     simulation::{Corruption, Fault, switch_quorum},
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request};
 
 fn start_with_quorum(is_majority: bool) -> Script {
     let mut script = Script::start(1);
@@ -113,4 +113,53 @@ fn no_write_follows_a_new_owners_entry_that_a_silent_member_delays() {
     assert_eq!(summary.prepared.as_ref().map(|it| it.start_sequence), Some(summary.sequence));
     script.release_messages();
     assert!(script.wait_for_acknowledgement(id));
+}
+
+fn assert_read_awaits_release(script: &mut Script, block: u64) {
+    let id =
+        script.submit_operation(script.host, Operation::from_block(OperationKind::Read, block));
+    script.run_for(SECOND / 10);
+    script.release_messages();
+    let result = expect_no_violation(script.simulation.wait_for_reply(id));
+    assert!(matches!(result, Some(Ok(_))), "the read ended with {result:?}");
+}
+
+/// The check of C's snapshots delays its resync, or C stalls at the end of that resync.
+#[test]
+fn read_awaits_a_lagging_member_that_has_the_only_valid_copy() {
+    for is_resync_delayed in [true, false] {
+        let mut script = Script::start_with_snapshot();
+        script.update_record(switch_quorum);
+        script.corrupt_copies(&[(A, 0), (B, 0)], Corruption::DataBit);
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B, C]);
+        script.cut_power(&[C]);
+        script.write_block(BLOCKS[1]);
+        script.hold_messages(move |channel, message| {
+            match get_owner_request(channel, message, &[A, B, C]) {
+                Some(OwnerRequest::ListChanges { .. }) => is_resync_delayed,
+                request => matches!(request, Some(OwnerRequest::FinishResync { .. })),
+            }
+        });
+        script.start_nodes(&[C]);
+        script.wait_until("C has answered", |it| it.list_nodes(ReplicaState::Behind) == [C]);
+        assert!(script.get_record().has_majority_head());
+        assert_read_awaits_release(&mut script, 0);
+    }
+}
+
+#[test]
+fn read_awaits_an_added_member_before_its_owner_knows_of_the_commit() {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.cut_power(&[C]);
+    script.run_for(60 * SECOND);
+    script.start_nodes(&[C]);
+    script.wait_until("the commit", |script| script.count_members() == 3);
+    script.hold_messages(|channel, _| channel.get_ends().0 == Process::Metadata);
+    for node in [A, B] {
+        let corruption = Corruption::DataBit;
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block: 0, corruption });
+    }
+    assert_read_awaits_release(&mut script, 0);
 }

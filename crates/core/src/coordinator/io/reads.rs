@@ -290,10 +290,20 @@ impl Reads {
             .min(volume.get_io_timeout() / IO_TIMEOUT_DIVISOR);
         let is_overdue = read.exhaustion_time.is_some_and(|time| now >= time + timeout)
             && volume.can_acknowledge();
+        // A resync can depend on the owner's own reads, so only a guest's request waits for one.
+        let is_for_guest = match read.purpose {
+            Purpose::Client { serial, .. } => !requests.is_own(serial),
+            Purpose::Fetch => delays_writes,
+        };
         let mut silent_indexes = volume.list_indexes(|replica| {
-            (replica.is_head_member() || replica.is_fallback_reader())
-                && !read.excluded_nodes.contains(replica.get_node())
-                && !replica.is_waiting_for_resync()
+            let is_awaited = match replica.is_head_member() {
+                true => is_for_guest || !replica.is_waiting_for_resync(),
+                false => {
+                    replica.is_fallback_reader()
+                        || (is_for_guest && replica.is_follower() && replica.is_joining())
+                }
+            };
+            is_awaited && !read.excluded_nodes.contains(replica.get_node())
         });
         if read.excluded_nodes.is_empty() || (!silent_indexes.is_empty() && !is_overdue) {
             self.unsent.push_front(id);
