@@ -8,7 +8,8 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message},
-    simulation::{Corruption, Fault},
+    content::Stamp,
+    simulation::{Corruption, Fault, switch_quorum},
 };
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
@@ -84,4 +85,35 @@ fn stalled_urgent_resync_restarts_with_a_returned_source() {
     script.wait_until("the resync", |it| it.list_nodes(ReplicaState::Resyncing) == [C]);
     script.start_nodes(&[B]);
     script.assert_writable_after_outage();
+}
+
+#[test]
+fn writes_outlast_a_stall_of_every_disk_that_ends_within_the_io_timeout() {
+    for is_majority in [false, true] {
+        for interval in [0, 30, 700, 3500].map(Duration::from_millis) {
+            for recovery_order in [[A, B, C], [C, B, A]] {
+                let mut script = Script::start(1);
+                if is_majority {
+                    script.update_record(switch_quorum);
+                    script.run_for(SECOND);
+                }
+                let ids = [A, B, C].map(|node| {
+                    script.inject_fault(Fault::SetDiskHung(node, true));
+                    let id = script.submit_write(BLOCKS[node]);
+                    script.run_for(interval);
+                    id
+                });
+                script.run_for(29 * SECOND - 6 * interval);
+                for node in recovery_order {
+                    script.run_for(interval);
+                    script.inject_fault(Fault::SetDiskHung(node, false));
+                }
+                let is_served = ids.into_iter().all(|id| script.wait_for_acknowledgement(id));
+                assert!(is_served, "is_majority={is_majority} interval={interval:?}");
+                script.assert_converged(
+                    &[A, B, C].map(|it| (BLOCKS[it], Stamp::from_request(ids[it]))),
+                );
+            }
+        }
+    }
 }
