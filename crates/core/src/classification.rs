@@ -233,8 +233,7 @@ pub fn classify_replica(
     }
     // A promoted replica may have been partly resynced, so its position does not give its content.
     let is_across_forced = last.is_some_and(|last| record.last_forced_epoch > last.epoch);
-    let is_bitmap_valid = !is_across_forced && !summary.is_damaged;
-    Verdict::Behind { common_sequence: common_sequence.filter(|_| is_bitmap_valid) }
+    Verdict::Behind { common_sequence: common_sequence.filter(|_| !is_across_forced) }
 }
 
 #[cfg(test)]

@@ -359,7 +359,9 @@ impl Replica {
             ReplicaRecord::AddSnapshotArea(area) => self.volume.snapshot_area = Some(*area),
             ReplicaRecord::BeginResync { stream_start, generation } => {
                 // The bitmap then shows what a later attempt must not take for the old content.
-                if summary.resync_epoch.is_none() && generation.is_some() {
+                let is_first_attempt = summary.resync_epoch.is_none()
+                    || (summary.is_damaged && summary.stream_generation.is_none());
+                if is_first_attempt && generation.is_some() {
                     self.add_departure(None);
                 }
                 let summary = &mut self.summary;
@@ -407,21 +409,28 @@ impl Replica {
         }
     }
 
-    /// Returns the bitmap for the resync of `target`. Its request can overtake an `Activate`, so the
-    /// result includes the departures of the prepared entry. A member of a majority can need a resync
-    /// without such an entry.
-    pub fn get_source_bitmap(&self, target: &Name) -> Cow<'_, IntentBitmap> {
+    /// Returns the bitmap for a resync. Its request can overtake an `Activate`, so the result includes
+    /// the departures of the prepared entry. Any member of a majority may lag without such an entry.
+    pub fn get_source_bitmap(&self) -> Cow<'_, IntentBitmap> {
         let Some(last) = self.summary.lineage.get_last() else {
             return Cow::Borrowed(&self.bitmap);
         };
         let entry = self.summary.prepared.iter().filter(|entry| !entry.is_forced());
-        let mut members =
-            Vec::from_iter(entry.flat_map(|entry| list_departed_members(last, entry)));
-        members.extend(last.find_member(target).filter(|_| self.is_majority_source()));
-        if members.is_empty() {
+        let members = Vec::from_iter(entry.flat_map(|entry| list_departed_members(last, entry)));
+        if members.is_empty() && !self.is_majority_source() {
             return Cow::Borrowed(&self.bitmap);
         }
         let mut replica = self.clone();
+        if self.is_majority_source() {
+            replica.add_departure(None);
+            // That replaces the departure of the last `Advance`, which may reach back further.
+            if let Some(mut earlier) =
+                self.bitmap.departures.iter().find(|it| it.node.is_none()).cloned()
+            {
+                earlier.changes.insert_all(&self.bitmap.list_changes_since(self.bitmap.split));
+                replica.bitmap.departures.insert(replica.bitmap.departures.len() - 1, earlier);
+            }
+        }
         for departed_member in members {
             replica.add_departure(Some(departed_member));
         }
@@ -455,7 +464,7 @@ impl Replica {
         let known_count = self.majority_writes.len() + self.retained_writes.len();
         let Some(excess_count) = known_count.checked_sub(lag_count) else { return };
         self.majority_writes.drain(..excess_count.min(self.majority_writes.len()));
-        if lag_count > 0 && self.is_majority_source() {
+        if self.is_majority_source() {
             self.add_departure(None);
         }
     }

@@ -92,6 +92,10 @@ pub trait Store {
 
     fn get_replica(&self, volume: VolumeId) -> Option<&Replica>;
 
+    /// Returns whether each readable block of the replica has the content that its records have
+    /// stored, even if it is damaged.
+    fn has_exact_digests(&self, volume: VolumeId) -> bool;
+
     /// Returns the space that the replica's files occupied when they were last measured.
     fn get_used_bytes(&self, volume: VolumeId) -> u64;
 

@@ -69,6 +69,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.get_completion_count()
     }
 
+    fn has_exact_digests(&self, volume: VolumeId) -> bool {
+        self.inner.has_exact_digests(volume)
+    }
+
     fn has_log_space(&self) -> bool {
         self.inner.has_log_space()
     }

@@ -217,6 +217,7 @@ impl ReplicaMap {
             ReplicaRecord::AddSnapshotArea(_) => {
                 overlay.insert_zeros(old_block_count..old_block_count + 1, false);
             }
+            ReplicaRecord::FinishResync { .. } => state.stored.has_exact_digests = true,
             _ => {}
         }
         let new_zero_count = overlay.zero_ranges.len().saturating_sub(old_zero_count);

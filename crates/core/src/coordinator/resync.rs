@@ -121,7 +121,13 @@ fn send_priority(volume: &mut OwnedVolume) {
     }
 }
 
+/// Like `find_shared_sequence`, unless the replica is damaged and so may lack any write.
 pub fn get_common_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Sequence> {
+    find_shared_sequence(volume, open).filter(|_| !open.summary.is_damaged)
+}
+
+/// Returns the last write that the histories of the replica and of the sources share.
+fn find_shared_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Sequence> {
     let common_sequence = match open.verdict {
         Verdict::Behind { common_sequence } => common_sequence,
         Verdict::HoldsHead => Some(open.summary.sequence),
@@ -211,7 +217,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         stream_start: volume.window.get_acked_sequence(),
         generation: volume.record.get_stored().get_head_id(),
         // The target can be ahead of a full source, which may lack every unacknowledged write.
-        common_sequence: get_common_sequence(volume, open)
+        common_sequence: find_shared_sequence(volume, open)
             .map(|sequence| sequence.min(volume.window.get_acked_sequence())),
         is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
         conflicts,

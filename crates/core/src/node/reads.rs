@@ -129,7 +129,7 @@ impl Reads {
         let replica = context.store.get_replica(volume).expect("the job was checked");
         let position @ Position { sequence, .. } = replica.summary.get_position();
         if let Requester::Bitmap { id, ref node, common_sequence } = job.requester {
-            let bitmap = replica.get_source_bitmap(node);
+            let bitmap = replica.get_source_bitmap();
             let changes = bitmap.list_changes_since(common_sequence);
             let summary = Box::new(bitmap.build_summary(node));
             let used_bytes = context.store.get_used_bytes(volume);

@@ -94,6 +94,10 @@ impl Store for MemoryStore {
         0
     }
 
+    fn has_exact_digests(&self, _: VolumeId) -> bool {
+        true
+    }
+
     fn has_log_space(&self) -> bool {
         true
     }

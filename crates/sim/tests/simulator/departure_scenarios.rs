@@ -123,7 +123,7 @@ fn bitmap_for_another_target_has_the_departure_of_the_prepared_entry() {
     script.wait_until("the commit", |script| script.count_members() == 1);
     assert!(script.get_summary(C).prepared.is_some());
     let target = get_node_name(A);
-    let summary = script.get_replica(C).get_source_bitmap(&target).build_summary(&target);
+    let summary = script.get_replica(C).get_source_bitmap().build_summary(&target);
     let nodes = Vec::from_iter(summary.departures.into_iter().map(|departure| departure.node));
     assert_eq!(nodes, [Some(get_node_name(B))]);
 }

@@ -222,3 +222,43 @@ fn lagging_member_is_no_copy_of_a_block_that_the_others_have_lost() {
     let result = expect_no_violation(script.simulation.wait_for_reply(id));
     assert_eq!(result, Some(Err(IoError::Corrupt { block })));
 }
+
+/// B leaves, and C loses its disk before a generation has removed B. So only the bitmap that C adopts
+/// from A shows what B has missed. Blocks 1 and 2 share a region, so no digest proves block 1.
+#[test]
+fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
+    // With a lost block no `Advance` starts a departure. A keeps no extents for 4,000 writes.
+    for (has_lost_block, missed_write_count) in [(false, 1), (true, 1), (false, 4000)] {
+        let mut script = Script::start_with(1, 1, 3);
+        script.update_record(switch_quorum);
+        script.write_block(BLOCKS[1]);
+        if has_lost_block {
+            script.corrupt_copies(&[A, B, C].map(|node| (node, BLOCKS[1])), Corruption::DataBit);
+            script.attach_writer();
+            assert_eq!(script.read_block(BLOCKS[1]), None);
+        }
+        script.update_record(|record| record.min_write_replicas = 2);
+        script.run_for(SECOND);
+        let unchanged = script.write_block(1);
+        script.run_for(SECOND / 100);
+        script.cut_off_host(script.host, &[Process::Metadata]);
+        script.cut_power(&[B]);
+        script.run_for(SECOND / 100);
+        (0..missed_write_count).for_each(|_| _ = script.write_block(2));
+        script.inject_fault(Fault::WipeDisk(C));
+        script.start_nodes(&[C]);
+        script.run_for(SECOND);
+        assert!(script.get_record().has_majority_head());
+        script.reconnect_host(script.host, &[Process::Metadata]);
+        script.wait_until_in_sync(&[A, C]);
+
+        script.cut_power(&[A]);
+        script.run_for(SECOND);
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.start_nodes(&[C]);
+        script.inject_fault(Fault::SetReadErrorPercent(C, 100));
+        script.start_nodes(&[B]);
+        script.wait_until_in_sync(&[B, C]);
+        assert_eq!([1, 2].map(|block| script.read_block(block)), [Some(unchanged), None]);
+    }
+}

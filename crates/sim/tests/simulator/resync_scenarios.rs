@@ -5,6 +5,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    id::VolumeId,
     lineage::RETAINED_GENERATION_COUNT,
     message::{AdminRequest, PeerRequest, Request},
     node::Pacing,
@@ -15,6 +16,8 @@ use mirrorvol_sim::{
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault},
 };
+
+use mirrorvol_storage::FileId;
 
 use crate::script::{A, B, BLOCKS, C, D, FAR_BLOCKS, LONG_RUN_BLOCKS, SECOND, Script};
 
@@ -282,4 +285,50 @@ fn source_whose_disk_fails_every_operation_reports_no_lost_block() {
     script.inject_fault(Fault::SetReadErrorPercent(A, 0));
     script.start_nodes(&[A]);
     script.assert_converged(&expected);
+}
+
+/// B and C join without any block, because A cannot read. `damage` then restarts A as damaged.
+fn read_after_damage_of_unreadable_source(damage: Fault) -> [Option<Stamp>; 2] {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.start_nodes(&[A]);
+    script.run_for(60 * SECOND);
+    script.cut_power(&[C]);
+    let expected = script.write_block(0);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.inject_fault(Fault::ShutDownNode(A));
+    script.start_nodes(&[A]);
+    script.inject_fault(Fault::SetReadErrorPercent(A, 100));
+    script.start_nodes(&[B, C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.read_block(0), None);
+    script.inject_fault(damage);
+    script.inject_fault(Fault::SetReadErrorPercent(A, 0));
+    script.write_block(BLOCKS[1]);
+    script.start_nodes(&[A]);
+    assert!(script.get_summary(A).is_damaged);
+    script.wait_until_in_sync(&[A, B, C]);
+    [script.read_block(0), Some(expected)]
+}
+
+#[test]
+fn damaged_replica_with_its_digest_tree_keeps_the_blocks_that_its_sources_lack() {
+    for file in [FileId::Watermark, FileId::Table(VolumeId(0))] {
+        let [actual, expected] = read_after_damage_of_unreadable_source(Fault::RemoveFile(A, file));
+        assert_eq!(actual, expected, "the resync invalidated the last copy, file={file}");
+    }
+}
+
+#[test]
+fn damaged_replica_with_old_files_serves_no_old_block() {
+    for index in [None, Some(FileId::Index)] {
+        let files = [FileId::Image(VolumeId(0)), FileId::Table(VolumeId(0))]
+            .into_iter()
+            .chain(index)
+            .collect();
+        let [actual, _] = read_after_damage_of_unreadable_source(Fault::RestoreFiles(A, files));
+        assert_eq!(actual, None);
+    }
 }

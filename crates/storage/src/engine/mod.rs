@@ -174,6 +174,9 @@ impl Engine {
         for volume in state.damaged_volumes {
             engine.append_record(volume, ReplicaRecord::MarkDamaged);
         }
+        for state in engine.replicas.states.values_mut() {
+            state.stored.has_exact_digests |= state.stored.replica.summary.resync_epoch.is_none();
+        }
         engine
     }
 
@@ -417,6 +420,10 @@ impl Store for Engine {
 
     fn get_completion_count(&self) -> u64 {
         self.completion_count
+    }
+
+    fn has_exact_digests(&self, volume: VolumeId) -> bool {
+        self.replicas.states[&volume].stored.has_exact_digests
     }
 
     fn has_log_space(&self) -> bool {

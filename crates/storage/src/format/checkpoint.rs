@@ -57,6 +57,9 @@ pub struct StoredReplica {
     /// The root of the digest tree: the segments of the table's journal. Format 1 has none.
     pub journal: Option<Vec<BlobAddress>>,
     pub preallocated: PreallocatedBlocks,
+    /// No recovery has rebuilt the digest tree from the files, which may be old copies, since the
+    /// replica was last intact. It is false in the checkpoints of earlier formats.
+    pub has_exact_digests: bool,
 }
 
 impl From<Replica> for StoredReplica {
@@ -66,6 +69,7 @@ impl From<Replica> for StoredReplica {
             files: None,
             journal: Some(Vec::new()),
             preallocated: PreallocatedBlocks::default(),
+            has_exact_digests: true,
         }
     }
 }
@@ -78,6 +82,8 @@ struct ReplicaFrame {
     journal: Option<Vec<BlobAddress>>,
     #[serde(default)]
     preallocated: PreallocatedBlocks,
+    #[serde(default)]
+    has_exact_digests: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +108,7 @@ impl CheckpointHeader {
             files: stored.files,
             journal: stored.journal.clone(),
             preallocated: stored.preallocated.clone(),
+            has_exact_digests: stored.has_exact_digests,
         };
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
         (self.add_frame(pages.len(), digest), pages)
@@ -144,13 +151,13 @@ impl CheckpointHeader {
         let lineages = lineage_payloads.iter_mut().map(frame::take_value::<(u64, StoredLineage)>);
         let mut lineages = lineages.collect::<Result<BTreeMap<_, _>, _>>()?;
         let decode_replica = |payload| {
-            let ReplicaFrame { replica, files, journal, preallocated } =
+            let ReplicaFrame { replica, files, journal, preallocated, has_exact_digests } =
                 frame::take_value(payload)?;
             let mut replica = replica.into_domain();
             if let Some(lineage) = lineages.remove(&replica.volume.id.0) {
                 replica.summary.lineage = lineage.into_domain();
             }
-            Ok(StoredReplica { replica, files, journal, preallocated })
+            Ok(StoredReplica { replica, files, journal, preallocated, has_exact_digests })
         };
         payloads.iter_mut().map(decode_replica).collect()
     }

@@ -43,6 +43,7 @@ impl<D: Disk> Recovery<'_, D> {
                 continue;
             };
             rebuilds.push((build_access(), backlogs));
+            state.stored.has_exact_digests = false;
             self.report.migrated_replica_count += usize::from(!has_journal);
             if survey.damaged_volumes.contains(&volume) {
                 continue;

@@ -101,7 +101,12 @@ impl Resync {
         let mut resync = Self {
             owner,
             phase: Phase::ReadingBitmap { inexact_nodes: Vec::new() },
-            scope: Scope::new(context.name.clone(), replica, &plan),
+            scope: Scope::new(
+                context.name.clone(),
+                replica,
+                context.store.has_exact_digests(owner.volume),
+                &plan,
+            ),
             sources: Sources::new(owner.volume, &plan),
             scan: Scan::new(replica),
             comparisons: Comparisons::new(replica.volume),

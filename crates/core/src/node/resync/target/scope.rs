@@ -16,6 +16,8 @@ pub struct Scope {
     node: Name,
     /// The last write that both replicas hold. `None` if the bitmaps prove nothing.
     common_sequence: Option<Sequence>,
+    /// The target may lack any block, so the bitmaps do not bound the differences.
+    is_damaged: bool,
     stream_start: Sequence,
     /// As of the start of this attempt.
     target_changes: Changes,
@@ -27,16 +29,17 @@ pub struct Scope {
 }
 
 impl Scope {
-    /// `replica` has just been marked as resyncing for this attempt.
-    pub fn new(node: Name, replica: &Replica, plan: &ResyncPlan) -> Self {
+    /// `replica` has just been marked as resyncing for this attempt. See `Store::has_exact_digests`.
+    pub fn new(node: Name, replica: &Replica, has_exact_digests: bool, plan: &ResyncPlan) -> Self {
+        let is_damaged = replica.summary.is_damaged;
         let mut conflicts = plan.conflicts.clone();
         conflicts.exact.remove_range(replica.volume.get_block_count()..u64::MAX);
         Self {
             conflicts,
-            lacks_own_copies: replica.summary.is_damaged
-                || replica.summary.lineage.get_last().is_none(),
+            lacks_own_copies: is_damaged || replica.summary.lineage.get_last().is_none(),
             node,
-            common_sequence: plan.common_sequence,
+            common_sequence: plan.common_sequence.filter(|_| !is_damaged || has_exact_digests),
+            is_damaged,
             stream_start: plan.stream_start,
             target_changes: replica
                 .bitmap
@@ -73,7 +76,8 @@ impl Scope {
     /// Returns both bitmaps if they cover every change since the common position.
     fn get_valid_changes(&self) -> Option<[&Changes; 2]> {
         let (source, target) = (self.source_changes.as_ref()?, &self.target_changes);
-        (source.base.max(target.base) <= self.common_sequence?).then_some([source, target])
+        (!self.is_damaged && source.base.max(target.base) <= self.common_sequence?)
+            .then_some([source, target])
     }
 
     /// Returns the blocks that only the source has changed, if they are known. The target's own changes
@@ -103,7 +107,8 @@ impl Scope {
         })
     }
 
-    /// Returns whether the target holds the current content of a `block` that the stream has not written.
+    /// Returns whether the target holds the current content of a `block` that the stream has not
+    /// written, provided that it matches its checksum.
     fn is_current(&self, block: u64) -> bool {
         let Some(common_sequence) = self.common_sequence else { return false };
         let excludes_block =
