@@ -251,9 +251,9 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | --- | --- | --- | --- | --- |
 | 90589572 | 9a7fa2a | **product, open** | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
 | 90566608 restores | 9a7fa2a | **product, open** | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
-| 90686697 disk-faults S | afc57a4 | **product, open** | Two members of a majority left in turn, and one generation removed both. The first one's departure does not reach back to its position, so its resync invalidates a current block | The seed, in `open_seeds.rs` |
-| 90700971 disk-faults S | afc57a4 | **open**, probably product | A read fails on two corrupt members at once after a takeover, without waiting for the third, which lags by one write | The same |
-| 90672157 restores | afc57a4 | **simulator, open** | The only member of a promotion was wiped. The reset acknowledges two writes that only non-members had stored | The same |
+| 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](member-lag-not-adopted.md) |
+| 90700971 disk-faults S | afc57a4 | product | A read failed on two corrupt members without waiting for the third, which lagged | [Fixed](read-skipped-joining-member.md) |
+| 90672157 restores | afc57a4 | **simulator, open** | The only member of a promotion was wiped. The reset acknowledges two writes that only non-members had stored | The seed, in `open_seeds.rs` |
 | 90657933 space S | afc57a4 | open: its [exemption was undone](checked-test-changes.md#undone) | The operator did not remove the former disk that `min_takeover_position` awaits. A new `Space` reply changed the run, so a scenario replaces the seed | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
 | 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
 | 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
@@ -265,7 +265,7 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 73280 and 164513 `--attachments` | d84a2d7 | simulator | A fence closes a process's read-only connection too | `fence_of_an_unrecorded_writer_closes_its_read_only_connection` |
 | 90003044 | d84a2d7 | simulator | The operator did not promote although the last member was below the floor | `rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion` |
 | 90283550 majority | 84cf177 | simulator | A lagging member counted as a copy | `lagging_member_is_no_copy_of_a_block_that_the_others_have_lost` |
-| 90539128, 90540388 | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | So did an added member before its owner knew of the commit | `read_uses_an_added_member_before_its_owner_knows_of_the_commit` |
+| 90539128, 90540388 | 9a7fa2a | product | A read did not wait for an added member whose commit was in transit | [Fixed](read-skipped-joining-member.md) |
 | 90355227 restores; 90485015 restores | 91afc3e; 9a7fa2a | simulator | Two checks used the head and the epoch that the operator had given up | `rebuilt_head_may_replace_a_promotion_whose_member_was_given_up` |
 | 90397216 | 91afc3e | simulator | A restart made a removed node count as intact | `removed_node_that_restarts_holds_no_intact_copy` |
 | 90570706, 90475605 S | 9a7fa2a | simulator | An old image returned an earlier write of a discarded history | `old_image_may_return_an_overwritten_write_of_a_discarded_history` |

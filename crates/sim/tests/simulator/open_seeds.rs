@@ -15,18 +15,6 @@ fn check_seed(seed: u64, focus: Focus, has_snapshots: bool) {
 }
 
 #[test]
-#[should_panic(expected = "failed: block 253 has no valid copy")]
-fn read_awaits_a_lagging_member_that_has_the_only_valid_copy() {
-    check_seed(90_700_971, Focus::DiskFaults, true);
-}
-
-#[test]
-#[should_panic(expected = "failed: block 253 has no valid copy")]
-fn read_uses_an_added_member_before_its_owner_knows_of_the_commit() {
-    check_seed(90_539_128, Focus::General, false);
-}
-
-#[test]
 #[should_panic(expected = "sectors: 2024..2032 } ended with None")]
 fn final_write_needs_no_former_disk() {
     check_seed(90_456_119, Focus::Space, true);
