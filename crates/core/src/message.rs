@@ -160,7 +160,7 @@ pub enum OwnerRequest {
         sequence: Option<Sequence>,
     },
     /// Replaces a corrupt block of the snapshot area, outside the order of writes. `data` matches the
-    /// replica's checksum of `block`.
+    /// replica's checksum of `block`, unless that is lost.
     RewriteBlock {
         id: u64,
         block: u64,

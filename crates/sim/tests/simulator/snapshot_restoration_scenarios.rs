@@ -1082,3 +1082,32 @@ fn restoration_does_not_revert_a_changed_page_whose_checksum_the_sources_have_lo
     script.start_nodes(&[C]);
     script.assert_snapshots_are_whole();
 }
+
+/// Seed 94206628. B stays down, so writes need the resync of C.
+#[test]
+fn writes_do_not_wait_for_a_saved_block_whose_checksum_the_only_source_has_lost() {
+    let mut script = Script::start_with_outdated_replica();
+    // The checksums of these saved blocks are not in the table page of the directory and the maps.
+    let area = script.get_area();
+    let addresses = area.first_block + 256..area.end_block - 256;
+    let blocks = script.simulation.cluster.get_oracle(0).list_snapshot_blocks();
+    let block = { blocks }.find(|block| addresses.contains(block)).unwrap();
+    script.release_writer();
+    script.run_for(60 * SECOND);
+    for corruption in [Corruption::DataBit, Corruption::ChecksumBit] {
+        script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    }
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[A, C]);
+    script.attach_writer();
+    script.run_for(10 * SECOND);
+    assert!(script.are_in_sync(&[A, C]), "the resync of C waits for B");
+    script.write_block(0);
+    script.scrub_volume();
+    for (node, block) in (0..LONG_RUN_BLOCKS).flat_map(|block| [(A, block), (C, block)]) {
+        let query = Query::Read(script.get_snapshot(0), Extent::from_block(block));
+        assert_eq!(script.run_query(query, Some(node)), Ok(()), "node={node}, block={block}");
+    }
+    script.start_nodes(&[B]);
+    script.assert_snapshots_are_whole();
+}

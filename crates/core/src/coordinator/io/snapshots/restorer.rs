@@ -5,7 +5,7 @@
 //! replica alone can supply. It has three methods, in this order:
 //!
 //! 1. Ordinary writes. They need a writable volume, space and a readable pool.
-//! 2. A `SourceRepair`. It needs the block's checksum on the source, and the same content.
+//! 2. A `SourceRepair`. It needs the same content, and for a map page its checksum on the source.
 //! 3. Another outdated replica has the blocks too, and its own check then keeps it.
 //!
 //! Ordinary writes replace a corrupt page, and the entries that they do not restore become lost. So
@@ -105,6 +105,9 @@ pub struct Restorer {
     page_repair_count: u32,
     /// The replica's copies of the pages that the last `SourceRepair` could not repair.
     replica_pages: BlockMap,
+    /// The snapshot area, unless it was written or a source has lacked a write to it since the last pause.
+    /// Every read of the sources since then has seen the same directory and maps.
+    unchanged_area: Option<Extent>,
     /// No method could store the last plan's blocks of this snapshot.
     blocking_snapshot: Option<SnapshotId>,
     step: Step,
@@ -132,6 +135,14 @@ pub fn is_kept(io: &SnapshotIo, snapshot: SnapshotId) -> bool {
     !io.volume.get_record().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
 }
 
+/// Returns whether each source has been sent every issued write to `extent`.
+fn do_sources_have_all_writes(io: &SnapshotIo, extent: Extent) -> bool {
+    let last_sequence = io.volume.get_window().list_overlapping(extent).map(|it| it.sequence).max();
+    io.volume
+        .list_sources()
+        .all(|source| source.get_progress().map(|it| it.sent_sequence) >= last_sequence)
+}
+
 fn is_session_retained(io: &SnapshotIo, session: SessionId) -> bool {
     io.volume.find_replica(session).is_some_and(|replica| replica.is_retained())
 }
@@ -149,6 +160,7 @@ impl Restorer {
             last_attempt: None,
             page_repair_count: 0,
             replica_pages: BlockMap::new(),
+            unchanged_area: None,
             blocking_snapshot: None,
             step: RESUME,
         }
@@ -175,6 +187,7 @@ impl Restorer {
     }
 
     pub fn note_write(&mut self, extent: Extent) {
+        self.unchanged_area.take_if(|area| area.overlaps(extent));
         if let Step::RepairingPages(_, repair) | Step::RepairingSource(_, repair) = &mut self.step {
             repair.note_write(extent);
         }
@@ -213,9 +226,12 @@ impl Restorer {
         access: &mut Option<WriteAccess>,
     ) -> Option<Step> {
         let (area, pause) = (io.area, start_pause(io));
+        self.unchanged_area.take_if(|it| !do_sources_have_all_writes(io, *it));
         Some(match &mut self.step {
             Step::Paused { resume_time } => {
                 io.volume.get_context().poll_deadline(*resume_time).then_some(())?;
+                self.unchanged_area = Some(Extent::from_range(area.first_block..area.end_block))
+                    .filter(|&it| do_sources_have_all_writes(io, it));
                 let blocks = area.get_directory_blocks();
                 if self.replica_directory.is_some() {
                     start_source_read(io, blocks, Step::ReadingSourceDirectory)
@@ -320,7 +336,13 @@ impl Restorer {
                 let directory =
                     self.is_source_directory_corrupt.then(|| area.get_directory_block());
                 let blocks = directory.into_iter().chain(plan.corrupt_pages.clone()).collect();
-                let repair = SourceRepair::start(io, index, blocks, candidates);
+                let mut repair = SourceRepair::start(io, index, blocks, candidates);
+                // The sources' own maps show that these addresses hold the snapshot's blocks.
+                if self.unchanged_area.is_some() && !self.is_source_directory_corrupt {
+                    let (addresses, conflicts) =
+                        (plan.blocks.values().flatten(), io.losses.get_conflicting_blocks());
+                    repair.proven_blocks.extend(addresses.filter(|&&it| !conflicts.contains(it)));
+                }
                 Step::RepairingSource(plan.clone(), repair)
             }
             Step::RepairingSource(plan, repair) => {

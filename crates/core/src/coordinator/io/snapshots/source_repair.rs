@@ -1,7 +1,8 @@
 //! Repairs corrupt blocks of the snapshot area in place on one source, from an outdated replica.
 //!
-//! Invariant: a block is rewritten only with content that matches the source's checksum for it. The
-//! source's content at its position stays the same, so this needs no sequence and no writable volume.
+//! Invariant: a block is rewritten only with content that matches the source's checksum for it or,
+//! if that is lost, with content that the caller has proven. The source's content at its position
+//! stays the same, so this needs no sequence and no writable volume.
 
 use super::{operations::SnapshotIo, replica_read::BlockMap};
 use crate::{
@@ -23,6 +24,8 @@ enum Stage {
 pub struct SourceRepair {
     /// What the source's corrupt blocks may have contained.
     candidates: BlockMap,
+    /// The `candidates` that are known to be the source's content.
+    pub proven_blocks: Vec<u64>,
     stage: Stage,
     batch: SessionBatch,
 }
@@ -36,7 +39,12 @@ impl SourceRepair {
         candidates: BlockMap,
     ) -> Self {
         let batch = SessionBatch::start_read(io.volume, replica_index, &map_blocks);
-        Self { candidates, stage: Stage::ReadingReplica(map_blocks), batch }
+        Self {
+            candidates,
+            proven_blocks: Vec::new(),
+            stage: Stage::ReadingReplica(map_blocks),
+            batch,
+        }
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
@@ -79,7 +87,9 @@ impl SourceRepair {
                         let Some(data) = self.candidates.get(&block) else { return Some(None) };
                         let checksum = hasher.compute_checksum(block, data);
                         let stored_checksum = checksums.iter().next().unwrap_or(Checksum::ZERO);
-                        Some((stored_checksum == checksum).then_some(extent))
+                        let is_proven = stored_checksum == Checksum::LOST
+                            && self.proven_blocks.contains(&block);
+                        Some((stored_checksum == checksum || is_proven).then_some(extent))
                     };
                     let Ok(matches) = self.batch.poll_replies(volume, find_match)? else {
                         return Some(Err(SessionEnded));
