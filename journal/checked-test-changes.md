@@ -61,7 +61,6 @@ Nobody else has checked its own restorations.
 ### Undone
 
 These could hide a product fault. Their seeds fail again, and one of each is an expected failure in `open_seeds.rs`.
-`remove_blocking_disks` still acts after a timeout of the write.
 
 | change | what it could hide |
 | --- | --- |
@@ -102,7 +101,19 @@ which is in `oracle_exemption_checks.rs`.
 | `is_removed` | A write from before `node remove`, or before its repetition with `--lost-node` | `removal_gives_up_no_later_write` |
 | `discarded_positions`, `discarded_writes` | A write that the replica's present history lacks | `discard_gives_up_no_write_of_the_kept_history` |
 | A lost block of the pool | An entry of that block that named it, and a snapshot from before its write; or an entry that the owner stored as lost | `lost_pool_block_explains_only_its_own_block_of_earlier_snapshots` |
+| A rollback of every copy | No running owner that has acknowledged the write. The product [cannot detect](rollback-of-every-copy.md) that loss either, so such a seed fails | `rollback_is_not_excused_while_the_owner_that_acknowledged_the_write_runs` |
+| An inactive promotion | An intact member. A wiped one had counted too | `reset_adopts_no_older_request_than_an_intact_replica_holds` |
+
+**`remove_blocking_disks` still acts after a timeout of the final write.** Without it, seed 1077 of the test suite fails on a [documented wait](overwrite-of-lost-blocks.md). Seeds whose `io_timeout` is 30 s fail on that wait anyway.
+An operator who removes the disk while the write waits, and never repeats the write, was built, and passed 12,000 seeds of `disk-faults` with snapshots. A second model rejected it as the former exemption in a new form.
 
 **Seed 90672157: the verdict "simulator" is right.** The last acknowledged write is 14, and both members hold it. Writes 15 and 16 were never acknowledged or read.
 The promotion that had committed them was wiped, and their last holder, a target of that promotion's resync, is quarantined. The reset took that target's position for a trace.
 It now takes its `acked_sequence`, as for a quarantined replica. `copy_of_a_lost_promotion_remains_a_trace_of_its_acknowledged_writes` has two counterexamples.
+
+Two more failures were false. A second model checked both verdicts, and narrowed the second correction.
+
+| seed, at addd751 | the oracle's error | correction | counterexamples |
+| --- | --- | --- | --- |
+| 90941126 disk-faults S | An owner crashed between the directory's copy and the directory. Its successor could read only the copy, and completed the creation. Only the lost write counted as the creation | The copy's write counts, if the head has it, it directly preceded the creating write, and faults may have made the directory unreadable | `creation_by_the_copy_needs_that_write_and_an_unreadable_directory`, `snapshot_that_its_copy_has_created_holds_no_later_write` |
+| 200005483 restores S | After `--lost-node` for a promotion, a lagging replica's copy of a write prevented the reset, although the adopted history had that write and a later one | That copy does not count if the head is lost, and the adopted history has replaced it by a later request | `reset_adopts_no_older_request_than_an_intact_replica_holds`, `reset_adopts_no_later_request_whose_history_lacks_an_intact_write` |

@@ -339,7 +339,19 @@ impl<S: Store> Cluster<S> {
         Ok(())
     }
 
+    /// Returns what the other running owners of its volume have acknowledged, until `host` has a proof.
+    fn list_live_positions(&self, host: HostIndex) -> Vec<Position> {
+        if self.hosts[host].owner.as_ref().is_none_or(|owner| owner.knowledge.has_proof()) {
+            return Vec::new();
+        }
+        (0..self.hosts.len())
+            .filter(|&other| other != host && self.hosts[other].volume == self.hosts[host].volume)
+            .filter_map(|other| self.get_coordinator(other)?.get_acked_position())
+            .collect()
+    }
+
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
+        let live_positions = self.list_live_positions(host);
         let Host { volume, owner, saved_floor, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
         let Volume { oracle, is_deleted, outdated_record, .. } = &mut self.volumes[*volume];
@@ -351,6 +363,7 @@ impl<S: Store> Cluster<S> {
                 &mut owner.knowledge,
                 owner.coordinator.get_record(),
                 outdated_record.as_ref().unwrap_or(oracle.get_record()).get_head_id(),
+                &live_positions,
             );
         }
         match action {

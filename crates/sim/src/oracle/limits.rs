@@ -94,6 +94,10 @@ impl OwnerKnowledge {
         self.pre_reset_nodes.contains(&node)
     }
 
+    pub fn has_proof(&self) -> bool {
+        self.adoption.is_some()
+    }
+
     fn has_answer(&self, node: NodeIndex) -> bool {
         self.answers.iter().any(|answer| answer.0 == node)
     }
@@ -265,12 +269,13 @@ impl Oracle {
     }
 
     /// The owner of `record` treats a position in its head as current. `stored_head` is the head in
-    /// the metadata store.
+    /// the metadata store, and other running owners have acknowledged `live_positions`.
     pub fn record_proof(
         &mut self,
         knowledge: &mut OwnerKnowledge,
         record: &VolumeRecord,
         stored_head: GenerationId,
+        live_positions: &[Position],
     ) {
         if knowledge.adoption.is_some() {
             return;
@@ -297,6 +302,9 @@ impl Oracle {
                 && !self.excludes_later_acknowledgement(position)
                 && self.is_rollback_untraceable(knowledge)
                 && !self.has_unconsulted_stream(knowledge, position)
+                && !live_positions
+                    .iter()
+                    .any(|it| it.generation == head && it.sequence > position.sequence)
         } else {
             head == stored_head && self.may_revert_head(head, knowledge)
         };
@@ -369,7 +377,17 @@ impl Oracle {
     /// Returns whether an undamaged replica or resync target, which no operator has given up, holds
     /// the acknowledged content of sector `index`. It need not be assigned or running. If the head
     /// is lost, a partial copy of it has no position from which the volume could continue.
-    fn has_intact_copy(&self, index: usize, is_head_lost: bool) -> bool {
+    /// Nor does a copy then count if the history of `adopted` has replaced it by a later request.
+    fn has_intact_copy(&self, index: usize, adopted: Position) -> bool {
+        let is_head_lost = adopted.generation != self.record.get_head_id();
+        let is_replaced = |stamp| {
+            is_head_lost
+                && self.history.contains_stamp(adopted, index, stamp)
+                && self
+                    .history
+                    .get_image(adopted)
+                    .is_some_and(|it| (stamp.0 + 1..=self.request_count).contains(&it[index].0))
+        };
         let has_copy = |node: NodeIndex| {
             self.find_intact_snapshot(node).is_some_and(|snapshot| {
                 let (summary, stamp) = (&snapshot.replica.summary, snapshot.image[index]);
@@ -377,6 +395,7 @@ impl Oracle {
                     && self.nodes[node].last_removed_write < Some(stamp)
                     && self.acknowledged_writes.contains(&stamp)
                     && !self.registers[index].is_stale(stamp)
+                    && !is_replaced(stamp)
             })
         };
         !self.is_promotion_inactive() && (0..self.nodes.len()).any(has_copy)
@@ -390,10 +409,8 @@ impl Oracle {
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());
-        let is_head_lost = position.generation != self.record.get_head_id();
         for (index, &stamp) in image.iter().enumerate() {
-            if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index, is_head_lost))
-            {
+            if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index, position)) {
                 let later_stamps = later_images.iter().map(|it| it[index]);
                 self.registers[index].reset_value(stamp, later_stamps, reset.time);
             }

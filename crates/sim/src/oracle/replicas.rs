@@ -369,7 +369,8 @@ impl Oracle {
     /// no write and its command has not succeeded. Without the record it looks like a failed one.
     pub(super) fn is_promotion_inactive(&self) -> bool {
         self.record.head.as_ref().filter(|head| head.is_forced()).is_some_and(|head| {
-            let member = self.find_intact_snapshot(get_node_index(&head.members[0].node));
+            let member =
+                self.iterate_intact_members().find_map(|node| self.find_intact_snapshot(node));
             member.is_some_and(|it| !it.replica.summary.lineage.contains(head))
         })
     }

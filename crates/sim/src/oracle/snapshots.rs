@@ -63,6 +63,8 @@ pub(super) struct SnapshotModel {
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
     creations: BTreeMap<SnapshotId, (Sequence, Image)>,
+    /// The owner and the sequence of the first write of the directory's copy that has each id.
+    copy_writes: BTreeMap<SnapshotId, (Fence, Sequence)>,
     /// The ids in the stored headers. A creation may end before it writes the directory.
     header_ids: BTreeSet<SnapshotId>,
     /// The highest sequence of a write to each block of the volume, since the first creation.
@@ -113,7 +115,18 @@ impl SnapshotModel {
 
     fn is_created_in(&self, id: SnapshotId, head: GenerationId) -> bool {
         let Some(&(sequence, _)) = self.creations.get(&id) else { return false };
-        let fence = self.creation_fences[&id];
+        self.has_write(head, (self.creation_fences[&id], sequence))
+    }
+
+    /// Returns whether the history of `head` has the write of the directory's copy that directly
+    /// preceded the creating write of `id`, and so has the same content.
+    fn has_copy_write(&self, id: SnapshotId, head: GenerationId) -> bool {
+        self.copy_writes.get(&id).zip(self.creations.get(&id)).is_some_and(|(&write, creation)| {
+            write.1.get_next() == creation.0 && self.has_write(head, write)
+        })
+    }
+
+    fn has_write(&self, head: GenerationId, (fence, sequence): (Fence, Sequence)) -> bool {
         self.iterate_ancestry(head).any(|(end, head)| {
             head.epoch == fence.epoch
                 && head.owner_id.is_none_or(|owner_id| owner_id == fence.owner_id)
@@ -179,15 +192,25 @@ impl Oracle {
             let id = blocks.data.first_chunk().copied().map(u64::from_le_bytes);
             self.snapshots.header_ids.extend(id.map(SnapshotId));
         }
-        if write.extent.first_block != area.get_directory_block() {
+        let entries = blocks.data.chunks_exact(DIRECTORY_ENTRY_BYTES);
+        let ids = entries.filter_map(|entry| entry.first_chunk().copied().map(u64::from_le_bytes));
+        let ids = ids.take_while(|&id| id != 0).map(SnapshotId);
+        let [directory_block, copy_block] = area.get_directory_blocks();
+        if write.extent.first_block == copy_block {
+            for id in ids.clone() {
+                self.snapshots
+                    .copy_writes
+                    .entry(id)
+                    .or_insert((after.replica.fence, write.sequence));
+            }
+        }
+        if write.extent.first_block != directory_block {
             return;
         }
         for request in self.requests.values() {
             self.snapshots.record_unfinished_operation(&request.operation);
         }
-        let entries = blocks.data.chunks_exact(DIRECTORY_ENTRY_BYTES);
-        let ids = entries.filter_map(|entry| entry.first_chunk().copied().map(u64::from_le_bytes));
-        for id in ids.take_while(|&id| id != 0).map(SnapshotId) {
+        for id in ids {
             self.snapshots.creation_fences.entry(id).or_insert(after.replica.fence);
             let create_entry = || (write.sequence, vec![Stamp::UNREADABLE; after.image.len()]);
             let (sequence, image) = self.snapshots.creations.entry(id).or_insert_with(create_entry);
@@ -366,8 +389,11 @@ impl Oracle {
             (&self.snapshots, &self.record.snapshots, self.record.get_head_id());
         // A damaged snapshot is listed from its header, which may be lost or outdated.
         for snapshot in list.published.iter().filter(|it| !list.is_damaged(it)) {
+            let is_created = model.is_created_in(snapshot.id, head)
+                || model.has_copy_write(snapshot.id, head)
+                    && self.may_be_lost(self.find_area().get_directory_block());
             ensure!(
-                model.is_created_in(snapshot.id, head) && !model.deleted.contains(&snapshot.id),
+                is_created && !model.deleted.contains(&snapshot.id),
                 WrongSnapshot,
                 "{snapshot:?} was deleted, or belongs to another history"
             );

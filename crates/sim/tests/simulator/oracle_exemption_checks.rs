@@ -1,14 +1,17 @@
 //! Each exemption for data that is given up or destroyed, beside a counterexample that must fail.
 
 use mirrorvol_core::{
+    block::{BlockHasher, Blocks, Extent},
     coordinator::{IoReply, RequestId},
     message::{OwnerReply, OwnerRequest, SessionId},
-    replica::{ReplicaRecord, ReplicaSummary},
-    store::LogIndex,
+    replica::{Content, Replica, ReplicaRecord, ReplicaSummary, Write},
+    snapshot::Snapshot,
+    store::{LogIndex, Store},
 };
 use mirrorvol_sim::{
     cluster::Process,
     content::Stamp,
+    naming::NodeIndex,
     observed_store::StoreChange,
     oracle::{Operation, OperationKind, OwnerKnowledge},
     simulation::{Corruption, Fault},
@@ -80,6 +83,7 @@ fn start_without_removed_node(is_removed_before_write: bool) -> (Script, Stamp) 
     let stamp = script.write_block(BLOCKS[0]);
     let backup = script.simulation.cluster.read_record(0);
     script.cut_power(&[B, C]);
+    script.run_for(SECOND);
     script.simulation.cluster.get_oracle_mut(0).set_node_removal(A, is_removed_before_write);
     script.write_block(BLOCKS[0]);
     script.abandon_writer();
@@ -231,7 +235,7 @@ fn forge_read_after_answer(
         is_full: false,
     };
     knowledge.record_reply(&oracle, C, session, &reply);
-    oracle.record_proof(&mut knowledge, &record, record.get_head_id());
+    oracle.record_proof(&mut knowledge, &record, record.get_head_id(), &[]);
     let read = Operation::from_block(OperationKind::Read, BLOCKS[0]);
     let result = Ok(IoReply::Data(vec![stamp.encode_sectors(read.sectors.clone())]));
     let id = RequestId { client: 0, tag: oracle.start_request(read, epoch).0 };
@@ -277,7 +281,6 @@ fn corrupt_directory(script: &mut Script) {
 }
 
 #[test]
-#[should_panic(expected = "was deleted, or belongs to another history")]
 fn copy_of_a_lost_directory_completes_an_interrupted_creation() {
     let mut script = interrupt_creation(2);
     let epoch = script.get_record().epoch;
@@ -290,16 +293,90 @@ fn copy_of_a_lost_directory_completes_an_interrupted_creation() {
     assert_eq!(script.simulation.cluster.get_oracle(0).check_snapshot_list(), Ok(()));
 }
 
-/// The adopted history has the acknowledged write, and then an unacknowledged one that B lacks.
+/// Returns the check that fails if the record lists the snapshot `id`.
+fn forge_list(script: &Script, snapshot: Snapshot) -> Option<Check> {
+    let (mut oracle, mut record) =
+        (script.simulation.cluster.get_oracle(0).clone(), script.get_record().clone());
+    record.snapshots.published = vec![snapshot];
+    let result = oracle.check_record(&record).and_then(|()| oracle.check_snapshot_list());
+    result.err().map(|violation| violation.check)
+}
+
+/// Returns the snapshot of `interrupt_creation`, whose id is the same in every run.
+fn complete_creation() -> Snapshot {
+    let mut script = interrupt_creation(3);
+    script.attach_writer();
+    script.wait_for_snapshot_count(1);
+    script.get_snapshot(0)
+}
+
 #[test]
-#[should_panic(expected = "LostWrite")]
-fn reset_may_adopt_a_later_write_than_an_intact_replica_holds() {
+fn creation_by_the_copy_needs_that_write_and_an_unreadable_directory() {
+    let failure = Some(Check::WrongSnapshot);
+    for (write_count, is_corrupt, expected) in
+        [(2, true, None), (2, false, failure), (1, true, failure)]
+    {
+        let mut script = interrupt_creation(write_count);
+        if is_corrupt {
+            corrupt_directory(&mut script);
+        }
+        script.update_record(|record| record.snapshots.requests.clear());
+        script.attach_writer();
+        script.wait_until_in_sync(&[A, B]);
+        let actual = forge_list(&script, complete_creation());
+        assert_eq!(actual, expected, "write_count={write_count}, is_corrupt={is_corrupt}");
+    }
+}
+
+#[test]
+fn snapshot_that_its_copy_has_created_holds_no_later_write() {
+    let mut script = interrupt_creation(2);
+    corrupt_directory(&mut script);
+    script.attach_writer();
+    let stamp = script.write_block(0);
+    let data = stamp.encode_sectors(Operation::from_block(OperationKind::Read, 0).sectors);
+    let oracle = script.simulation.cluster.get_oracle_mut(0);
+    let result = oracle.check_snapshot_read(&complete_creation(), Extent::from_block(0), &data);
+    assert_eq!(result.err().map(|it| it.check), Some(Check::WrongSnapshot));
+}
+
+/// Stores a write of `stamp` to `BLOCKS[0]` on `node`, although no owner has sent it.
+fn append_forged_write(script: &mut Script, node: NodeIndex, stamp: Stamp) {
+    let mut replica = script.get_replica(node).clone();
+    let Replica { volume, summary, .. } = replica.clone();
+    let data = stamp.encode_sectors(Operation::from_block(OperationKind::Write, BLOCKS[0]).sectors);
+    let blocks = Blocks::from_data(&BlockHasher::new(volume.checksum_key), BLOCKS[0], data);
+    let write = Write {
+        sequence: summary.sequence.get_next(),
+        extent: Extent::from_block(BLOCKS[0]),
+        content: Content::Data(blocks),
+    };
+    let record =
+        ReplicaRecord::Write { write: write.into(), acked_sequence: summary.acked_sequence };
+    replica.apply_record(&record);
+    let cluster = &mut script.simulation.cluster;
+    let store = cluster.get_store_mut(node).unwrap();
+    store.append_record(volume.id, record.clone());
+    let index = store.get_appended_index();
+    let change =
+        StoreChange { volume: volume.id, index, record: Some(record), replica: Some(replica) };
+    cluster.get_oracle_mut(0).check_change(node, change).unwrap();
+}
+
+/// Only A stores a write to `BLOCKS[0]`. C is promoted and wiped, and a rebuild gives it up. That write
+/// has the stamp that `prepare` returns, or else is a new request.
+fn adopt_write_after_lost_promotion(
+    prepare: impl FnOnce(&mut Script) -> Option<Stamp>,
+) -> Option<Check> {
     let mut script = Script::start_with(1, 1, 3);
-    script.write_block(BLOCKS[0]);
+    let forged_stamp = prepare(&mut script);
     let (backup, sequence) =
         (script.simulation.cluster.read_record(0), script.get_summary(B).sequence);
     script.hold_writes([(B, sequence), (C, sequence)]);
-    let id = script.submit_write(BLOCKS[0]);
+    match forged_stamp {
+        Some(stamp) => append_forged_write(&mut script, A, stamp),
+        None => _ = script.submit_write(BLOCKS[0]),
+    }
     script.run_for(SECOND / 100);
     script.abandon_writer();
     script.cut_off_host(script.host + 1, &[A, B].map(Process::Node));
@@ -312,7 +389,49 @@ fn reset_may_adopt_a_later_write_than_an_intact_replica_holds() {
     script.simulation.cluster.finish_rebuild();
     let rebuilt = script.simulation.cluster.derive_record(&[C]).unwrap();
     script.update_record(|record| *record = rebuilt);
-    script.cut_power(&[C]);
     script.attach_writer();
-    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
+    find_failed_check(&mut script)
+}
+
+#[test]
+fn reset_may_adopt_a_later_write_than_an_intact_replica_holds() {
+    let actual = adopt_write_after_lost_promotion(|script| {
+        script.write_block(BLOCKS[0]);
+        None
+    });
+    assert_eq!(actual, None);
+}
+
+#[test]
+fn reset_adopts_no_older_request_than_an_intact_replica_holds() {
+    let actual = adopt_write_after_lost_promotion(|script| {
+        let [older, _] = [(); 2].map(|()| script.write_block(BLOCKS[0]));
+        Some(older)
+    });
+    assert_eq!(actual, Some(Check::LostWrite));
+}
+
+#[test]
+fn reset_adopts_no_later_request_whose_history_lacks_an_intact_write() {
+    let (mut script, _) = start_without_removed_node(true);
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[1]));
+    append_forged_write(&mut script, B, stamp);
+    assert_eq!(find_failed_check(&mut script), Some(Check::LostWrite));
+}
+
+/// Every member is rolled back, and the client moves to another gateway.
+#[test]
+fn rollback_is_not_excused_while_the_owner_that_acknowledged_the_write_runs() {
+    for (has_crashed, expected) in [(true, None), (false, Some(Check::LostWrite))] {
+        let mut script = Script::start(1);
+        [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+        script.write_block(BLOCKS[0]);
+        script.inject_fault(match has_crashed {
+            true => Fault::CrashHost(script.host),
+            false => Fault::SetPaused(Process::Host(script.host), true),
+        });
+        [A, B, C].into_iter().for_each(|node| script.restart_from_backup(node));
+        script.attach_writer();
+        assert_eq!(find_failed_check(&mut script), expected, "has_crashed={has_crashed}");
+    }
 }
