@@ -253,7 +253,7 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 90566608 restores | 9a7fa2a | **product, open** | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
 | 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](member-lag-not-adopted.md) |
 | 90700971 disk-faults S | afc57a4 | product | A read failed on two corrupt members without waiting for the third, which lagged | [Fixed](read-skipped-joining-member.md) |
-| 90672157 restores | afc57a4 | **simulator, open** | The only member of a promotion was wiped. The reset acknowledges two writes that only non-members had stored | The seed, in `open_seeds.rs` |
+| 90672157 restores | afc57a4 | simulator | The only member of a promotion was wiped. The reset acknowledged two writes that only non-members had stored | [Corrected](checked-test-changes.md#third-check) |
 | 90657933 space S | afc57a4 | open: its [exemption was undone](checked-test-changes.md#undone) | The operator did not remove the former disk that `min_takeover_position` awaits. A new `Space` reply changed the run, so a scenario replaces the seed | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
 | 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
 | 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
@@ -272,7 +272,11 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 90503917, as 20217707 | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | The service check did not model `min_takeover_position` | `one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change` |
 | 90427617 majority S, and others | 9a7fa2a | simulator | A gateway rightly refused a loss that the oracle had excused, and the operator did not promote | [The refusal](rollback-of-every-copy.md) |
 | 90456119 space S, and others | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | A write rightly waited for a former disk, which the operator removed only after a timeout that the check does not await | `final_write_needs_no_former_disk` |
-| 90907385 disk-faults; 90941126 disk-faults S; 90855785; 90951657 | afc57a4 | untraced, open | `LastCopyRemoved`; `WrongSnapshot`; `NoConvergence`; `Unavailable` | The last four tests of `open_seeds.rs` |
+| 90907385 disk-faults | afc57a4 | product | The fifth departure evicted the first | [Fixed](departure-evicted-by-count.md) |
+| 90855785 | afc57a4 | product | The probe of a corrupt block kept a node `slow` | [Fixed](probe-of-corrupt-block.md) |
+| 90951657 | afc57a4 | open | As 90503917, after an uncommitted promotion | [The refusal](gap-during-generation-change.md) |
+| 94076998 disk-faults S | addd751 | product | A reply that waited for a commit followed the start of a resync | [Fixed](read-reply-after-resync-start.md) |
+| 90941126 disk-faults S; 200005483 restores S | addd751 | simulator | A creation that the directory's copy completed; a reset beside a lagging replica | [Corrected](checked-test-changes.md#third-check) |
 
 ### Narrowed checks
 
@@ -282,7 +286,7 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | A rollback under `majority` | Damaged members' answers | Two answers, and an undamaged one from each retained member |
 | The operator | The removal of a member that kept its disk | The promotion of a sole survivor |
 
-A lost block of the pool still excuses any block of any snapshot, for the rest of the run.
+[More were narrowed later](checked-test-changes.md#third-check).
 
 ### Planted bugs
 
