@@ -133,7 +133,8 @@ pub struct Generation {
     pub nonce: u64,
     #[serde(default)]
     pub quorum: WriteQuorum,
-    /// `VolumeRecord::needs_second_member` was false at its start, for a rebuild. Earlier formats lack it.
+    /// At its start, the record needed no second member and listed no conflict. A rebuild then trusts
+    /// one member. Earlier formats lack it.
     #[serde(default)]
     pub is_compared: bool,
     /// `VolumeRecord::is_importing` at its start, for a rebuild. Fields are positional on the wire, so

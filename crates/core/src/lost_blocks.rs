@@ -48,6 +48,10 @@ impl LostBlocks {
         self.extents.iter().any(|extent| extent.to_range().contains(&block))
     }
 
+    pub fn has_conflicts(&self) -> bool {
+        !self.exact_conflicts.is_empty() || !self.conflicting_extents.is_empty()
+    }
+
     pub fn has_exact_conflict(&self, extent: Extent) -> bool {
         self.exact_conflicts.iter().any(|conflict| conflict.overlaps(extent))
     }

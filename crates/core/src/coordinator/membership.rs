@@ -330,11 +330,12 @@ impl Membership {
         let nonce = volume.context.owner.id.0 ^ volume.context.allocate_attempt_number();
         let sessions = indexes.iter().map(|&index| &volume.sessions[index]);
         let members = sessions.filter_map(Session::get_open).map(|open| open.member.clone());
-        let epoch = volume.record.get_stored().epoch;
+        let record = volume.record.get_stored();
+        let is_compared = !record.needs_second_member() && !record.lost_blocks.has_conflicts();
         let entry =
-            Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce)
+            Generation::new(parent, start_sequence, record.epoch, members.collect(), reason, nonce)
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
-                .with_comparison_state(!volume.record.get_stored().needs_second_member())
+                .with_comparison_state(is_compared)
                 .with_import_state(volume.record.get_stored().is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {

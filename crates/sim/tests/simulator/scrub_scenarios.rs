@@ -477,7 +477,17 @@ fn single_migrated_member_serves_nothing_after_a_loss_of_the_metadata() {
     script.wait_until_in_sync(&[A, B, C]);
     script.run_for(SECOND / 100);
     script.abandon_writer();
+    assert_second_member_is_awaited_after_rebuild(script);
+}
 
+#[test]
+fn single_member_serves_no_conflict_after_a_loss_of_the_metadata() {
+    let (mut script, _) = start_with_reported_conflict(false);
+    script.abandon_writer();
+    assert_second_member_is_awaited_after_rebuild(script);
+}
+
+fn assert_second_member_is_awaited_after_rebuild(mut script: Script) {
     let cluster = &script.simulation.cluster;
     let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
     let rebuilt = rebuild_record(&RebuildInput {
