@@ -191,13 +191,18 @@ fn select_current_replica(assessment: &Assessment) -> Result<Name, Vec<Name>> {
     let restarted = list_nodes(assessment, |node, state| {
         state == ReplicaState::Behind && is_restarted_follower(node)
     });
-    in_sync.into_iter().chain(restarted).next().ok_or_else(|| {
+    let list_members = |expected| {
         list_nodes(assessment, |node, state| {
-            state == ReplicaState::Offline
-                && is_head_member(record, node)
-                && !is_quarantined(record, node)
+            state == expected && is_head_member(record, node) && !is_quarantined(record, node)
         })
-    })
+    };
+    let offline = list_members(ReplicaState::Offline);
+    let latest_unproven = list_members(ReplicaState::Unproven).into_iter().max_by_key(|node| {
+        find_report(record, node)
+            .map(|it| (!it.is_mixed, it.state == ReportedState::InSync, it.last_sequence))
+    });
+    let latest_unproven = latest_unproven.filter(|_| offline.is_empty());
+    in_sync.into_iter().chain(restarted).chain(latest_unproven).next().ok_or(offline)
 }
 
 fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) -> Vec<String> {
@@ -661,6 +666,19 @@ mod tests {
         fleet.edit_record().assignments[0].has_replaced_disk = true;
         let options = join_options(&fleet);
         assert!(options.contains("--former-disk`"), "{options}");
+    }
+
+    #[test]
+    fn resolution_steps_save_and_keep_an_unproven_member() {
+        let mut fleet = Divergence::new().fleet;
+        fleet.settle_volumes();
+        fleet.view.continuity.terms.first.raft_term = 7;
+        let options = join_options(&fleet);
+        assert!(
+            options.contains("--keep node-2-0") && options.contains("--node node-2-0 --output"),
+            "{options}"
+        );
+        assert!(!options.contains("without a copy"), "{options}");
     }
 
     #[test]
