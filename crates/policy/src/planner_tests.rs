@@ -512,3 +512,27 @@ fn replaced_disk_of_a_rebuilt_volume_causes_one_scrub() {
     scenario.fleet.finish_scrubs();
     assert_eq!(scenario.advance_time(SECOND), 0);
 }
+
+#[test]
+fn drain_of_the_target_of_a_move_is_not_blocked() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_draining = true;
+    scenario.advance_time(SECOND);
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_draining = false;
+    let target = scenario.list_assigned().remove(3);
+    scenario.fleet.edit_node(&target).is_draining = true;
+    assert_eq!(find_drain_reason(&scenario), "");
+    scenario.converge_fleet();
+    assert_eq!(scenario.list_assigned(), scenario.nodes);
+}
+
+#[test]
+fn drain_names_a_stopped_node_in_maintenance() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    scenario.fleet.edit_node(&scenario.nodes[0]).is_in_maintenance = true;
+    scenario.stop_first_node();
+    scenario.fleet.edit_node(&scenario.nodes[1]).is_draining = true;
+    scenario.converge_fleet();
+    let reason = find_drain_reason(&scenario);
+    assert!(reason.contains(&format!("waits for {}", scenario.nodes[0])), "reason={reason:?}");
+}

@@ -130,12 +130,18 @@ pub fn find_drain_blocker(
     placer: &Placer,
 ) -> Option<String> {
     let record = assessment.record;
+    // A retiring replica stays after all if no other node can replace it.
     let staying = assessment.iter_replicas();
-    let staying = staying
-        .filter(|(entry, _)| is_staying(view, entry) && !is_quarantined(record, &entry.node));
+    let staying = staying.filter(|(entry, _)| {
+        !is_draining(view, &entry.node) && !is_quarantined(record, &entry.node)
+    });
     let (offline, staying): (Vec<_>, Vec<_>) =
         staying.partition(|(_, state)| *state == ReplicaState::Offline);
     let staying = view.select_distinct_racks(staying.into_iter().map(|(entry, _)| entry));
+    // A replica is not replaced while its node is in maintenance.
+    let awaits_maintenance = offline.iter().any(|(entry, _)| {
+        !entry.is_retiring && view.nodes.get(&entry.node).is_some_and(|it| it.is_in_maintenance)
+    });
     let reason = if is_quarantined(record, node) {
         "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
     } else if assessment.state == VolumeState::Unavailable {
@@ -146,7 +152,8 @@ pub fn find_drain_blocker(
         "has a damaged or incomplete snapshot, so all its replicas are kept; see `mirrorvol volume \
          status`"
     } else if staying.len() >= REPLICA_COUNT
-        || find_target(view, record, &staying, &record.assignments, placer).is_some()
+        || (!awaits_maintenance
+            && find_target(view, record, &staying, &record.assignments, placer).is_some())
     {
         return None;
     } else if !offline.is_empty() {
