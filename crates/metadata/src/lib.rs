@@ -12,6 +12,7 @@ mod cluster;
 mod cluster_format;
 mod commit_guard;
 mod election;
+mod endpoints;
 mod entry;
 mod error;
 mod etcd;

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use mirrorvol_core::{
     continuity::Term,
     counter::Epoch,
-    id::{DiskId, MAX_NAME_LENGTH, Name, VolumeId},
+    id::{DiskId, MAX_NAME_LENGTH, Name, OwnerId, VolumeId},
     lineage::{GenerationId, WriteQuorum},
     message::{AdminRequest, ReplicaDetails},
     rebuild::{
         RebuildInput, RebuildRefusal, check_former_disks, mark_replaced_disks, rebuild_record,
     },
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
+    replica::Fence,
 };
 
 use super::{assessment::is_marked_outdated, lineage::is_newer_than_record};
@@ -101,6 +102,17 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
         }
     }
     (steps, unchanged_count)
+}
+
+/// Changes `survey` as the `fences` of its steps would, so that a review shows the final outcome.
+pub fn assume_fences(survey: &mut FleetSurvey) {
+    for (node, request) in plan_rebuild(survey).0.into_iter().flat_map(|step| step.fences) {
+        let AdminRequest::FenceReplica { volume, epoch } = request else { continue };
+        let replicas = survey.replicas.get_mut(&volume).into_iter().flatten();
+        for details in replicas.filter(|details| details.member.node == node) {
+            details.fence = Fence { epoch, owner_id: OwnerId::NONE };
+        }
+    }
 }
 
 /// Returns whether a member of the newest generation in `replicas` has its disk, but no replica.
@@ -233,6 +245,7 @@ fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
 mod tests {
     use mirrorvol_core::{
         counter::Sequence,
+        lineage::{ChangeReason, Generation},
         record::{Assignment, Branch},
     };
 
@@ -322,6 +335,20 @@ mod tests {
         let step = plan_rebuild(&survey).0.remove(0);
         assert_eq!(step.write.unwrap().1.write_quorum, WriteQuorum::All);
         assert!(step.result.unwrap().contains("volume quorum volume-0 majority"));
+    }
+
+    #[test]
+    fn review_shows_the_record_that_follows_the_fences() {
+        let mut survey = build_survey();
+        let head = survey.records[0].record.head.clone().unwrap();
+        let (members, reason) = (head.members.clone(), ChangeReason::MemberRestarted);
+        let child = Generation::new(Some(&head), Sequence::ZERO, head.epoch, members, reason, 0);
+        for details in edit_replicas(&mut survey) {
+            (details.summary.prepared, details.fence.owner_id) = (Some(child.clone()), OwnerId(1));
+        }
+        assert!(plan_rebuild(&survey).0[0].result.is_err());
+        assume_fences(&mut survey);
+        assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.head, Some(child));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{NodeRecord, Version, WriteOutcome};
 use mirrorvol_policy::{
     lineage::Answer,
-    rebuild_plan::{FleetSurvey, RebuildStep, plan_rebuild},
+    rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, plan_rebuild},
     summary::summarize_cluster,
 };
 use utoipa_axum::routes;
@@ -85,6 +85,16 @@ async fn rebuild_cluster(
     let kept_generations = (ids.collect::<Result<Vec<_>, _>>()).map_err(|error| {
         Failure::new(ErrorCode::InvalidRequest, format!("kept_generations: {error}"))
     })?;
+    let foreign_endpoints = context.metadata.list_foreign_endpoints().await?;
+    if !foreign_endpoints.is_empty() {
+        let message = format!(
+            "the endpoints belong to separate etcd clusters: a write did not reach {}; stop all \
+             daemons and members, and restore each member with --name, --initial-cluster and \
+             --initial-advertise-peer-urls, or start all on empty directories",
+            foreign_endpoints.join(", ")
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
     let _allocation_guard = context.allocation_lock.lock().await;
     if request.is_not_restored && !request.is_dry_run {
         context.metadata.skip_node_checks().await?;
@@ -120,6 +130,9 @@ async fn attempt_rebuild(
     if survey.answered_nodes.is_empty() {
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));
+    }
+    if request.is_dry_run {
+        assume_fences(&mut survey);
     }
     let (steps, unchanged_count) = plan_rebuild(&survey);
     let unchanged_volume_count = unchanged_count.saturating_sub(rebuilt.len());
