@@ -49,6 +49,10 @@ impl History {
         self.images.get(&(position.generation, position.sequence))
     }
 
+    pub fn find_max_sequence(&self) -> Option<Sequence> {
+        self.images.keys().map(|key| key.1).max()
+    }
+
     pub fn has_later_position(&self, Position { generation, sequence }: Position) -> bool {
         let later_keys = (generation, sequence.get_next())..=(generation, Sequence::MAX);
         self.images.range(later_keys).next().is_some()

@@ -32,6 +32,8 @@ pub(super) struct Adoption {
     replaced_head: GenerationId,
     /// The sequence of the adopted position.
     sequence: Sequence,
+    /// For a reset, the highest sequence that a replica had reached until that time.
+    max_sequence: Option<Sequence>,
     /// The highest epoch of any record until that time.
     max_epoch: Epoch,
 }
@@ -213,9 +215,9 @@ impl Oracle {
         !self.resets.is_empty()
     }
 
-    /// Returns whether a reset has returned to a sequence below `sequence`.
+    /// Returns whether a reset has returned to below `sequence` after a replica had reached it.
     pub fn has_reset_below(&self, sequence: Sequence) -> bool {
-        self.resets.iter().any(|reset| reset.sequence < sequence)
+        self.resets.iter().any(|it| it.sequence < sequence && Some(sequence) <= it.max_sequence)
     }
 
     /// Returns whether the unfinished resync of `summary` copies a promotion that its position precedes.
@@ -370,6 +372,7 @@ impl Oracle {
             epoch,
             replaced_head: self.record.get_head_id(),
             sequence: position.sequence,
+            max_sequence: None,
             max_epoch: self.max_epoch,
         }
     }
@@ -404,7 +407,8 @@ impl Oracle {
     /// Makes `position` the last acknowledged one, on behalf of the owner of `epoch`. A sector with an
     /// intact copy of a later write keeps that write, so serving `position` fails a check.
     pub(super) fn reset_to_position(&mut self, position: Position, epoch: Epoch) {
-        let reset = self.create_adoption(position, epoch);
+        let max_sequence = self.history.find_max_sequence();
+        let reset = Adoption { max_sequence, ..self.create_adoption(position, epoch) };
         self.resets.push(reset);
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);

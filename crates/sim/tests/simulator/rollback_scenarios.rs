@@ -529,6 +529,17 @@ fn gateway_refuses_the_rollback_after_another_owner_has_written() {
     assert_eq!(script.get_record().saved_floors, []);
 }
 
+#[test]
+fn reset_explains_no_missing_floor_above_the_lost_writes() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    let lost_floor = script.simulation.cluster.get_saved_floor(script.host).unwrap();
+    script.attach_writer();
+    (0..3).for_each(|_| _ = script.write_block(BLOCKS[1]));
+    let oracle = script.simulation.cluster.get_oracle(0);
+    assert!(oracle.has_reset_below(lost_floor.sequence));
+    assert!(!oracle.has_reset_below(lost_floor.sequence.get_next()));
+}
+
 /// Has the effect of a restart of `gateway`, to which no client connects.
 fn publish_saved_floor(script: &mut Script, gateway: HostIndex) {
     let floor = script.simulation.cluster.get_saved_floor(gateway).unwrap();

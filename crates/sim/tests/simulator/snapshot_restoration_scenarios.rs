@@ -396,6 +396,36 @@ fn writes_do_not_wait_for_a_corrupt_saved_block_of_the_only_source() {
     script.assert_snapshots_are_whole();
 }
 
+#[test]
+fn write_waits_for_a_second_source_if_the_changed_page_of_the_only_one_is_corrupt() {
+    let mut script = Script::start_with_outdated_replica();
+    script.run_for(60 * SECOND);
+    let (block, corruption) = (script.list_dependencies()[1], Corruption::DataBit);
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block, corruption });
+    script.inject_fault(Fault::KillNode(B));
+    script.start_nodes(&[C]);
+    let id = script.submit_write(0);
+    assert!(!script.wait_for_acknowledgement(id));
+    assert_eq!(script.read_first_snapshot(Some(C)), Ok(()));
+    script.start_nodes(&[B]);
+    assert!(script.wait_for_acknowledgement(id));
+    script.assert_snapshots_are_whole();
+}
+
+#[test]
+fn lost_saved_block_survives_a_crash_of_the_owner_while_a_wiped_replica_is_copied() {
+    let mut script = Script::start_with_outdated_replica();
+    script.lose_blocks_without_c(&[script.get_first_saved_block()]);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.hold_peer_requests();
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.wait_until("the end of the check", Script::has_checked_c);
+    script.abandon_writer();
+    script.attach_writer();
+    script.assert_snapshots_are_whole();
+}
+
 /// C cannot read block 2. Only its page shows that the first snapshot has the members' block.
 #[test]
 fn restoration_keeps_the_last_copy_of_an_unchanged_page() {
