@@ -7,5 +7,4 @@
 - **Test:** `named_reader_that_was_reset_neither_fences_the_writer_nor_reaches_a_later_volume`, which replaces `killed_read_job_leaves_no_entry`,
   and `inactive_tcp_clients_refuse_only_new_tcp_clients_until_an_unfence`.
 - **Cost:** A killed read job counts as a client until `volume unfence` or `volume detach`.
-- **Open:** An anonymous reader is not suspended, because its fence would refuse every anonymous program of its host.
-  `anonymous_reader_that_was_reset_does_not_reach_a_later_volume` is expected to fail.
+- **Later:** Anonymous readers needed [another fix](anonymous-reader-reached-later-volume.md).

@@ -44,6 +44,7 @@ impl Transport {
 pub struct Connection {
     pub id: ConnectionId,
     pub client: ClientIdentity,
+    pub certificate_serial: Option<String>,
     /// A duplicate of the descriptor that the NBD server uses.
     socket: Arc<OwnedFd>,
     transport: Transport,
@@ -53,7 +54,8 @@ pub struct Connection {
     close_cause: OnceLock<CloseCause>,
     /// Set once the NBD server reads no further command: whether the last was `NBD_CMD_DISC`.
     has_disconnect_command: SetOnce<bool>,
-    has_written: AtomicBool,
+    /// The client was still connected when the gateway gave it the export.
+    has_export: AtomicBool,
     /// The NBD server has read all commands, and none was a write.
     has_ended_without_writes: AtomicBool,
 }
@@ -94,17 +96,18 @@ impl Connection {
         replies: Arc<ReplyQueue>,
     ) -> Self {
         let id = ConnectionId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
-        let (is_closed, close_cause, has_disconnect_command, has_written) = Default::default();
+        let (is_closed, close_cause, has_disconnect_command, has_export) = Default::default();
         Self {
             id,
             client,
+            certificate_serial: None,
             socket,
             transport,
             replies,
             is_closed,
             close_cause,
             has_disconnect_command,
-            has_written,
+            has_export,
             has_ended_without_writes: AtomicBool::new(false),
         }
     }
@@ -126,6 +129,10 @@ impl Connection {
             self.close_connection(reason);
             self.replies.close(reason.to_owned());
         }
+    }
+
+    pub fn note_export(&self) {
+        self.has_export.store(true, Ordering::SeqCst);
     }
 
     pub fn note_disconnect_command(&self) {
@@ -165,17 +172,14 @@ impl Connection {
 
     pub fn get_close_cause(&self) -> CloseCause {
         if self.has_disconnect_command.get() == Some(&true) {
-            // Any program on its host shares the attachment of an earlier release's anonymous writer.
-            let is_ambiguous =
-                self.client.is_anonymous() && !self.has_written.load(Ordering::Relaxed);
             return match self.has_ended_without_writes.load(Ordering::SeqCst) {
-                _ if is_ambiguous => CloseCause::Hangup,
                 true => CloseCause::ClientWithoutWrites,
                 false => CloseCause::Client,
             };
         }
         self.poll_hangup();
         match *self.close_cause.get_or_init(|| CloseCause::Gateway) {
+            CloseCause::Hangup if !self.has_export.load(Ordering::SeqCst) => CloseCause::Refused,
             // Preemption ends with the exit of a process, which TCP does not show.
             CloseCause::Hangup
                 if self.transport == Transport::Unix
@@ -209,9 +213,6 @@ impl Connection {
 
 impl ClientConnection for Connection {
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
-        if matches!(result, Ok(IoReply::Written)) {
-            self.has_written.store(true, Ordering::Relaxed);
-        }
         self.replies.complete(tag, result);
     }
 

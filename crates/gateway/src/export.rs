@@ -276,7 +276,8 @@ impl ExportProvider for VolumeProvider {
             ));
         }
         let (name, client) = self.resolve_export(export_name).await?;
-        let connection = Connection::new(client, self.socket.clone(), self.transport, replies);
+        let mut connection = Connection::new(client, self.socket.clone(), self.transport, replies);
+        connection.certificate_serial = self.certificate_serial.get().map(|(it, _)| it.to_string());
         let scope = self.select_writer_scope(&name).await?;
         // Every other refusal precedes the admission, which changes the volume's attachments.
         let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;

@@ -41,7 +41,9 @@ pub fn explain_refusal(
         }
         EarlierConnection => format!("{refusal}; try again after the gateway's tcp_timeout"),
         Reserved(_) => format!("{refusal}; connect there, or {takeover}"),
-        Detached | Importing | TooManyAttachments => format!("{refusal}; {status}"),
+        Detached | Importing | TooManyAttachments | WriterOfOtherGateway(_) => {
+            format!("{refusal}; {status}")
+        }
         _ => refusal.to_string(),
     };
     describe_refusal(name, reason)

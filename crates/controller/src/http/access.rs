@@ -17,7 +17,7 @@ use mirrorvol_api::{
     ClusterEvent, Empty, ErrorCode, EventQuery, MAX_EVENT_LIMIT, Revocations, SetRevocations,
     routes::{EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS},
 };
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{id::Name, record::VolumeRecord};
 use mirrorvol_metadata::{Event, EventLevel, GatewayRegistration};
 use mirrorvol_wire::{
     Role,
@@ -238,8 +238,8 @@ async fn check_daemon_certificates(
     Err(Failure::new(ErrorCode::Conflict, message))
 }
 
-/// Fails if an open NBD connection uses one of `serials`. QEMU does not load a renewed certificate
-/// when it reconnects.
+/// Fails if an open NBD connection or an attached client uses one of `serials`. QEMU does not load a
+/// renewed certificate when it reconnects.
 async fn check_client_certificates(
     context: &Context,
     serials: &BTreeSet<Serial>,
@@ -253,6 +253,21 @@ async fn check_client_certificates(
                 "{subject} is connected to {name} with a certificate that this would revoke; install \
                  its renewed credentials and restart or migrate its guests, or add --force to \
                  disconnect them"
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+    }
+    let serials: BTreeSet<_> = serials.iter().map(ToString::to_string).collect();
+    for stored in context.metadata.list_entries::<VolumeRecord>().await? {
+        let VolumeRecord { name, attachments, .. } = stored.value;
+        if let Some(attachment) =
+            attachments.iter_unfenced().find(|it| !it.certificate_serials.is_disjoint(&serials))
+        {
+            let message = format!(
+                "{attachment} may reconnect with a certificate that this would revoke; restart or \
+                 migrate that guest with its renewed credentials, run `mirrorvol volume detach {name} \
+                 --attachment {}` if it has exited, or add --force to lock it out",
+                attachment.id
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }

@@ -34,6 +34,8 @@ use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_i
 
 /// How long a gateway gets to listen on a new attachment's socket.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
+/// Exceeds a gateway's lease, after which a waiting client's gateway replaces a crashed owner.
+const OWNER_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -197,7 +199,9 @@ async fn set_migration(
     let gateways = Vec::from_iter(gateways);
     let is_permitted =
         |record: &VolumeRecord| record.find_unpermitted_gateways(&gateways).is_none().then_some(());
-    wait_for_record(&context, &name, DETACH_TIMEOUT, is_permitted).await;
+    if wait_for_record(&context, &name, DETACH_TIMEOUT, is_permitted).await.is_none() {
+        probe_owner(&context, &name, &gateways).await?;
+    }
     let set_permit = |record: &mut VolumeRecord| {
         record.writer_permit_count += u64::from(!gateways.is_empty());
         record.set_migration_permit(gateways.clone())
@@ -210,6 +214,18 @@ async fn set_migration(
         names => format!("migration permitted between {names}"),
     };
     report_change(&context, &name, message).await
+}
+
+async fn probe_owner(context: &Context, name: &Name, permit: &[Name]) -> Result<(), Failure> {
+    let probe = |record: &mut VolumeRecord| {
+        record.probe_owner();
+        Ok(())
+    };
+    change_clients(context, name, probe).await?;
+    let version = context.read_volume(name).await?.record.version;
+    let is_decided = |it: &VolumeRecord| it.version >= version && !it.is_awaiting_probe(permit);
+    wait_for_record(context, name, OWNER_PROBE_TIMEOUT, |it| is_decided(it).then_some(())).await;
+    Ok(())
 }
 
 /// Fences the present owner and its clients, even live ones, and reserves the volume for a gateway.

@@ -48,6 +48,8 @@ pub enum Refusal {
     TooManyInactiveClients,
     #[error("this client name is in use through gateway {0}")]
     ClientNameInUse(Name),
+    #[error("this client is a writer of gateway {0}, and this gateway has another writer")]
+    WriterOfOtherGateway(Name),
     #[error("this gateway is not registered in etcd")]
     NotRegistered,
     #[error("the takeover did not finish within {0:?}; check etcd and the nodes")]
@@ -176,14 +178,15 @@ pub(super) fn admit_client(
         (None, _) => {
             check_displacement(record, applicant, live_gateways)?;
             let former_ids = list_former_entries(record, applicant);
+            check_move(record, gateway, &former_ids)?;
             record.revoke_attachments(|it| it.supersede_entries(&former_ids, client, boot_id));
             let attachment = Attachment::new(id, gateway.clone(), client.clone(), Access::ReadOnly);
             record.insert_attachment(attachment);
         }
     }
     // A reader that returns from the same outage must not displace the writer.
-    let is_awaiting_writer = id != new_id
-        && record.attachments.iter_suspended_writers().any(|entry| entry.preemption.is_disabled());
+    let is_awaiting_writer =
+        id != new_id && record.attachments.iter_suspended_writers().next().is_some();
     let can_become_writer = !is_explicit
         && !is_awaiting_writer
         && !is_preempted
@@ -208,6 +211,26 @@ pub(super) fn admit_client(
             && !entry.is_superseded
         {
             entry.displaced_by = Some(id);
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a new entry on `gateway` would free a client from a fence that its entries `former_ids`
+/// have, or will get at the end of a migration.
+fn check_move(
+    record: &VolumeRecord,
+    gateway: &Name,
+    former_ids: &[AttachmentId],
+) -> Result<(), Refusal> {
+    let writer = record.attachments.find_exclusive_writer(gateway);
+    let has_other_writer = writer.is_some_and(|writer| !former_ids.contains(&writer.id));
+    for entry in record.attachments.iter_all().filter(|entry| former_ids.contains(&entry.id)) {
+        if entry.client.is_tcp() && record.has_attachment_ended(entry.id) {
+            return Err(Refusal::Fenced);
+        }
+        if entry.access == Access::ReadWrite && has_other_writer {
+            return Err(Refusal::WriterOfOtherGateway(entry.gateway.clone()));
         }
     }
     Ok(())

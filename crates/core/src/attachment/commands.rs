@@ -26,7 +26,7 @@ pub enum CommandError {
     DuplicateAttachment(AttachmentId),
     #[error("it has no attachment {0}")]
     UnknownAttachment(AttachmentId),
-    #[error("it has clients on {}, and neither gateway is its owner", join_names(.0))]
+    #[error("it has clients on {}, and neither gateway is its owner and running", join_names(.0))]
     AmbiguousMigration(BTreeSet<Name>),
 }
 
@@ -77,7 +77,7 @@ impl VolumeRecord {
 
     /// `volume unfence`.
     pub fn remove_client_fences(&mut self) {
-        self.attachments.remove_fences();
+        self.attachments.remove_fences(self.reserved_gateway.as_ref());
     }
 
     /// `volume share`. Revoking it fences all but the oldest writer of each gateway.

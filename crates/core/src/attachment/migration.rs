@@ -58,6 +58,22 @@ impl VolumeRecord {
         }
     }
 
+    /// Precedes `set_migration_permit`. The record names a crashed owner until its lease has expired, and
+    /// its clients must not be kept in place of running ones.
+    pub fn probe_owner(&mut self) {
+        self.attachments.probed_gateway = get_owning_gateway(self).cloned();
+    }
+
+    /// Returns whether `set_migration_permit` fails for `permit` until the owner answers or is replaced.
+    pub fn is_awaiting_probe(&self, permit: &[Name]) -> bool {
+        get_owning_gateway(self) != self.get_responsive_owner()
+            && self.clone().set_migration_permit(permit.into()).is_err()
+    }
+
+    fn get_responsive_owner(&self) -> Option<&Name> {
+        get_owning_gateway(self).filter(|&it| self.attachments.probed_gateway.as_ref() != Some(it))
+    }
+
     /// `volume migration`, with two `gateways` or none.
     pub fn set_migration_permit(&mut self, gateways: Vec<Name>) -> Result<(), CommandError> {
         let mut record = self.clone();
@@ -72,6 +88,7 @@ impl VolumeRecord {
             record.end_reservation();
         }
         record.replace_permit(gateways);
+        record.attachments.probed_gateway = None;
         *self = record;
         Ok(())
     }
@@ -93,7 +110,7 @@ impl VolumeRecord {
             return Ok(Some(last.clone()));
         }
         let Some(attached) = self.find_unpermitted_gateways(permit) else { return Ok(None) };
-        match find_sole_gateway(writers).or(get_owning_gateway(self)) {
+        match find_sole_gateway(writers).or(self.get_responsive_owner()) {
             Some(kept) if attached.contains(kept) => Ok(Some(kept.clone())),
             _ => Err(CommandError::AmbiguousMigration(attached)),
         }

@@ -175,6 +175,9 @@ pub struct Attachment {
     /// Under a migration permit, the other gateway has written after this writer's gateway.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_later_writer: bool,
+    /// The certificates of the client's latest connections, with which it may reconnect.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub certificate_serials: BTreeSet<String>,
 }
 
 impl Attachment {
@@ -194,6 +197,7 @@ impl Attachment {
             preemption: Preemption::Disabled,
             displaced_by: None,
             has_later_writer: false,
+            certificate_serials: BTreeSet::new(),
         }
     }
 
@@ -253,6 +257,13 @@ impl fmt::Display for Attachment {
 pub struct Attachments {
     /// Oldest first. Each pair of a gateway and a client occurs once at most.
     entries: Vec<Attachment>,
+    /// Anonymous readers that may reconnect. They block nothing, but a later volume of this name
+    /// inherits them as fences.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    interrupted_readers: Vec<Attachment>,
+    /// A command waits for this gateway to show that it runs, by clearing the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) probed_gateway: Option<Name>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
     /// Under a migration permit, the only gateway that may forward writes.
@@ -379,8 +390,32 @@ impl Attachments {
     /// Returns what the next volume of this name inherits when this one is deleted.
     pub fn build_inherited_fences(&self) -> Self {
         let mut fences = Self { entries: self.entries.clone(), ..Self::default() };
+        let is_missing = |it: &&Attachment| self.find_by_client(&it.gateway, &it.client).is_none();
+        fences.entries.extend(self.interrupted_readers.iter().filter(is_missing).cloned());
         fences.fence_entries(|_| true);
         fences
+    }
+
+    pub(super) fn remove_interrupted_reader(&mut self, reader: Attachment) {
+        self.remove_entries(|entry| entry.id == reader.id);
+        self.interrupted_readers
+            .retain(|it| it.gateway != reader.gateway || it.client != reader.client);
+        self.interrupted_readers.push(reader);
+    }
+
+    /// `serials` are those of the connections of `gateway`. An entry without one keeps its last ones.
+    pub(super) fn note_certificates(
+        &mut self,
+        gateway: &Name,
+        serials: &[(ClientIdentity, String)],
+    ) {
+        for entry in self.entries.iter_mut().filter(|it| it.gateway == *gateway && it.is_active()) {
+            let own = serials.iter().filter(|(client, _)| *client == entry.client);
+            let own: BTreeSet<_> = own.map(|(_, serial)| serial.clone()).collect();
+            if !own.is_empty() {
+                entry.certificate_serials = own;
+            }
+        }
     }
 
     /// Includes the clients that only a gateway's cache has after a rebuild.
@@ -465,10 +500,14 @@ impl Attachments {
         self.entries.retain(|entry| !is_selected(entry));
     }
 
-    pub(super) fn remove_fences(&mut self) {
+    pub(super) fn remove_fences(&mut self, reserved_gateway: Option<&Name>) {
+        self.interrupted_readers.clear();
         self.remove_entries(|entry| match entry.state {
             AttachmentState::Active => false,
-            AttachmentState::Suspended => entry.client.is_tcp() && entry.access == Access::ReadOnly,
+            AttachmentState::Suspended => {
+                let is_displaced = reserved_gateway.is_some_and(|it| *it != entry.gateway);
+                entry.client.is_tcp() && (entry.access == Access::ReadOnly || is_displaced)
+            }
             AttachmentState::Fenced => true,
         });
         for entry in &mut self.entries {
@@ -488,11 +527,13 @@ impl Attachments {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.entries.len() - self.count_inactive_tcp_clients() >= MAX_ATTACHMENT_COUNT
+        self.iter_all().filter(|it| it.is_active() || !it.client.is_tcp()).count()
+            >= MAX_ATTACHMENT_COUNT
     }
 
     pub(super) fn count_inactive_tcp_clients(&self) -> usize {
         self.iter_all().filter(|entry| entry.client.is_tcp() && !entry.is_active()).count()
+            + self.interrupted_readers.len()
     }
 
     pub(super) fn insert_entry(&mut self, attachment: Attachment) {

@@ -64,7 +64,7 @@ async fn read_volume(
         }
         observation.exited_processes = list_exited(known).await;
         return Ok((
-            StoredVolume::Missing(prune_orphaned_fences(gateway, name).await?),
+            StoredVolume::Missing(prune_orphaned_fences(gateway, name).await?.into()),
             observation,
         ));
     };

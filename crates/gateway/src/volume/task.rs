@@ -21,7 +21,7 @@ use mirrorvol_owner::{OwnedVolume, VolumeStatus};
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
     sync::{mpsc, watch},
-    time::{sleep_until, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -92,6 +92,12 @@ async fn wait_if_present<F: Future>(future: Option<F>) -> F::Output {
     match future {
         Some(future) => future.await,
         None => pending().await,
+    }
+}
+
+async fn wait_for_disconnection(connection: &Connection) {
+    while !connection.is_disconnected() {
+        sleep(PROBE_POLL_INTERVAL).await;
     }
 }
 
@@ -262,6 +268,10 @@ impl VolumeTask {
             self.manager.close_connection(id, connection.get_close_cause(), self.get_time());
             self.handle.clients.remove_connection(id);
             connection.close_connection("the client closed the connection");
+            // The attachment lists the certificates of its remaining connections.
+            if connection.certificate_serial.is_some() {
+                self.manager.schedule_read(self.get_time());
+            }
         }
     }
 
@@ -320,6 +330,9 @@ impl VolumeTask {
                     (key.is_read_finished, key.startup_token) = (true, None);
                 }
                 self.remove_predecessors().await;
+                observation.certificate_serials = (self.connections.values())
+                    .filter_map(|(it, _)| Some((it.client.clone(), it.certificate_serial.clone()?)))
+                    .collect();
                 self.manager.handle_read(Ok((volume, observation)), self.get_time());
             }
         }
@@ -374,16 +387,21 @@ impl VolumeTask {
         let expected = files.get_clients();
         tokio::spawn(async move {
             let client = &connection.client;
-            if files.wait_for_client(client, opened.access, &expected).await {
-                reply.send(Ok(opened)).ok();
+            let is_saved = tokio::select! {
+                is_saved = files.wait_for_client(client, opened.access, &expected) => is_saved,
+                () = wait_for_disconnection(&connection) => false,
+            };
+            let result = if connection.is_disconnected() {
+                Err(describe_refusal(&name, "the connection has ended"))
+            } else if is_saved {
+                connection.note_export();
+                Ok(opened)
             } else {
                 tracing::warn!(volume = %name, %client, "refused a client: {UNSAVED_CLIENT}");
-                connection.note_close_cause(match client.is_tcp() {
-                    true => CloseCause::Refused,
-                    false => CloseCause::HangupWithoutWrites,
-                });
-                reply.send(Err(describe_refusal(&name, UNSAVED_CLIENT))).ok();
-            }
+                connection.note_close_cause(CloseCause::Refused);
+                Err(describe_refusal(&name, UNSAVED_CLIENT))
+            };
+            reply.send(result).ok();
         });
     }
 

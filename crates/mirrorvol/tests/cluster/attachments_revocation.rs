@@ -1,11 +1,15 @@
 //! Which writers keep a volume after a revocation, if a connection, `state_dir` or etcd fails too.
 
-use std::fs;
+use std::{fs, process::Command};
+
+use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::{
     attachments_rebuild::{format_tcp_uri, get_state_directory, start_tcp_cluster},
-    harness::{Guest, TestCluster, scenario::VOLUME, wait_until},
+    harness::{Guest, TestCluster, VolumeState, scenario::VOLUME, wait_until},
     metadata_loss::rebuild_metadata,
+    raw_nbd::RawClient,
 };
 
 const PERMIT_MIGRATION: [&str; 5] = ["volume", "migration", VOLUME, "--gateway", "gateway-1"];
@@ -253,7 +257,6 @@ fn end_of_a_migration_fences_a_source_that_has_read_after_the_destinations_write
 }
 
 #[test]
-#[should_panic(expected = "the refused process has fenced vm/guest")]
 fn refused_unix_process_does_not_fence_the_suspended_guest() {
     let cluster = start_tcp_cluster();
     drop(start_writer(&cluster, "gateway-0", "vm/guest", 1));
@@ -264,4 +267,84 @@ fn refused_unix_process_does_not_fence_the_suspended_guest() {
     restore_state_directory(&cluster);
     let is_writable = can_open_writable(&cluster, "gateway-0", "vm/guest");
     assert!(is_writable, "the refused process has fenced vm/guest");
+}
+
+/// The gateway's open of a FIFO without a reader blocks, as it does on a hung disk.
+#[test]
+fn tcp_client_that_leaves_before_its_export_does_not_fence_the_suspended_guest() {
+    let cluster = start_tcp_cluster();
+    let path = get_state_directory(&cluster, "gateway-0").join("vm.clients.new");
+    mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let mut guest = RawClient::open_export(&cluster, VOLUME);
+    assert_eq!(guest.call_command(CMD_WRITE_ZEROES, 0, 0, 4096), 0);
+    drop(guest);
+    wait_for_release(&cluster);
+    let uri = format!("nbd://{}/vm/probe", cluster.get_tcp_address("gateway-0"));
+    let mut probe = Command::new("qemu-img").args(["info", &uri]).spawn().unwrap();
+    cluster.wait_for_status(VOLUME, "has the probe", |status| !status.attachments.is_empty());
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    // The gateway accepts connections in order, so the probe then waits only for `state_dir`.
+    Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME)).disconnect();
+    probe.kill().unwrap();
+    probe.wait().unwrap();
+    fs::read(path).unwrap();
+    wait_for_release(&cluster);
+    let clients = cluster.get_status(VOLUME).fenced_clients;
+    let is_suspended =
+        matches!(&clients[..], [it] if it.is_suspended && it.client.contains("process"));
+    assert!(is_suspended, "the probe has fenced the guest: {clients:?}");
+}
+
+#[test]
+fn disconnect_without_a_write_does_not_end_the_attachment_of_an_interrupted_writer() {
+    let cluster = start_tcp_cluster();
+    drop(start_writer(&cluster, "gateway-0", "vm/guest", 1));
+    wait_for_release(&cluster);
+    Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", "vm/guest")).disconnect();
+    wait_for_release(&cluster);
+    cluster.run(&["volume", "detach", VOLUME]);
+    assert!(!can_open_writable(&cluster, "gateway-0", "vm/guest"), "the detached guest can write");
+}
+
+#[test]
+fn source_that_fails_over_to_the_destinations_gateway_keeps_its_attachment() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = start_writer(&cluster, "gateway-1", "vm/destination", 3);
+    drop(source);
+    cluster.wait_for_status(VOLUME, "has one client", |status| status.attachments.len() == 1);
+    assert!(!can_open_writable(&cluster, "gateway-1", "vm/source"));
+    cluster.run(&REVOKE_MIGRATION);
+    destination.disconnect();
+    wait_for_release(&cluster);
+    assert!(!can_open_writable(&cluster, "gateway-1", "vm/source"), "the source has no fence");
+}
+
+#[test]
+fn tcp_guest_that_a_takeover_displaced_is_refused_by_the_new_gateway_until_an_unfence() {
+    let cluster = start_tcp_cluster();
+    let _former = start_writer(&cluster, "gateway-0", "vm/former", 1);
+    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+    assert!(
+        !can_open_writable(&cluster, "gateway-1", "vm/former"),
+        "the displaced guest can write"
+    );
+    cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
+    assert!(can_open_writable(&cluster, "gateway-1", "vm/former"));
+}
+
+#[test]
+fn end_of_a_migration_does_not_fence_the_source_in_favor_of_a_crashed_owner() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    destination.verify_block(1);
+    cluster.kill(&["gateway-1"]);
+    source.start_write(2);
+    wait_until("the permit is revoked", || cluster.run_command(&REVOKE_MIGRATION));
+    let status = cluster.wait_for_status(VOLUME, "has one client", |it| it.attachments.len() == 1);
+    assert!(status.attachments[0].client.contains("source"), "the running source was fenced");
+    source.finish_request();
 }

@@ -296,7 +296,6 @@ fn named_reader_that_was_reset_neither_fences_the_writer_nor_reaches_a_later_vol
 }
 
 #[test]
-#[should_panic(expected = "the anonymous reader reached a later volume")]
 fn anonymous_reader_that_was_reset_does_not_reach_a_later_volume() {
     let (cluster, [uri, _]) = start_cluster(&[]);
     let uri = NbdUri { export: "vm".into(), ..uri };
@@ -306,6 +305,17 @@ fn anonymous_reader_that_was_reset_does_not_reach_a_later_volume() {
     cluster.create_volume("vm", 16 * MIB);
     let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
     assert!(reader.is_err(), "the anonymous reader reached a later volume");
+}
+
+#[test]
+fn anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_volume() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let uri = NbdUri { export: "vm".into(), ..uri };
+    Guest::start_reader(&uri).disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    cluster.run(&["volume", "delete", "vm", "--yes"]);
+    cluster.create_volume("vm", 16 * MIB);
+    Guest::start_reader(&uri).verify_block(0);
 }
 
 #[test]
@@ -369,19 +379,19 @@ fn suspended_writer_stays_fenced_after_a_write_or_a_detach() {
     let (cluster, [uri, _]) = start_cluster(&[]);
     let wait_for_release =
         || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let tool_uri = set_client_name(&uri, "tool");
+    let get_tool_uri = |client_name| set_client_name(&uri, &format!("tool-{client_name}"));
     let check_fence = |client_name, interfere: &dyn Fn(Guest, &str) -> Guest| {
         let writer_uri = set_client_name(&uri, client_name);
         Guest::start(&writer_uri).write_block(1);
         let suspended = wait_for_release().fenced_clients.into_iter().find(|it| it.is_suspended);
-        interfere(Guest::start(&tool_uri), &suspended.unwrap().id).disconnect();
+        interfere(Guest::start(&get_tool_uri(client_name)), &suspended.unwrap().id).disconnect();
         wait_for_release();
         Guest::assert_refused(&writer_uri, "this client is fenced");
     };
     check_fence("before-hangup", &|tool, _| {
         tool.write_block(2);
         drop(tool);
-        Guest::start(&tool_uri)
+        Guest::start(&get_tool_uri("before-hangup"))
     });
     check_fence("before-restart", &|tool, _| {
         tool.write_block(2);

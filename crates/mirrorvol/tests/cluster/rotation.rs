@@ -124,7 +124,6 @@ fn rotation_is_refused_while_an_nbd_client_uses_a_replaced_certificate() {
 }
 
 #[test]
-#[should_panic(expected = "the rotation locked out an attached guest")]
 fn rotation_does_not_lock_out_a_disconnected_tls_guest() {
     let (cluster, uri) = start_with_nbd_tls();
     let address = cluster.get_tcp_address("gateway-0");

@@ -295,6 +295,7 @@ impl GatewayProcess {
             rebuilt_at_ms: Some(0),
             boot_id: String::new(),
             is_registered: true,
+            certificate_serials: Vec::new(),
             live_gateways: competitors
                 .into_iter()
                 .flatten()

@@ -28,7 +28,7 @@ impl Default for Metadata {
     fn default() -> Self {
         let (revision, registrations, notified_gateways, delayed_swaps, attachment_history) =
             Default::default();
-        let volume = StoredVolume::Missing(Attachments::default());
+        let volume = StoredVolume::Missing(Box::default());
         Self {
             volume,
             revision,
@@ -83,11 +83,11 @@ impl Metadata {
         let volume = VolumeDescriptor::new(id, 1 << 20, ChecksumKey(1));
         let nodes = (0..3).map(|index| create_name(format!("node{index}")));
         let record = VolumeRecord::new(create_name("volume".into()), volume, 2, nodes);
-        self.swap_record(self.revision, VolumeRecord { attachments, ..record });
+        self.swap_record(self.revision, VolumeRecord { attachments: *attachments, ..record });
     }
 
     pub fn delete_volume(&mut self) {
         self.revision += 1;
-        self.volume = StoredVolume::Missing(self.get_attachments().build_inherited_fences());
+        self.volume = StoredVolume::Missing(self.get_attachments().build_inherited_fences().into());
     }
 }

@@ -56,11 +56,25 @@ fn seeds_in_which_a_suspended_writer_returns_after_its_successor_pass() {
     }
 }
 
-/// Known issue: the record makes a reader that reconnects the writer, although it gets a read-only export.
 #[test]
-#[should_panic(expected = "guest 250 was a writer, and got a read-only export")]
 fn process_with_only_read_only_exports_preempts_no_suspended_process() {
     let (failures, _) = run_seeds(run_attachment_seed, 44_242..44_243, 1);
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// Known issue: a writer preempts when it is attached, also if the unavailable volume then refuses it.
+#[test]
+#[should_panic(expected = "guest 5 was a writer, and got a read-only export")]
+fn writer_without_an_export_preempts_no_suspended_process() {
+    let (failures, _) = run_seeds(run_attachment_seed, 125_162..125_163, 1);
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// Known issue: `volume attach` preempts before a process has opened its socket.
+#[test]
+#[should_panic(expected = "guest 21 was a writer, and got a read-only export")]
+fn unused_socket_preempts_no_suspended_process() {
+    let (failures, _) = run_seeds(run_attachment_seed, 102_337..102_338, 1);
     assert!(failures.is_empty(), "{failures:?}");
 }
 

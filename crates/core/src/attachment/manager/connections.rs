@@ -114,8 +114,10 @@ struct AcceptedConnection {
     scope: WriterScope,
     access: Access,
     client: ClientIdentity,
-    /// No earlier connection of the client has delivered a write that it may resend.
-    is_new_client: bool,
+    /// What the client's other connections have left: `Client` if nothing, `HangupWithoutWrites`, or
+    /// `Hangup` after any other interruption. Only a write on this connection shows that it has replaced
+    /// those, since a process or a proxy may hold several independent connections.
+    inherited_cause: CloseCause,
     /// The writers of its socket that it has preempted, until another connection can write.
     preempted_processes: Vec<ProcessIdentity>,
     /// The latest time at which the client's host is known to have held the connection.
@@ -235,8 +237,13 @@ impl Connections {
     ) -> bool {
         let Opening { client, scope, new_id, is_moving, is_preemptible, .. } =
             self.openings.remove(&connection).expect("it is opening");
-        let has_left =
-            self.departures.get(&entry.id).is_some_and(|it| *it <= CloseCause::HangupWithoutWrites);
+        let departure = self.departures.get(&entry.id).copied().filter(|_| !entry.is_explicit());
+        let mut inherited_cause =
+            (self.iter_siblings(entry.id, &scope).map(|it| it.inherited_cause))
+                .chain(departure)
+                .chain(is_preemptible.then_some(CloseCause::HangupWithoutWrites))
+                .chain((entry.id == new_id && !is_moving).then_some(CloseCause::Client))
+                .fold(CloseCause::Hangup, CloseCause::min);
         if access == entry.access {
             self.departures.remove(&entry.id);
         }
@@ -249,6 +256,10 @@ impl Connections {
             is_new_writer =
                 writers.iter().all(|writer| writer.process != *process || !writer.is_active());
             if is_new_writer {
+                inherited_cause = match writers.iter().any(|writer| writer.process == *process) {
+                    true => CloseCause::HangupWithoutWrites,
+                    false => CloseCause::Client,
+                };
                 self.writer_changes.add_change(entry.id, process.clone(), WriterEvent::Admitted);
             }
             for other in writers.into_iter().filter(|it| !is_shared && it.process != *process) {
@@ -261,18 +272,12 @@ impl Connections {
         let has_changed_writers = is_new_writer || !preempted_processes.is_empty();
         preempted_processes.retain(|_| is_new_writer);
         let (attachment_id, answer_time) = (entry.id, Duration::ZERO);
-        let has_new_entry =
-            (entry.id == new_id && !is_moving) || (has_left && !entry.is_explicit());
-        let is_new_client = is_new_writer
-            || has_new_entry
-            || is_preemptible
-            || self.iter_siblings(entry.id, &scope).any(|other| other.is_new_client);
         let accepted = AcceptedConnection {
             attachment_id,
             scope,
             access,
             client,
-            is_new_client,
+            inherited_cause,
             preempted_processes,
             answer_time,
         };
@@ -297,7 +302,7 @@ impl Connections {
             scope,
             access,
             client,
-            is_new_client,
+            inherited_cause,
             preempted_processes,
             ..
         }) = self.accepted.remove(&connection)
@@ -315,22 +320,14 @@ impl Connections {
             self.ids_without_writes.remove(&id);
         }
         let cause = match cause {
-            CloseCause::Refused if !is_new_client => CloseCause::Timeout,
-            CloseCause::Refused | CloseCause::ClientWithoutWrites => CloseCause::Client,
-            CloseCause::HangupWithoutWrites if !is_new_client || access == Access::ReadOnly => {
-                CloseCause::Hangup
-            }
+            CloseCause::Refused | CloseCause::ClientWithoutWrites => inherited_cause,
+            CloseCause::HangupWithoutWrites if access == Access::ReadOnly => CloseCause::Hangup,
+            CloseCause::HangupWithoutWrites => cause.max(inherited_cause),
             cause => cause,
         };
         if cause != CloseCause::Client {
-            self.iter_siblings(id, &scope).for_each(|other| other.is_new_client = false);
+            self.iter_siblings(id, &scope).for_each(|it| it.inherited_cause = CloseCause::Hangup);
         }
-        let is_anonymous_reader = client.is_anonymous() && access == Access::ReadOnly;
-        let cause = match cause {
-            CloseCause::Hangup if !is_anonymous_reader => CloseCause::Timeout,
-            CloseCause::Hangup => CloseCause::Client,
-            cause => cause,
-        };
         match &scope {
             // One interrupted writable connection is enough for a resent write.
             _ if client.is_tcp() && access == Access::ReadWrite => {
@@ -451,6 +448,11 @@ impl Connections {
                 {
                     attachments.revert_displacement(entry.id);
                 }
+            } else if entry.client.is_anonymous()
+                && entry.access == Access::ReadOnly
+                && has_left(&entry, CloseCause::Hangup)
+            {
+                attachments.remove_interrupted_reader(entry);
             } else if entry.is_active_writer() && has_left(&entry, CloseCause::HangupWithoutWrites)
             {
                 let entry = attachments.edit_entry(entry.id).expect("it was not removed");

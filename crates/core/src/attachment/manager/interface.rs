@@ -2,7 +2,7 @@
 
 pub use super::{saved_clients::SavedClients, writers::WriterChange};
 use crate::{
-    attachment::{Access, Attachments, ProcessIdentity, Refusal, SocketState},
+    attachment::{Access, Attachments, ClientIdentity, ProcessIdentity, Refusal, SocketState},
     id::{AttachmentId, Incarnation, Name},
     record::{StoredRecord, VolumeRecord},
 };
@@ -27,10 +27,10 @@ pub enum WriterScope {
 /// keeps more of the client's rights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CloseCause {
-    /// The gateway refused a TCP client after `Action::Accept`. It counts as `Client` for a new
-    /// client, and otherwise as `Timeout`.
+    /// The client got no export after `Action::Accept`. It counts as `ClientWithoutWrites`.
     Refused,
-    /// Like `Client`, on a connection that has carried no write.
+    /// Like `Client`, on a connection that has carried no write. An interruption of another connection
+    /// of the client outweighs it.
     ClientWithoutWrites,
     /// The client is finished with the volume, and its attachment ends.
     Client,
@@ -39,7 +39,7 @@ pub enum CloseCause {
     HangupWithoutWrites,
     /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
     /// or a client that will reconnect. So it counts as `Timeout`, except for an anonymous TCP
-    /// reader, whose fence would refuse every anonymous program of its host.
+    /// reader, whose fence would refuse every anonymous program of its host. Only a deletion fences that.
     Hangup,
     /// The connection was interrupted, and its attachment is suspended.
     Timeout,
@@ -51,7 +51,7 @@ pub enum CloseCause {
 pub enum StoredVolume {
     Present(Box<StoredRecord>),
     /// No volume has the name. The fences are those that a deleted one left.
-    Missing(Attachments),
+    Missing(Box<Attachments>),
 }
 
 impl StoredVolume {
@@ -76,6 +76,8 @@ pub struct Observation {
     pub exited_processes: Vec<ProcessIdentity>,
     /// The sockets of this gateway's explicit attachments.
     pub sockets: Vec<(AttachmentId, SocketState)>,
+    /// The certificate of each connection that uses TLS.
+    pub certificate_serials: Vec<(ClientIdentity, String)>,
     /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
     pub rebuilt_at_ms: Option<u64>,
 }

@@ -100,7 +100,7 @@ impl AttachmentManager {
             recovered_fences.or_else(|| self.recover_inherited_fences(&volume, &observation));
         match (volume, recovered_fences) {
             (StoredVolume::Missing(fences), recovered) => {
-                self.handle_missing_volume(recovered.unwrap_or(fences), now)
+                self.handle_missing_volume(recovered.unwrap_or(*fences), now)
             }
             (StoredVolume::Present(stored), Some(attachments)) => {
                 let record = VolumeRecord { attachments, ..stored.record.clone() };
@@ -131,7 +131,7 @@ impl AttachmentManager {
             false => self.saved_clients.get_volume_id(),
         };
         let (mut attachments, is_deleted) = match volume {
-            StoredVolume::Missing(fences) => (fences.clone(), true),
+            StoredVolume::Missing(fences) => (Attachments::clone(fences), true),
             StoredVolume::Present(stored) => {
                 (stored.record.attachments.clone(), known_id != Some(stored.record.volume.id))
             }
@@ -264,6 +264,7 @@ impl AttachmentManager {
             self.schedule_read(now + POLL_INTERVAL);
         }
         self.admit_openings(&mut record, &plan, &observation, now);
+        record.attachments.note_certificates(&self.gateway, &observation.certificate_serials);
         self.execute_plan(plan, stored, record, observation, now);
     }
 
