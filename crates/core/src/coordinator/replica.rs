@@ -222,11 +222,16 @@ impl Replica {
         is_expected
     }
 
-    /// Returns whether the replica would look like this if it held a promotion that the record lacks.
-    /// A promotion needs no fence on the head's members, so they cannot show it to their owner.
-    pub fn may_hold_promotion(&self) -> bool {
+    /// Returns whether the replica would look like this if a restore had erased the owner of `record`, and
+    /// another owner had promoted it or were committing its prepared entry. No fence need show that,
+    /// since a promotion needs none on the head's members, and the other owner may have a lower epoch.
+    pub fn may_hold_foreign_commit(&self, record: &VolumeRecord) -> bool {
+        let may_be_committed = |entry: &Generation| {
+            entry.is_forced()
+                || (entry.parent_id == record.get_head_id() && entry.epoch != record.epoch)
+        };
         matches!(self.verdict, Verdict::Diverged(_))
-            || self.summary.prepared.as_ref().is_some_and(Generation::is_forced)
+            || self.summary.prepared.as_ref().is_some_and(may_be_committed)
     }
 
     /// Returns the last write in the head of `record` that the replica had stored when it answered: at

@@ -173,16 +173,18 @@ impl OwnedVolume {
     }
 
     /// Returns whether the replica must not be changed yet. A restore may have erased this owner, and
-    /// an operator may have promoted the replica since. Only the metadata store can show that.
+    /// another one may have used the replica since. Only the metadata store can show that.
     pub fn needs_verification(&self, open: &Replica) -> bool {
-        open.may_hold_promotion() && !self.record.is_verified_since(open.first_operation_number)
+        open.may_hold_foreign_commit(self.record.get_stored())
+            && !self.record.is_verified_since(open.first_operation_number)
     }
 
     /// Has the record read until no replica `needs_verification`.
     pub fn request_verification(&mut self) {
-        let open_sessions = self.sessions.iter().filter_map(Session::get_open);
-        for open in open_sessions.filter(|open| open.may_hold_promotion()) {
-            self.record.request_verification(open.first_operation_number);
+        for open in self.sessions.iter().filter_map(Session::get_open) {
+            if open.may_hold_foreign_commit(self.record.get_stored()) {
+                self.record.request_verification(open.first_operation_number);
+            }
         }
     }
 

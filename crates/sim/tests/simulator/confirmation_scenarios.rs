@@ -71,9 +71,8 @@ fn serving_owner_awaits_an_absent_replica_before_it_confirms_its_record() {
     script.wait_until("the confirmation", is_confirmed);
 }
 
-/// Known issue: the record then names a head that no replica holds.
+/// The record would otherwise name a head that no replica holds.
 #[test]
-#[should_panic(expected = "UnpreparedCommit: node 0 has not prepared")]
 fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit() {
     let (mut script, nodes) = (Script::start(1), [A, B, C].map(Process::Node));
     let stamp = script.write_block(BLOCKS[0]);
@@ -97,6 +96,7 @@ fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit(
     script.release_messages();
     script.run_for(SECOND);
     assert_eq!(script.get_stored_stamp(A, BLOCKS[0]), stamp);
+    assert_eq!(script.get_summary(A).prepared, script.get_record().head);
 }
 
 /// Only naming A as lost gives up the record's head, and that alone would give up A's promotion too.
