@@ -484,3 +484,17 @@ fn every_end_of_a_migration_fences_an_active_writer_after_whom_the_other_gateway
         }
     }
 }
+
+/// Known issue: `other` is registered, and restores its clients only at its next read.
+#[test]
+#[should_panic(expected = "a new client preceded the restoration")]
+fn rebuilt_volume_admits_no_new_client_before_a_registered_gateway_has_read_it() {
+    let mut record = build_record(None);
+    record.attachments.note_rebuild(Epoch(4), Epoch(1000));
+    let (gateway, process) =
+        (parse_name("local"), ProcessIdentity { boot_id: "b".into(), pid: 1, start_ticks: 1 });
+    let client = ClientIdentity::Process(process);
+    let applicant = build_applicant(&gateway, &client, AttachmentId(1));
+    let result = admit_client(&mut record, &applicant, &[(parse_name("other"), Incarnation(1))]);
+    assert!(result.is_err(), "a new client preceded the restoration");
+}

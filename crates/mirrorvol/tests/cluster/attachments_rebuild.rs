@@ -192,6 +192,25 @@ fn rebuild_does_not_revert_the_unfence_of_a_snapshot() {
 }
 
 #[test]
+#[should_panic(expected = "the rebuild reverted the unfence")]
+fn rebuild_does_not_revert_the_unfence_of_a_stopped_gateways_snapshot_reader() {
+    let cluster = start_tcp_cluster();
+    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    Guest::start_reader(&format_uri("vm@daily/backup")).verify_block(0);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    cluster.run(&["snapshot", "unfence", "vm@daily", "--yes"]);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    let start_reader = |export| Guest::try_start(&format_uri(export), |it| it.arg("--read-only"));
+    wait_until("a new reader starts", || start_reader("vm@daily/other"));
+    let output = start_reader("vm@daily/backup").err().unwrap_or_default();
+    assert!(!output.contains("an earlier snapshot"), "the rebuild reverted the unfence: {output}");
+}
+
+#[test]
 fn failed_state_directory_refuses_a_successor_without_fencing_the_guest_and_is_written_later() {
     let cluster = start_tcp_cluster();
     let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
