@@ -113,6 +113,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(allocation::release_unused_locks(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
+    tasks.spawn(context.metadata.clone().maintain_format());
     let changes = http::RunningChanges::default();
     tasks.spawn(server.serve(context.clone(), verifier, changes.clone()));
     notify_ready();

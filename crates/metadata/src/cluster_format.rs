@@ -32,6 +32,17 @@ impl Client {
         self.transport.check_precondition().await
     }
 
+    /// Stores the format again after a loss or restore of etcd. It never returns.
+    pub async fn maintain_format(self) {
+        let mut changes = self.transport.terms.subscribe_to_changes();
+        loop {
+            while establish_format(&self.transport).await.is_err() {
+                self.wait_for_renewal().await;
+            }
+            changes.changed().await.expect("the transport holds the sender");
+        }
+    }
+
     /// Returns why this process does not use etcd, if the cluster's format is the cause.
     pub fn get_format_error(&self) -> Option<Error> {
         let error = self.transport.precondition.get_last_error();

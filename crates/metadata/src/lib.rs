@@ -12,7 +12,6 @@ mod cluster;
 mod cluster_format;
 mod commit_guard;
 mod election;
-mod endpoints;
 mod entry;
 mod error;
 mod etcd;
@@ -40,6 +39,7 @@ pub use entry::{ETCD_FORMAT, Entry, Stored};
 pub use error::Error;
 pub use events::{Event, EventLevel, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
 pub use maintenance::EtcdHealth;
+pub use maintenance_queue::MaintenanceQueue;
 pub use registration::{Registered, Registration};
 pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,

@@ -1,7 +1,7 @@
 //! Keeps etcd's size bounded: compacts its history and trims the events.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -21,6 +21,8 @@ pub struct EtcdHealth {
     pub member_count: usize,
     /// The endpoints that do not answer, or have no leader.
     pub unreachable_members: Vec<String>,
+    /// The reason for each of `unreachable_members` that belongs to a separate etcd cluster.
+    refusals: BTreeMap<String, String>,
     /// etcd takes no writes while it has an alarm.
     pub alarms: BTreeSet<String>,
 }
@@ -65,8 +67,11 @@ impl EtcdHealth {
                 "etcd has raised the alarm {alarm}, so no volume can attach or fail over: {cause}."
             )
         };
-        let describe_member = |endpoint| {
-            format!("The etcd member at {endpoint} does not answer. Start or reconnect it.")
+        let describe_member = |endpoint| match self.refusals.get(endpoint) {
+            Some(reason) => format!("The etcd member at {endpoint} is not used: {reason}."),
+            None => {
+                format!("The etcd member at {endpoint} does not answer. Start or reconnect it.")
+            }
         };
         self.alarms
             .iter()
@@ -83,7 +88,19 @@ impl Client {
             |&(index, _): &(usize, _)| answers.iter().all(|it| it.member_index != index);
         let silent_members = self.transport.iter_endpoints().enumerate().filter(is_silent);
         let errors = answers.iter().flat_map(|answer| &answer.status.errors);
+        let find_refusal = |(index, endpoint): (usize, &String)| {
+            Some((
+                endpoint.clone(),
+                self.transport.membership.get_result(index)?.err()?.to_string(),
+            ))
+        };
         EtcdHealth {
+            refusals: self
+                .transport
+                .iter_endpoints()
+                .enumerate()
+                .filter_map(find_refusal)
+                .collect(),
             member_count: self.transport.iter_endpoints().len(),
             unreachable_members: silent_members.map(|(_, endpoint)| endpoint.clone()).collect(),
             alarms: errors

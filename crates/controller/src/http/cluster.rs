@@ -85,16 +85,6 @@ async fn rebuild_cluster(
     let kept_generations = (ids.collect::<Result<Vec<_>, _>>()).map_err(|error| {
         Failure::new(ErrorCode::InvalidRequest, format!("kept_generations: {error}"))
     })?;
-    let foreign_endpoints = context.metadata.list_foreign_endpoints().await?;
-    if !foreign_endpoints.is_empty() {
-        let message = format!(
-            "the endpoints belong to separate etcd clusters: a write did not reach {}; stop all \
-             daemons and members, and restore each member with --name, --initial-cluster and \
-             --initial-advertise-peer-urls, or start all on empty directories",
-            foreign_endpoints.join(", ")
-        );
-        return Err(Failure::new(ErrorCode::Conflict, message));
-    }
     let _allocation_guard = context.allocation_lock.lock().await;
     if request.is_not_restored && !request.is_dry_run {
         context.metadata.skip_node_checks().await?;

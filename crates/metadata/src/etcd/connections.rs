@@ -15,9 +15,15 @@ use tokio_util::io::InspectReader;
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The number of open connections to each member.
 #[derive(Clone)]
-pub struct ConnectionCounts(watch::Sender<Vec<usize>>);
+pub struct ConnectionCounts(watch::Sender<Vec<MemberCounts>>);
+
+#[derive(Clone, Default)]
+struct MemberCounts {
+    open_count: usize,
+    /// Includes the closed connections.
+    total_count: u64,
+}
 
 struct ConnectionGuard {
     counts: ConnectionCounts,
@@ -26,13 +32,13 @@ struct ConnectionGuard {
 
 impl Drop for ConnectionGuard {
     fn drop(&mut self) {
-        self.counts.0.send_modify(|counts| counts[self.member_index] -= 1);
+        self.counts.0.send_modify(|counts| counts[self.member_index].open_count -= 1);
     }
 }
 
 impl ConnectionCounts {
     pub fn new(member_count: usize) -> Self {
-        Self(watch::Sender::new(vec![0; member_count]))
+        Self(watch::Sender::new(vec![MemberCounts::default(); member_count]))
     }
 
     /// Counts `stream` until the result is dropped.
@@ -41,18 +47,28 @@ impl ConnectionCounts {
         member_index: usize,
         stream: S,
     ) -> impl AsyncRead + AsyncWrite + use<S> {
-        self.0.send_modify(|counts| counts[member_index] += 1);
+        self.0.send_modify(|counts| {
+            counts[member_index].open_count += 1;
+            counts[member_index].total_count += 1;
+        });
         let guard = ConnectionGuard { counts: self.clone(), member_index };
         // The callback only owns the guard.
         InspectReader::new(stream, move |_| _ = &guard)
     }
 
+    /// Identifies the latest connection to the member, unless none is open.
+    pub fn get_connection_number(&self, member_index: usize) -> Option<u64> {
+        let counts = &self.0.borrow()[member_index];
+        (counts.open_count > 0).then_some(counts.total_count)
+    }
+
     pub async fn wait_for_disconnection(&self, member_index: usize) {
-        let _ = self.0.subscribe().wait_for(|counts| counts[member_index] == 0).await;
+        let _ = self.0.subscribe().wait_for(|counts| counts[member_index].open_count == 0).await;
     }
 
     pub async fn wait_for_any_connection(&self) {
-        let _ = self.0.subscribe().wait_for(|counts| counts.iter().any(|&count| count > 0)).await;
+        let _ =
+            self.0.subscribe().wait_for(|counts| counts.iter().any(|it| it.open_count > 0)).await;
     }
 }
 

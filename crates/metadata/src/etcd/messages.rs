@@ -41,6 +41,7 @@ define_calls! {
 }
 
 pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
+pub const MEMBER_LIST_PATH: &str = "/etcdserverpb.Cluster/MemberList";
 
 #[derive(Clone, Copy, Message)]
 pub struct ResponseHeader {
@@ -306,6 +307,16 @@ pub struct StatusResponse {
     /// The cluster's alarms, such as `memberID:1 alarm:NOSPACE`.
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberListRequest {}
+
+#[derive(Clone, Message)]
+pub struct MemberListResponse {
+    /// Each is an encoded `Member`.
+    #[prost(bytes = "bytes", repeated, tag = 2)]
+    pub members: Vec<Bytes>,
 }
 
 #[derive(Clone, Message)]

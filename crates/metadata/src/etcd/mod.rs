@@ -3,6 +3,7 @@
 pub mod batch;
 pub mod connections;
 pub mod connector;
+pub mod membership;
 pub mod messages;
 pub mod precondition;
 pub mod regression;

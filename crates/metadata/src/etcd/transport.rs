@@ -42,7 +42,8 @@ use super::{
     add_jitter,
     connections::ConnectionCounts,
     connector::{CONNECT_TIMEOUT, Connector},
-    messages::{Call, StatusRequest},
+    membership::Membership,
+    messages::{Call, MEMBER_LIST_PATH, MemberListRequest, MemberListResponse, StatusRequest},
     precondition::Precondition,
     regression::RegressionDetector,
     terms::TermTracker,
@@ -135,6 +136,7 @@ pub struct Transport {
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
     start_check: StartCheck,
+    pub membership: Arc<Membership>,
     pub precondition: Precondition,
     pub regressions: RegressionDetector,
     pub terms: Arc<TermTracker>,
@@ -158,6 +160,7 @@ impl Transport {
         });
         Ok(Self {
             members: members.collect::<Result<_, _>>()?,
+            membership: Arc::new(Membership::new(endpoints, connection_counts.clone())),
             connection_counts,
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
@@ -341,15 +344,41 @@ impl Transport {
         let mut grpc = self.prepare_call(index, C::PATH).await?;
         let path = PathAndQuery::from_static(C::PATH);
         // The channel reconnects by itself, and polls the body only once it has a connection. So
-        // this check covers the connection that carries the request. etcd rejects an empty body.
-        let terms = self.terms.clone();
+        // these checks cover the connection that carries the request. etcd rejects an empty body.
+        let (terms, membership) = (self.terms.clone(), self.membership.clone());
         let body = stream::iter([request])
-            .filter(move |_| ready(guard.is_none_or(|count| terms.check_connection(index, count))));
+            .filter(move |_| ready(guard.is_none_or(|count| terms.check_connection(index, count))))
+            .filter(move |_| ready(membership.is_accepted(index)));
         let call = grpc.client_streaming(require_leader(body), path, ProstCodec::default());
         Ok(call.await?.into_inner())
     }
 
     pub async fn prepare_call(
+        &self,
+        index: usize,
+        path: &'static str,
+    ) -> Result<Grpc<Channel>, Status> {
+        if !self.membership.is_accepted(index) {
+            self.check_membership(index).await?;
+        }
+        self.create_grpc_client(index, path).await
+    }
+
+    async fn check_membership(&self, index: usize) -> Result<(), Status> {
+        let mut grpc = self.create_grpc_client(index, MEMBER_LIST_PATH).await?;
+        let connection_number = Arc::new(AtomicU64::default());
+        let (counts, sent_number) = (self.connection_counts.clone(), connection_number.clone());
+        let body = stream::iter([MemberListRequest {}]).inspect(move |_| {
+            sent_number.store(counts.get_connection_number(index).unwrap_or_default(), Relaxed);
+        });
+        let path = PathAndQuery::from_static(MEMBER_LIST_PATH);
+        let call = grpc.client_streaming(require_leader(body), path, ProstCodec::default());
+        let MemberListResponse { members } = call.await?.into_inner();
+        (self.membership.record_member_count(index, connection_number.load(Relaxed), members.len()))
+            .map_err(|error| Status::from_error(error.into()))
+    }
+
+    async fn create_grpc_client(
         &self,
         index: usize,
         path: &'static str,

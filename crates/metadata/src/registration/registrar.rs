@@ -42,7 +42,8 @@ pub struct Registrar<T, P> {
     prepare_write: P,
     name_lock: Option<NameLock>,
     predecessor_lease: LeaseObserver,
-    has_registered: bool,
+    /// The lease under which this process was last registered.
+    registered_lease: Option<i64>,
 }
 
 impl<T, P, F> Registrar<T, P>
@@ -59,7 +60,7 @@ where
             prepare_write,
             name_lock: None,
             predecessor_lease,
-            has_registered: false,
+            registered_lease: None,
         }
     }
 
@@ -73,7 +74,9 @@ where
             error_log.log_result(&result);
             match result {
                 Ok(()) => {}
-                Err(error @ Error::DuplicateName(_)) if !self.has_registered => return error,
+                Err(error @ Error::DuplicateName(_)) if self.registered_lease.is_none() => {
+                    return error;
+                }
                 Err(Error::LeaseExpired) => {
                     report_expiry(&self.client.transport, &self.client.lease, granted)
                 }
@@ -88,7 +91,7 @@ where
             self.name_lock = NameLock::try_acquire(self.client.credentials.get_directory()).ok();
         }
         let lock_id = self.name_lock.as_ref().map(|lock| lock.id.clone());
-        if !self.has_registered {
+        if self.registered_lease.is_none() {
             self.client.synchronize_revocations().await?;
         }
         let certificate = self.client.credentials.get_certificate();
@@ -107,9 +110,13 @@ where
             .map(decode_value::<ProcessEntry<T>>)
             .transpose()?
             .map(|stored| stored.value);
+        // A holder of this lock is a predecessor, which a restore of etcd can bring back. If it has
+        // replaced this process under the present lease, it runs on a clone of this machine.
         if let Some(holder) = &holder
             && holder.value.get_incarnation() != entry.value.get_incarnation()
-            && (entry.lock_id.is_none() || holder.lock_id != entry.lock_id || self.has_registered)
+            && (entry.lock_id.is_none()
+                || holder.lock_id != entry.lock_id
+                || self.registered_lease == Some(lease))
         {
             self.set_registered(lease, false);
             return self.poll_predecessor(holder_lease).await;
@@ -168,7 +175,9 @@ where
     }
 
     fn set_registered(&mut self, lease: i64, is_registered: bool) {
-        self.has_registered |= is_registered;
+        if is_registered {
+            self.registered_lease = Some(lease);
+        }
         let is_changed = self.client.lease.send_if_modified(|state| {
             state.id == Some(lease)
                 && std::mem::replace(&mut state.is_registered, is_registered) != is_registered

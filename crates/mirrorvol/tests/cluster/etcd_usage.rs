@@ -9,11 +9,18 @@ use std::{
 use futures_util::future::join_all;
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::{
-    Client, Entry, Error, Event, EventLevel, MAX_EVENTS_PER_SUBJECT, Stored, Witness, WriteOutcome,
+    Client, ETCD_FORMAT, Entry, Error, Event, EventLevel, GatewayRegistration,
+    MAX_EVENTS_PER_SUBJECT, Stored, Witness, WriteOutcome,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::harness::{Disk, MIB, TestCluster, Topology, VolumeState, wait_until};
+use crate::{
+    harness::{
+        Disk, MIB, TestCluster, Topology, VolumeState, etcd::EtcdProcess, run_program,
+        scenario::assert_contains, wait_until,
+    },
+    metadata_loss::REBUILD_RESTORED,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct TestEntry {
@@ -158,4 +165,133 @@ fn node_does_not_flood_a_member_that_has_no_quorum() {
     assert!(request_count <= limit, "{request_count} requests, limit {limit}");
     cluster.resume(&["etcd-0", "etcd-1"]);
     cluster.wait_for_cluster("has all nodes", |it| it.racks.iter().all(|it| it.up_node_count == 1));
+}
+
+/// Returns a cluster with three etcd members, and the path of a snapshot of etcd.
+fn start_with_snapshot() -> (TestCluster, String) {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.create_volume("first", MIB);
+    let snapshot = cluster.get_scratch_path("snapshot.db");
+    cluster.run_etcdctl("etcd-0", &["snapshot", "save", &snapshot]);
+    (cluster, snapshot)
+}
+
+/// Restores `snapshot` on the stopped `members`, as one etcd cluster.
+fn restore_as_cluster(cluster: &TestCluster, snapshot: &str, members: &[&str]) {
+    let read_peer_url = |member| cluster.read_manifest_field(member, "peer_url");
+    let peers = Vec::from_iter(members.iter().map(|it| format!("{it}={}", read_peer_url(it))));
+    for member in members {
+        cluster.wipe_data_dir(member);
+        let options = [
+            format!("--name={member}"),
+            format!("--data-dir={}", cluster.get_process(member).get_data_dir().display()),
+            format!("--initial-cluster={}", peers.join(",")),
+            format!("--initial-advertise-peer-urls={}", read_peer_url(member)),
+        ];
+        let command = ["snapshot", "restore", snapshot, "--initial-cluster-token=restored"];
+        run_program("etcdctl", &[command, options.each_ref().map(String::as_str)].concat());
+    }
+}
+
+#[test]
+fn members_that_were_restored_as_separate_clusters_are_refused() {
+    const MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
+    let (cluster, snapshot) = start_with_snapshot();
+    let client = cluster.connect_etcd();
+    wait_until("the client is connected", || Disk::block_on(client.get_revision()));
+    let command_lines = MEMBERS.map(|member| cluster.read_command_line(member));
+    cluster.kill(&MEMBERS);
+    // The default options give all three clusters the same id.
+    for member in MEMBERS {
+        cluster.wipe_data_dir(member);
+        let option = format!("--data-dir={}", cluster.get_process(member).get_data_dir().display());
+        run_program("etcdctl", &["snapshot", "restore", &snapshot, &option]);
+    }
+    let processes = command_lines.map(|it| EtcdProcess::start(&it, "--pre-vote"));
+    let read_values =
+        || MEMBERS.map(|it| cluster.run_etcdctl(it, &["get", "/mirrorvol/cluster", "--hex"]));
+    let original_values = read_values();
+    let error = Disk::block_on(client.get_revision()).expect_err("a split etcd was used");
+    assert_contains(&error.to_string(), "etcd is unavailable");
+    wait_until("the rebuild names the cause", || {
+        let error = cluster.run_failing(&REBUILD_RESTORED);
+        if error.contains("separate etcd cluster") { Ok(()) } else { Err(error) }
+    });
+    assert_eq!(read_values(), original_values);
+
+    drop(processes);
+    restore_as_cluster(&cluster, &snapshot, &MEMBERS);
+    cluster.start_processes(&MEMBERS);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    cluster.wait_for_state("first", VolumeState::Healthy);
+}
+
+#[test]
+fn one_member_in_a_separate_cluster_is_ignored_and_reported() {
+    let (cluster, snapshot) = start_with_snapshot();
+    cluster.kill(&["etcd-0"]);
+    restore_as_cluster(&cluster, &snapshot, &["etcd-0"]);
+    cluster.start_processes(&["etcd-0"]);
+    cluster.run_etcdctl("etcd-0", &["get", "/mirrorvol/format"]);
+    let entry = TestEntry { name: "later".parse().unwrap() };
+    wait_until("the entry is stored", || {
+        Disk::block_on(cluster.connect_etcd().create_entry(&entry))
+    });
+    // Each client starts with a random member.
+    for client in (0..30).map(|_| cluster.connect_etcd()) {
+        let read_entry = || Disk::block_on(client.get_entry::<TestEntry>(&entry.name));
+        assert!(wait_until("etcd answers", read_entry).is_some(), "a committed entry is missing");
+    }
+    cluster.wait_for_cluster("names the member", |status| {
+        status.warnings.iter().any(|warning| warning.contains("separate etcd cluster"))
+    });
+    cluster.create_volume("second", MIB);
+}
+
+#[test]
+fn format_is_stored_again_after_a_loss_of_etcd() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("first", MIB);
+    let command_line = cluster.read_command_line("etcd-0");
+    cluster.kill(&["etcd-0"]);
+    cluster.wipe_data_dir("etcd-0");
+    // `local start` would store the format itself.
+    let _etcd = EtcdProcess::start(&command_line, "--pre-vote");
+    wait_until("etcd holds the format", || {
+        let text =
+            cluster.run_etcdctl("etcd-0", &["get", "/mirrorvol/format", "--print-value-only"]);
+        if text.trim() == ETCD_FORMAT.to_string() { Ok(()) } else { Err(text) }
+    });
+}
+
+#[test]
+fn daemon_replaces_the_restored_registration_of_its_predecessor() {
+    let cluster = TestCluster::start(Topology::default());
+    let (client, name) = (cluster.connect_etcd(), "gateway-0".parse().unwrap());
+    let read_incarnation = || {
+        let stored = wait_until("the gateway is registered", || {
+            Disk::block_on(client.get_entry::<GatewayRegistration>(&name)).ok().flatten().ok_or(())
+        });
+        stored.value.incarnation
+    };
+    // This lease outlasts the test, so the registration in the snapshot never expires.
+    let grant = cluster.run_etcdctl("etcd-0", &["lease", "grant", "3600"]);
+    let lease_id = grant.split_whitespace().nth(1).unwrap();
+    wait_until("the dead gateway's registration has that lease", || {
+        cluster.start_processes(&["gateway-0"]);
+        read_incarnation();
+        cluster.kill(&["gateway-0"]);
+        let key = "/mirrorvol/entries/live-gateways/gateway-0";
+        cluster.try_etcdctl("etcd-0", &["put", key, "--ignore-value", "--lease", lease_id])
+    });
+    let (predecessor, snapshot) = (read_incarnation(), cluster.get_scratch_path("snapshot.db"));
+    cluster.run_etcdctl("etcd-0", &["snapshot", "save", &snapshot]);
+    let check_replacement = || (read_incarnation() != predecessor).then_some(()).ok_or(());
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("the restarted gateway is registered", check_replacement);
+
+    cluster.kill(&["etcd-0"]);
+    restore_as_cluster(&cluster, &snapshot, &["etcd-0"]);
+    cluster.start_processes(&["etcd-0"]);
+    wait_until("the gateway replaces the restored registration", check_replacement);
 }

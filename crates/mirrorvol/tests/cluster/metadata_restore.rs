@@ -151,28 +151,6 @@ fn every_node_remembers_a_generation_with_an_urgent_replacement() {
     });
 }
 
-/// Without the member options, each restored member is a cluster of its own.
-#[test]
-fn rebuild_refuses_endpoints_of_separate_etcd_clusters() {
-    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
-    let (snapshot, members) =
-        (cluster.get_scratch_path("snapshot.db"), ["etcd-0", "etcd-1", "etcd-2"]);
-    cluster.run_etcdctl("etcd-0", &["snapshot", "save", &snapshot]);
-    cluster.kill(&DAEMONS);
-    cluster.kill(&members);
-    for member in members {
-        cluster.wipe_data_dir(member);
-        let option = format!("--data-dir={}", cluster.get_process(member).get_data_dir().display());
-        run_program("etcdctl", &["snapshot", "restore", &snapshot, &option]);
-    }
-    cluster.start_processes(&members);
-    cluster.start_processes(&["controller"]);
-    wait_until("the rebuild names the separate clusters", || {
-        let error = cluster.run_failing(&REBUILD);
-        if error.contains("separate etcd clusters") { Ok(()) } else { Err(error) }
-    });
-}
-
 #[test]
 fn restored_snapshot_is_detected_although_its_revision_is_higher() {
     let cluster = TestCluster::start_with_volume(&[]);

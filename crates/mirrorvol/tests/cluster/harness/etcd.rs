@@ -104,7 +104,7 @@ impl TestCluster {
         wait_until(&format!("etcdctl {command:?} succeeds"), || self.try_etcdctl(member, command))
     }
 
-    fn try_etcdctl(&self, member: &str, command: &[&str]) -> Result<String, Output> {
+    pub fn try_etcdctl(&self, member: &str, command: &[&str]) -> Result<String, Output> {
         let endpoint = format!("https://{}", self.read_manifest_field(member, "address"));
         let output = Command::new("etcdctl")
             .current_dir(self.get_credentials_dir("operator/admin"))
