@@ -13,8 +13,8 @@ use mirrorvol_core::{
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
-    Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, NodeRecord,
-    NodeRegistration, SnapshotSocket, StoreUpdate, Stored, Version,
+    Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, MaintenanceQueue,
+    NodeRecord, NodeRegistration, SnapshotSocket, StoreUpdate, Stored, Version,
 };
 use mirrorvol_policy::{
     resync_meter::ResyncMeter,
@@ -50,6 +50,7 @@ pub struct WatchedState {
     lost_record: Option<VolumeRecord>,
     node_records: HashMap<Name, NodeRecord>,
     node_registrations: HashMap<Name, NodeRegistration>,
+    maintenance_queue: MaintenanceQueue,
 }
 
 #[derive(Clone, Copy)]
@@ -150,6 +151,7 @@ pub async fn follow_metadata(context: Arc<Context>) {
         context.watcher.edit_state(|state| {
             for update in updates.drain(..) {
                 state.apply_update::<VolumeRecord>(&update, now);
+                state.apply_update::<MaintenanceQueue>(&update, now);
                 state.apply_update::<NodeRecord>(&update, now);
                 state.apply_update::<NodeRegistration>(&update, now);
                 state.apply_update::<GatewayRegistration>(&update, now);
@@ -205,7 +207,7 @@ impl WatchedState {
         removed_names.into_iter().for_each(|name| T::store_entry(self, name, None, now));
     }
 
-    /// Derives a node's view from its record and its registration.
+    /// Derives a node's view from its record, its registration and its rack's maintenance request.
     fn update_node(&mut self, name: Name, now: Duration) {
         let record = self.node_records.get(&name);
         let live = self.node_registrations.get(&name);
@@ -224,6 +226,10 @@ impl WatchedState {
             is_in_maintenance: record.is_some_and(|record| record.is_in_maintenance),
             is_removed: record.is_some_and(|record| record.is_removed),
         };
+        // A target that is a node's name does not refer to the rack of that name.
+        node.is_in_maintenance |= !node.is_removed
+            && self.maintenance_queue.has_request(&node.rack)
+            && !self.node_records.contains_key(&node.rack);
         if node.get_live_process().is_none() {
             node.down_since = previous.and_then(|previous| previous.down_since).or(Some(now));
         } else if previous.as_ref().and_then(NodeView::get_live_process) != node.get_live_process()
@@ -323,6 +329,19 @@ impl WatchedEntry for NodeRegistration {
     ) {
         replace_value(&mut state.node_registrations, &name, entry.map(|entry| entry.value));
         state.update_node(name, now);
+    }
+}
+
+impl WatchedEntry for MaintenanceQueue {
+    fn list_names(state: &WatchedState) -> HashSet<Name> {
+        HashSet::from([state.maintenance_queue.get_name().clone()])
+    }
+
+    fn store_entry(state: &mut WatchedState, _: Name, entry: Option<Stored<Self>>, now: Duration) {
+        state.maintenance_queue = entry.map(|entry| entry.value).unwrap_or_default();
+        for name in Vec::from_iter(state.view.nodes.keys().cloned()) {
+            state.update_node(name, now);
+        }
     }
 }
 

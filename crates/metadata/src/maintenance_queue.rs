@@ -29,6 +29,23 @@ impl MaintenanceQueue {
         self.requests.contains_key(target)
     }
 
+    /// Adds to each request the nodes that have joined its rack since it was opened.
+    pub fn extend_requests(&mut self, find_nodes: impl Fn(&Name) -> BTreeSet<Name>) {
+        for target in Vec::from_iter(self.requests.keys().cloned()) {
+            self.add_nodes(&target, &find_nodes(&target));
+        }
+    }
+
+    /// A node that is in the queue keeps its order, and so does a request that is open.
+    fn add_nodes(&mut self, target: &Name, nodes: &BTreeSet<Name>) {
+        let request = self.requests.entry(target.clone()).or_default();
+        let last_index = self.nodes.iter().rposition(|node| request.contains(node));
+        let index = last_index.map_or(self.nodes.len(), |index| index + 1);
+        let new_nodes = Vec::from_iter(nodes.iter().filter(|it| !self.nodes.contains(it)).cloned());
+        self.nodes.splice(index..index, new_nodes);
+        request.extend(nodes.iter().cloned());
+    }
+
     /// Returns the targets, other than `target`, whose requests cover one of `nodes`.
     pub fn list_other_requests(&self, target: &Name, nodes: &BTreeSet<Name>) -> Vec<Name> {
         let others = self.requests.iter().filter(|it| it.0 != target && !it.1.is_disjoint(nodes));
@@ -73,16 +90,16 @@ impl Client {
         Ok(stored.map(|stored| stored.value).unwrap_or_default())
     }
 
-    /// Opens the request for `target`. A node that is in the queue keeps its index.
+    /// Opens the request for `target`. `find_nodes` returns the present nodes of any target.
     pub async fn join_maintenance_queue(
         &self,
         target: &Name,
         nodes: &BTreeSet<Name>,
+        find_nodes: impl Fn(&Name) -> BTreeSet<Name>,
     ) -> Result<MaintenanceQueue, Error> {
         self.update_maintenance_queue(|queue| {
-            let new_nodes: Vec<_> = nodes.iter().filter(|it| !queue.nodes.contains(it)).collect();
-            queue.nodes.extend(new_nodes.into_iter().cloned());
-            queue.requests.entry(target.clone()).or_default().extend(nodes.iter().cloned());
+            queue.extend_requests(&find_nodes);
+            queue.add_nodes(target, nodes);
         })
         .await
     }
@@ -97,18 +114,6 @@ impl Client {
             let released_nodes = queue.list_released_nodes(target, nodes);
             queue.nodes.retain(|node| !released_nodes.contains(node));
             queue.requests.remove(target);
-        })
-        .await
-    }
-
-    /// Removes `node` from the queue and from every request.
-    pub async fn remove_from_maintenance(&self, node: &Name) -> Result<MaintenanceQueue, Error> {
-        self.update_maintenance_queue(|queue| {
-            queue.nodes.retain(|other| other != node);
-            queue.requests.retain(|_, nodes| {
-                nodes.remove(node);
-                !nodes.is_empty()
-            });
         })
         .await
     }

@@ -23,7 +23,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    nodes::{PROBE_TIMEOUT, find_nodes, update_node},
+    nodes::{PROBE_TIMEOUT, find_nodes, list_target_nodes, update_node},
 };
 use crate::{
     context::Context,
@@ -42,21 +42,27 @@ async fn check_stop_safety(
     State(context): State<Arc<Context>>,
     Path(target): Path<Name>,
 ) -> Reply<StopSafety> {
-    let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
-    let queue = context.metadata.read_maintenance_queue().await?;
+    find_nodes(&context.watcher.read_state().view, &target)?;
+    assess_stop(&context, &target).await
+}
+
+async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
+    let nodes = list_target_nodes(&context.watcher.read_state().view, target)?;
+    let mut queue = context.metadata.read_maintenance_queue().await?;
     // A node that has left the queue may have stopped or restarted, so the queries follow that read.
     context.synchronize_view().await?;
     let (incarnations, etcd_health) =
-        tokio::join!(query_substitutes(&context, &nodes), context.metadata.read_etcd_health());
+        tokio::join!(query_substitutes(context, &nodes), context.metadata.read_etcd_health());
     context.refresh_view().await?;
     let view = &context.watcher.read_state().view;
-    let nodes = find_nodes(view, &target)?;
+    let nodes = list_target_nodes(view, target)?;
+    queue.extend_requests(|target| view.find_target_nodes(target));
     let is_silent = |node: &Name| {
         incarnations.get(node) != view.find_live_process(node).map(|process| &process.incarnation)
     };
     let substitutes = maintenance::list_substitute_nodes(view, &nodes);
     let silent_nodes = substitutes.into_keys().filter(is_silent).collect();
-    let other_requests = queue.list_other_requests(&target, &nodes);
+    let other_requests = queue.list_other_requests(target, &nodes);
     let earlier_requests =
         queue.list_earlier_requests(&nodes, |node| view.find_live_process(node).is_some());
     let safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
@@ -85,24 +91,31 @@ async fn set_maintenance(
     Path(target): Path<Name>,
     Json(SetEnabled { is_enabled }): Json<SetEnabled>,
 ) -> Reply<StopSafety> {
-    let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
     // A flagged node that is not in the queue blocks every request, so the queue is joined first
     // and left last.
     if is_enabled {
-        context.metadata.join_maintenance_queue(&target, &nodes).await?;
+        let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
+        let list_nodes = |it: &Name| context.watcher.read_state().view.find_target_nodes(it);
+        context.metadata.join_maintenance_queue(&target, &nodes, list_nodes).await?;
         set_flags(&context, &nodes, true, "maintenance started").await?;
     } else {
-        end_maintenance(&context, &target, &nodes).await?;
+        end_maintenance(&context, &target).await?;
     }
-    check_stop_safety(State(context), Path(target)).await
+    assess_stop(&context, &target).await
 }
 
-async fn end_maintenance(
-    context: &Context,
-    target: &Name,
-    nodes: &BTreeSet<Name>,
-) -> Result<(), Failure> {
-    let queue = context.metadata.read_maintenance_queue().await?;
+async fn end_maintenance(context: &Context, target: &Name) -> Result<(), Failure> {
+    let mut queue = context.metadata.read_maintenance_queue().await?;
+    let nodes = &{
+        let view = &context.watcher.read_state().view;
+        queue.extend_requests(|target| view.find_target_nodes(target));
+        // A rack's request outlasts the removal of all its nodes.
+        if queue.has_request(target) {
+            list_target_nodes(view, target)?
+        } else {
+            find_nodes(view, target)?
+        }
+    };
     let other_requests = queue.list_other_requests(target, nodes);
     if !queue.has_request(target) && !other_requests.is_empty() {
         let message = format!(

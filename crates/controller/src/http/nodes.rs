@@ -129,7 +129,8 @@ async fn remove_node(
         (record.is_removed, record.is_draining, record.is_in_maintenance) = (true, false, false);
     };
     update_node(&context, &name, "removed", remove).await?;
-    context.metadata.remove_from_maintenance(&name).await?;
+    // A request for its rack stays open, and covers the new node.
+    context.metadata.leave_maintenance_queue(&name, &BTreeSet::from([name.clone()])).await?;
     // The elected controller unassigns it.
     let is_assigned = |record: &VolumeRecord| {
         record.find_assignment(&name).is_some() && !is_marked_outdated(record)
@@ -179,11 +180,16 @@ async fn remove_former_disk(
 }
 
 /// Fails while `view` may lack volumes, because their nodes would appear to hold no replica.
-pub fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
-    if let Some(reason) = &view.outdated_reason {
-        return Err(Failure::new(ErrorCode::Conflict, reason));
+pub fn list_target_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
+    match &view.outdated_reason {
+        Some(reason) => Err(Failure::new(ErrorCode::Conflict, reason)),
+        None => Ok(view.find_target_nodes(target)),
     }
-    let nodes = view.find_target_nodes(target);
+}
+
+/// Like `list_target_nodes`, and fails if `target` has no node.
+pub fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
+    let nodes = list_target_nodes(view, target)?;
     if nodes.is_empty() {
         let message = format!("there is no node or rack {target}; see `mirrorvol node list`");
         return Err(Failure::new(ErrorCode::NotFound, message));

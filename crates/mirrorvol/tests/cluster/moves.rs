@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_api::NodeStatus;
+use mirrorvol_api::{NodeState, NodeStatus};
 
 use crate::{
     fleet::{SLOW_RESYNC, VOLUME, list_nodes},
@@ -245,4 +245,55 @@ fn drain_under_reconnecting_client(connection_duration: Duration) {
         (!nodes.contains(drained_node)).then_some(()).ok_or(nodes)
     });
     cluster.verify_volume();
+}
+
+#[test]
+fn rack_stays_in_maintenance_after_a_disk_replacement() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_filled_volume(MIB);
+    cluster.run(&["node", "maintenance", "start", "rack-0", "--wait"]);
+    cluster.stop(&["node-0-0"]);
+    cluster.run(&["node", "remove", "node-0-0", "--yes"]);
+    cluster.wipe_data_dir("node-0-0");
+    cluster.start_processes(&["node-0-0"]);
+    assert_joins_maintenance(&cluster, "node-0-0", "rack-0");
+    cluster.assert_refused(&["node", "maintenance", "check", "rack-1"], "too few replicas");
+
+    cluster.run(&["node", "maintenance", "end", "rack-0"]);
+    cluster.run(&["node", "maintenance", "start", "rack-1", "--wait"]);
+    cluster.stop(&["node-1-0"]);
+    cluster.run(&["node", "remove", "node-1-0", "--yes"]);
+    cluster.run(&["node", "maintenance", "end", "rack-1"]);
+    cluster.assert_refused(&["node", "maintenance", "end", "rack-1"], "no node or rack");
+}
+
+#[test]
+fn maintenance_of_a_rack_covers_a_node_that_joins_it_later() {
+    let cluster = TestCluster::start(TWO_PER_RACK);
+    wait_until("all nodes are listed", || {
+        (query_nodes(&cluster).len() == 6).then_some(()).ok_or(())
+    });
+    cluster.run(&["node", "maintenance", "start", "rack-0", "--wait"]);
+    cluster.stop(&["node-2-1"]);
+    cluster.edit_config("node-2-1", |config| drop(config.insert("rack".into(), "rack-0".into())));
+    cluster.start_processes(&["node-2-1"]);
+    assert_joins_maintenance(&cluster, "node-2-1", "rack-0");
+    cluster.assert_refused(&["node", "maintenance", "end", "node-2-1"], "started for rack-0");
+    cluster.run(&["node", "maintenance", "end", "rack-0"]);
+    assert!(query_nodes(&cluster).iter().all(|node| !node.is_in_maintenance));
+}
+
+#[track_caller]
+fn assert_joins_maintenance(cluster: &TestCluster, node: &str, rack: &str) {
+    let status = wait_until(&format!("{node} runs in {rack}"), || {
+        let has_joined = |it: &NodeStatus| {
+            (it.name.as_str(), it.rack.as_str(), it.state) == (node, rack, NodeState::Up)
+        };
+        query_nodes(cluster).into_iter().find(has_joined).ok_or(())
+    });
+    assert!(status.is_in_maintenance, "the maintenance of {rack} does not cover {node}");
+}
+
+fn query_nodes(cluster: &TestCluster) -> Vec<NodeStatus> {
+    wait_until("the nodes are listed", || cluster.query_json(&["node", "list"]))
 }
