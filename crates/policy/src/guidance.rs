@@ -88,7 +88,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
         VolumeState::ReadOnly => "Add a node in another rack. It then gets a new replica.",
         VolumeState::Degraded if needs_node => {
             "No other node can take a replica. Add a node with enough free space, or free some on \
-             a node in the rack that needs one."
+             a node in the rack that needs one. A node in maintenance takes none until that is ended."
         }
         _ => return,
     };
