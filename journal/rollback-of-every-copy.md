@@ -20,7 +20,7 @@ Only a changed premise escapes this:
 | Store each acknowledged position in etcd first | Detects it, unless etcd reverts too. I/O then stops without etcd's quorum, which breaks another promise |
 | Store it on the gateway's host | Built; see below |
 | Sync that file before each acknowledgement | It would also cover the last second before a power loss of the host, if that disk is honest. But a slow or hung system disk would stop every volume of the host. Not kept |
-| Make a proof wait for the former gateway | It would cover a client that moves. But gateways accept no connections from other daemons, and a volume whose host died in a power loss would need an operator. Not built |
+| Make a proof wait for the former gateway | It would cover a client that moves while that gateway is down: an inexact proof would wait until it has published its floors. A volume whose host died in a power loss would need an operator. Possible, and not attempted for lack of time |
 | Under `majority`, make flushes wait for every member | Three disks have to revert instead of two. A guest that flushes then has the quorum `all`, which it can already choose, and nothing changes for `all`. Not built |
 | Refuse I/O after every power loss | The operator has no evidence either, and would confirm both runs |
 

@@ -134,6 +134,9 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     rebuilt.floor =
         Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
     let has_given_up_writes = may_give_up_writes(input, head);
+    if has_given_up_writes {
+        rebuilt.min_floor_epoch = Some(rebuilt.epoch);
+    }
     // An owner that was committing `head` knows only its parent.
     let parent_id = head.find_unreplaced_parent().map(|parent| parent.entry.id);
     let is_complete = !has_given_up_writes || has_running_quorum(input, head.entry);

@@ -308,6 +308,9 @@ pub struct VolumeRecord {
     /// that are `FloorVerdict::Obsolete`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub saved_floors: Vec<Position>,
+    /// A rebuild has given up writes of lower epochs, and so their saved floors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_floor_epoch: Option<Epoch>,
     /// An etcd term in which this record was known not to come from a restored copy.
     #[serde(default)]
     pub confirmed_term: Term,
@@ -382,6 +385,7 @@ impl VolumeRecord {
             last_forced_epoch: Epoch::ZERO,
             floor: Floor::default(),
             saved_floors: Vec::new(),
+            min_floor_epoch: None,
             confirmed_term: Term::default(),
             min_takeover_position: None,
             successor_sequences: BTreeMap::new(),

@@ -22,7 +22,7 @@ pub enum FloorVerdict {
 /// `ancestry` ends with the head of `record`, or with a generation that a promotion would continue.
 pub fn classify_floor(record: &VolumeRecord, ancestry: &Lineage, floor: Position) -> FloorVerdict {
     let entry = (ancestry.find_since_promotion(floor.generation))
-        .filter(|entry| entry.epoch >= record.attachments.last_rebuild_epoch);
+        .filter(|entry| Some(entry.epoch) >= record.min_floor_epoch);
     match entry.map(|entry| ancestry.find_takeover(entry)) {
         Some(None) => FloorVerdict::Required,
         Some(Some(takeover)) if takeover.start_sequence < floor.sequence => FloorVerdict::Lost,
@@ -31,6 +31,13 @@ pub fn classify_floor(record: &VolumeRecord, ancestry: &Lineage, floor: Position
 }
 
 impl VolumeRecord {
+    /// Returns whether a takeover has yet to reach `floor`, which was given to `add_saved_floor`.
+    /// Until then its gateway keeps it, since etcd may lose the record.
+    pub fn is_floor_pending(&self, floor: Position) -> bool {
+        self.saved_floors.iter().any(|it| it.generation == floor.generation)
+            || (self.get_head_id() == floor.generation && !self.is_sealed())
+    }
+
     /// Adds `floor` to `saved_floors`, unless the record implies it. Returns whether it did.
     pub fn add_saved_floor(&mut self, floor: Position) -> bool {
         let head_start = (self.head.as_ref())

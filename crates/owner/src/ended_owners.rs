@@ -1,14 +1,16 @@
 //! Releases the records that name an ended owner of this process, and publishes the saved floors.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use mirrorvol_core::{
+    continuity::Continuity,
     ended_owner::build_release,
     id::Name,
+    lineage::Position,
     record::{Availability, Owner, SwapOutcome, VolumeRecord},
 };
 use tokio::task::JoinSet;
@@ -16,6 +18,8 @@ use tokio::task::JoinSet;
 use crate::OwnerProcess;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Published floors are checked at this multiple of `CHECK_INTERVAL`.
+const FLOOR_CHECK_MULTIPLE: u64 = 60;
 const MAX_CONCURRENT_CHECKS: usize = 64;
 
 #[derive(Default)]
@@ -24,6 +28,8 @@ pub struct EndedOwners {
     volumes: BTreeSet<Name>,
     /// Those of `volumes` whose record is due to be read.
     unchecked_volumes: BTreeSet<Name>,
+    /// The saved floors that are pending in their records, each with etcd's continuity at that time.
+    published_floors: BTreeMap<Name, (Position, Continuity)>,
 }
 
 impl EndedOwners {
@@ -49,11 +55,11 @@ impl OwnerProcess {
         }
     }
 
-    /// Never returns. It reads a record only after its owner has ended without a release, and after
-    /// etcd has started another term.
+    /// Never returns. It reads a record only after its owner has ended without a release, after
+    /// etcd has started another term, and while a published floor is pending.
     pub async fn release_ended_owners(self: Arc<Self>) {
         let mut checked_continuity = None;
-        loop {
+        for check_count in 1u64.. {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let continuity = self.metadata.get_continuity();
             let is_changed = std::mem::replace(&mut checked_continuity, continuity) != continuity;
@@ -65,6 +71,9 @@ impl OwnerProcess {
                 let mut volumes = std::mem::take(&mut ended_owners.unchecked_volumes);
                 if is_changed {
                     volumes.extend(ended_owners.volumes.iter().cloned());
+                }
+                if check_count.is_multiple_of(FLOOR_CHECK_MULTIPLE) {
+                    volumes.extend(ended_owners.published_floors.keys().cloned());
                 }
                 volumes
             };
@@ -91,7 +100,9 @@ impl OwnerProcess {
     /// Returns `false` if the record of `volume` may still name an ended owner, or lack its floor.
     async fn try_update_record(&self, volume: &Name) -> bool {
         let Ok(stored) = self.metadata.read_record(volume).await else { return false };
-        let Some(stored) = stored else { return true };
+        let continuity = self.metadata.get_continuity();
+        let published = self.ended_owners.lock().published_floors.remove(volume);
+        let Some(stored) = stored else { return continuity.is_some() };
         let (previous, id) = (&stored.record, stored.record.volume.id);
         // A running owner checks the floor itself, and `record_close` follows its end.
         let floor = (self.saved_floors.as_ref().and_then(|floors| floors.find_floor(id)))
@@ -103,7 +114,9 @@ impl OwnerProcess {
         let is_release = release.is_some();
         let mut record = release
             .unwrap_or_else(|| VolumeRecord { version: previous.version + 1, ..previous.clone() });
-        let has_new_floor = floor.is_some_and(|floor| record.add_saved_floor(floor));
+        let is_published = published.is_some() && published == floor.zip(continuity);
+        let has_new_floor =
+            !is_published && floor.is_some_and(|floor| record.add_saved_floor(floor));
         if is_release || has_new_floor {
             let outcome = self.metadata.replace_record(stored.revision, previous, &record).await;
             if !matches!(outcome, SwapOutcome::Written { .. }) {
@@ -111,7 +124,13 @@ impl OwnerProcess {
             }
             tracing::info!(%volume, is_release, has_new_floor, "recorded the end of an owner");
         }
-        if let Some((floors, floor)) = self.saved_floors.as_ref().zip(floor) {
+        let Some((floors, floor)) = self.saved_floors.as_ref().zip(floor) else { return true };
+        let Some(continuity) = continuity else { return false };
+        if record.is_floor_pending(floor) {
+            let mut ended_owners = self.ended_owners.lock();
+            ended_owners.volumes.insert(volume.clone());
+            ended_owners.published_floors.insert(volume.clone(), (floor, continuity));
+        } else {
             floors.remove_floor(id, floor);
         }
         true

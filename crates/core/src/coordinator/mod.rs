@@ -122,7 +122,7 @@ impl Coordinator {
     }
 
     /// Makes the takeover require `position`, which `get_acked_position` returned to an earlier owner,
-    /// unless the head does not descend from it, or a promotion or a rebuild has followed it.
+    /// unless it is `FloorVerdict::Obsolete`.
     pub fn set_saved_floor(&mut self, position: Option<Position>) {
         self.takeover.set_saved_floor(position);
     }

@@ -71,7 +71,7 @@ impl Takeover {
         self.saved_floor = position;
     }
 
-    /// Returns a saved floor that the head's history lacks. Only a promotion or a rebuild gives it up.
+    /// Returns a saved floor that the head's history lacks. Only an operator gives it up.
     pub fn find_lost_floor(&self) -> Option<Position> {
         self.floor_verdicts.iter().find(|it| it.1 == FloorVerdict::Lost).map(|it| it.0)
     }

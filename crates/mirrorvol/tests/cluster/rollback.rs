@@ -118,6 +118,21 @@ fn floor_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback(
     assert_promotion_ends_refusal(&cluster);
 }
 
+#[test]
+fn saved_floor_outlasts_a_loss_of_etcd_and_a_rebuild() {
+    let cluster = start_with_rollback_of_every_disk(false);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Unavailable);
+    // A rebuild can fence the former client, which is this process, and that refusal would come first.
+    cluster.forget_clients(VOLUME);
+    replace_etcd(&cluster, None);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.wait_for_status_text("that a gateway acknowledged in an earlier generation");
+    cluster.assert_unavailable();
+}
+
 /// Starts the stopped `node` on an empty disk, gives up its former one, and commits a generation without
 /// it. The node is then stopped, and has its former disk again.
 fn continue_without_disk(cluster: &TestCluster, node: &str, expected: &[u8]) {
