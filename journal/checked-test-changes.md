@@ -60,7 +60,7 @@ Nobody else has checked its own restorations.
 
 ### Undone
 
-These could hide a product fault. Their seeds fail again, and one of each is an expected failure in `open_seeds.rs`.
+These could hide a product fault. Their seeds fail again, and each cause that is still open has a scripted expected failure.
 
 | change | what it could hide |
 | --- | --- |

@@ -112,8 +112,8 @@ impl<S: Store> Cluster<S> {
         self.hosts.iter().filter(move |host| host.volume == volume).filter_map(|it| it.saved_floor)
     }
 
-    pub fn get_saved_floor(&self, host: HostIndex) -> Option<Position> {
-        self.hosts[host].saved_floor
+    pub fn take_saved_floor(&mut self, host: HostIndex) -> Option<Position> {
+        self.hosts[host].saved_floor.take()
     }
 
     pub fn is_releasing(&self, host: HostIndex) -> bool {

@@ -9,6 +9,8 @@ use mirrorvol_core::{
     record::{Owner, OwnerKind, VolumeRecord},
 };
 
+use mirrorvol_policy::assessment::is_marked_outdated;
+
 use super::Simulation;
 use crate::{
     cluster::{Notification, Process},
@@ -63,6 +65,23 @@ impl Simulation {
                 }),
             _ => Ok(()),
         }
+    }
+
+    /// Has each gateway without an owner add its saved floor to the record.
+    pub fn publish_saved_floors(&mut self, volume: VolumeIndex) -> CheckResult {
+        for host in self.cluster.list_hosts(volume, OwnerKind::Gateway) {
+            if self.cluster.get_coordinator(host).is_none()
+                && self.reaches_metadata(Process::Host(host))
+                && !self.cluster.is_marked_outdated
+                && !self.cluster.is_metadata_full
+                && !is_marked_outdated(self.cluster.get_record(volume))
+                && let Some(floor) = self.cluster.take_saved_floor(host)
+                && self.cluster.get_record(volume).clone().add_saved_floor(floor)
+            {
+                self.update_record(volume, "publish floor", |it| _ = it.add_saved_floor(floor))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn update_record(

@@ -41,6 +41,7 @@ impl Run {
 
     pub(super) fn run_controller(&mut self, volume: VolumeIndex) -> CheckResult {
         self.simulation.release_ended_owner(volume)?;
+        self.simulation.publish_saved_floors(volume)?;
         let host = self.get_controller(volume);
         let view = self.registry.read_view(&self.simulation);
         if !self.simulation.reaches_metadata(Process::Host(host)) || view.outdated_reason.is_some()

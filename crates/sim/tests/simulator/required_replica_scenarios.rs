@@ -79,3 +79,17 @@ fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
     let availability = &script.get_record().report.availability;
     assert!(script.are_in_sync(&[A, B, C]), "after the wipe of A, the volume is {availability:?}");
 }
+
+/// Known issue: C's former disk may have the block that the snapshot needs.
+#[test]
+#[should_panic(expected = "the write waits for the former disk")]
+fn final_write_needs_no_former_disk() {
+    let mut script = Script::start_with_snapshot();
+    script.corrupt_copies(&[A, B, C].map(|node| (node, 1)), Corruption::DataBit);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    let id = script.submit_write(1);
+    assert!(script.wait_for_acknowledgement(id), "the write waits for the former disk");
+}

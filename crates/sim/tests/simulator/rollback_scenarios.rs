@@ -542,7 +542,7 @@ fn reset_explains_no_missing_floor_above_the_lost_writes() {
 
 /// Has the effect of a restart of `gateway`, to which no client connects.
 fn publish_saved_floor(script: &mut Script, gateway: HostIndex) {
-    let floor = script.simulation.cluster.get_saved_floor(gateway).unwrap();
+    let floor = script.simulation.cluster.take_saved_floor(gateway).unwrap();
     script.update_record(|record| assert!(record.add_saved_floor(floor)));
 }
 
