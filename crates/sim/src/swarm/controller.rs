@@ -41,7 +41,10 @@ impl Run {
 
     pub(super) fn run_controller(&mut self, volume: VolumeIndex) -> CheckResult {
         self.simulation.release_ended_owner(volume)?;
-        self.simulation.publish_saved_floors(volume)?;
+        // In the other runs, the proofs depend on the replicas' evidence alone.
+        if self.profile.disruption_count.is_multiple_of(4) {
+            self.simulation.publish_saved_floors(volume)?;
+        }
         let host = self.get_controller(volume);
         let view = self.registry.read_view(&self.simulation);
         if !self.simulation.reaches_metadata(Process::Host(host)) || view.outdated_reason.is_some()

@@ -532,7 +532,7 @@ fn gateway_refuses_the_rollback_after_another_owner_has_written() {
 #[test]
 fn reset_explains_no_missing_floor_above_the_lost_writes() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
-    let lost_floor = script.simulation.cluster.get_saved_floor(script.host).unwrap();
+    let lost_floor = script.simulation.cluster.take_saved_floor(script.host).unwrap();
     script.attach_writer();
     (0..3).for_each(|_| _ = script.write_block(BLOCKS[1]));
     let oracle = script.simulation.cluster.get_oracle(0);
