@@ -100,6 +100,7 @@ impl<'a> Assessment<'a> {
             || self.record.is_importing
             || self.has_lost_blocks()
             || self.record.iter_unreadable_snapshots().next().is_some()
+            || self.record.snapshots.is_pool_unreadable
             || !self.record.discarded_writes.is_empty()
             || self.has_quarantined_replica()
             || self.lacks_rack_diversity(view)

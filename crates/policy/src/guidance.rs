@@ -81,6 +81,9 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     }
     explain_unreadable_snapshots(assessment, status);
     explain_waiting_writes(assessment, status);
+    if record.snapshots.is_pool_unreadable {
+        explain_unreadable_pool(status);
+    }
     status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.assignments.len() < REPLICA_COUNT
         || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
@@ -305,6 +308,17 @@ fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
              or give it up with `mirrorvol node remove {node} --former-disk`."
         )
     }));
+}
+
+fn explain_unreadable_pool(status: &mut VolumeStatus) {
+    let (reason, volume) = (status.reason.take().unwrap_or_default(), &status.name);
+    status.reason =
+        Some(format!("{reason}; writes wait, because the snapshots' free blocks are unreadable"));
+    status.options.push(format!(
+        "Those writes cannot save their old blocks. Start the volume's absent nodes and run \
+         `mirrorvol volume scrub {volume}`, or remove every snapshot with `mirrorvol snapshot \
+         delete {volume}@SNAPSHOT`."
+    ));
 }
 
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
@@ -679,6 +693,14 @@ mod tests {
             "{options}"
         );
         assert!(!options.contains("without a copy"), "{options}");
+    }
+
+    #[test]
+    fn unreadable_pool_is_explained_while_all_replicas_are_in_sync() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.edit_record().snapshots.is_pool_unreadable = true;
+        let options = join_options(&fleet);
+        assert!(options.contains("cannot save their old blocks"), "{options}");
     }
 
     #[test]

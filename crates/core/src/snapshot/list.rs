@@ -65,6 +65,9 @@ pub struct SnapshotList {
     /// map page, and another assigned replica may.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocking_snapshots: Vec<SnapshotId>,
+    /// Writes wait to save a block, because each searched block of the pool is used or unreadable.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pool_unreadable: bool,
     /// An owner has yet to update `lost_ranges`.
     #[serde(default)]
     pub is_loss_scan_pending: bool,

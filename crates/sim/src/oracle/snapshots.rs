@@ -30,7 +30,6 @@ const DIRECTORY_ENTRY_BYTES: usize = 11;
 
 /// One page of a map describes this many blocks.
 const PAGE_BLOCKS: u64 = 1024;
-const LOST_ENTRY: u32 = 2;
 
 /// A generation that the record has named.
 #[derive(Clone, Debug, Hash)]
@@ -85,8 +84,6 @@ pub(super) struct SnapshotModel {
     /// The blocks of the snapshot area that some write has filled.
     written_blocks: BTreeSet<u64>,
     pool_blocks: BTreeMap<u64, PoolBlock>,
-    /// The blocks for which an owner has stored `LOST_ENTRY`.
-    unsaved_blocks: BlockSet,
     /// A write to these failed, was in flight at a creation, or is missing from a later head. So
     /// they may have been saved for a snapshot without changing before the next one.
     uncertain_blocks: BlockSet,
@@ -144,8 +141,6 @@ impl SnapshotModel {
         for (block, &entry) in (page_index * PAGE_BLOCKS..).zip(data.as_chunks().0) {
             if let Some(pool_block) = self.pool_blocks.get_mut(&u32::from_le_bytes(entry).into()) {
                 pool_block.blocks.insert(block);
-            } else if u32::from_le_bytes(entry) == LOST_ENTRY {
-                self.unsaved_blocks.insert_range(block..block + 1);
             }
         }
     }
@@ -348,9 +343,6 @@ impl Oracle {
     pub fn may_lose_snapshot_block(&self, id: SnapshotId, block: u64) -> bool {
         self.may_be_lost(block)
             || self.may_have_lost_page(block)
-            // An owner cannot save a block if the pool's free blocks are unreadable.
-            || self.snapshots.unsaved_blocks.contains(block)
-                && self.find_area().get_pool().any(|address| self.may_be_lost(address))
             || self.snapshots.pool_blocks.iter().any(|(&address, it)| {
                 it.blocks.contains(&block)
                     && it.snapshot_ids.contains(&id)

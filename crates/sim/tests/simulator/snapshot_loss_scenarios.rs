@@ -595,7 +595,7 @@ fn overwrite_of_a_lost_block_loses_only_that_block_of_the_snapshot() {
 }
 
 #[test]
-fn write_continues_if_no_block_of_the_pool_is_known_to_be_free() {
+fn write_waits_if_no_block_of_the_pool_is_known_to_be_free() {
     let mut script = Script::start_with_snapshot();
     let pool = script.get_area().get_pool();
     script.corrupt_copies(&[A, B, C].map(|node| (node, pool.start)), Corruption::DataBit);
@@ -605,18 +605,21 @@ fn write_continues_if_no_block_of_the_pool_is_known_to_be_free() {
         record.lost_blocks.conflicting_extents = vec![Extent::from_range(pool)];
     });
     script.attach_writer();
-    script.write_block(0);
-    script.wait_until("the report", |it| !it.get_record().snapshots.lost_ranges.is_empty());
-    assert_eq!(script.list_lost_extents(), [[Extent::from_block(0)]]);
+    let id = script.submit_write(0);
+    assert!(!script.wait_for_acknowledgement(id), "the write has replaced an unsaved block");
+    assert!(script.get_record().snapshots.is_pool_unreadable);
+    assert_eq!(script.list_lost_extents(), [[]]);
+    assert_eq!(script.list_readable_blocks(0), [true; 3]);
+    // A block of zeros is saved without the pool.
+    script.write_block(3);
+
     script.start_nodes(&[C]);
-    script.assert_only_copy_is_kept();
-    let sequence = script.get_summary(A).sequence;
-    script.run_for(10 * SECOND);
-    assert_eq!(script.get_summary(A).sequence, sequence, "a failed restoration must not write");
-    script.write_block(2);
+    let id = script.submit_write(2);
     script.request_snapshot_deletion("first");
+    assert!(script.wait_for_acknowledgement(id));
     script.wait_until_in_sync(&[A, B, C]);
     script.wait_for_snapshot_count(0);
+    assert!(!script.get_record().snapshots.is_pool_unreadable);
     script.assert_next_snapshot_is_whole();
 }
 

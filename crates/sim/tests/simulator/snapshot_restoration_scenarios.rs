@@ -557,7 +557,11 @@ fn only_copy_is_kept_while_the_pool_has_conflicts() {
     script.attach_writer();
     script.start_nodes(&[C]);
     script.assert_only_copy_is_kept();
-    script.write_block(2);
+    let sequence = script.get_summary(A).sequence;
+    script.run_for(10 * SECOND);
+    assert_eq!(script.get_summary(A).sequence, sequence, "a failed restoration must not write");
+    // A block of zeros is saved without the pool.
+    script.write_block(3);
     script.request_snapshot_deletion("first");
     script.wait_until_in_sync(&[A, B, C]);
 }

@@ -170,6 +170,12 @@ fn plan_restoration(
     }
 }
 
+fn postpone_write(io: &SnapshotIo, held: &mut HeldWrites, serial: Serial) {
+    if let Some(write) = held.find_write(serial) {
+        (write.is_claimed, write.retry_time) = (false, io.volume.get_time() + RETRY_DELAY);
+    }
+}
+
 /// Removes the claims that would make a loss permanent, and their blocks in `contents`. Those writes
 /// are retried. `contents` starts with `page_count` pages. Returns each such block with its write.
 fn defer_losses(
@@ -189,17 +195,14 @@ fn defer_losses(
                 && (content.is_none() || pages.len() < page_count)
         });
         let lost_blocks = Vec::from_iter(lost_blocks.map(|(block, _)| (*serial, block)));
-        match held.find_write(*serial).filter(|_| !lost_blocks.is_empty()) {
-            Some(write) => {
-                losses.extend(lost_blocks);
-                (write.is_claimed, write.retry_time) = (false, io.volume.get_time() + RETRY_DELAY);
-                false
-            }
-            None => {
-                contents.extend(own);
-                true
-            }
+        let is_deferred = !lost_blocks.is_empty() && held.find_write(*serial).is_some();
+        if is_deferred {
+            losses.extend(lost_blocks);
+            postpone_write(io, held, *serial);
+        } else {
+            contents.extend(own);
         }
+        !is_deferred
     });
     losses
 }
@@ -231,6 +234,8 @@ pub struct Copier {
     has_changed_losses: bool,
     /// A write has waited for a replica on their account, and some replica has been unread ever since.
     blocking_snapshots: BTreeSet<SnapshotId>,
+    /// See `SnapshotList::is_pool_unreadable`.
+    is_pool_unreadable: bool,
     /// The held writes that need `DirectoryEntry::has_loss_intent`.
     losing_writes: BTreeSet<Serial>,
     /// The map blocks that were written since the last `take_written_pages`, or may have been.
@@ -256,6 +261,16 @@ impl Copier {
         self.blocking_snapshots.iter().copied().collect()
     }
 
+    pub fn is_pool_unreadable(&self) -> bool {
+        self.is_pool_unreadable
+    }
+
+    fn set_pool_unreadable(&mut self, io: &mut SnapshotIo, is_unreadable: bool) {
+        if std::mem::replace(&mut self.is_pool_unreadable, is_unreadable) != is_unreadable {
+            io.volume.get_context().request_control();
+        }
+    }
+
     /// Returns whether a held write is about to give up a block or a page.
     pub fn poll_loss_intent(&mut self, held: &mut HeldWrites) -> bool {
         self.losing_writes.retain(|&serial| held.find_write(serial).is_some());
@@ -265,6 +280,7 @@ impl Copier {
     /// Forgets what it has learned about the former layers.
     pub fn reset_layers(&mut self) {
         self.blocking_snapshots.clear();
+        self.is_pool_unreadable = false;
         self.forget_saved_blocks();
     }
 
@@ -298,6 +314,9 @@ impl Copier {
         held: &mut HeldWrites,
     ) {
         self.pool.finish_query(io);
+        if self.is_pool_unreadable && !io.losses.has_suspect_block(io.area.get_pool()) {
+            self.set_pool_unreadable(io, false);
+        }
         if !self.blocking_snapshots.is_empty() && !io.has_unread_replica() {
             self.blocking_snapshots.clear();
             io.volume.get_context().request_control();
@@ -403,12 +422,21 @@ impl Copier {
                 Stage::Allocating { map_block, page, old_blocks } => {
                     let count = list_pooled_blocks(old_blocks).count();
                     let addresses = match self.pool.poll_allocation(count as u64)? {
-                        Ok(addresses) => addresses,
+                        Ok(addresses) => {
+                            self.set_pool_unreadable(io, self.is_pool_unreadable && count == 0);
+                            addresses
+                        }
                         Err(Exhaustion::Full) => return Some(Err(IoError::NoSpace)),
+                        // The writes would destroy the last copy of their readable blocks.
+                        Err(Exhaustion::Unreadable) if !claims.is_empty() => {
+                            claims
+                                .drain(..)
+                                .for_each(|(serial, _)| postpone_write(io, held, serial));
+                            self.set_pool_unreadable(io, true);
+                            return Some(Ok(()));
+                        }
                         // A restoration is repeated, and would rewrite the same lost entries each time.
-                        Err(Exhaustion::Unreadable)
-                            if claims.is_empty() && count == old_blocks.len() =>
-                        {
+                        Err(Exhaustion::Unreadable) if count == old_blocks.len() => {
                             return Some(Ok(()));
                         }
                         Err(Exhaustion::Unreadable) => Vec::new(),

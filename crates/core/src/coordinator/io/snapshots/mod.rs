@@ -156,6 +156,7 @@ impl Snapshots {
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
                     || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
                 list.blocking_snapshots = self.copier.list_blocking_snapshots();
+                list.is_pool_unreadable = self.copier.is_pool_unreadable();
                 let has_creation = list.list_requested_names().next().is_some();
                 list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
                     .filter(|&progress| progress > 0 && has_creation && list.is_reclaiming);
