@@ -47,7 +47,6 @@ Changes that are not listed are as strict, or stricter.
 ## Second check
 
 Another model that wrote none of the changes read those from 685e48f to **5a47d63**, and the earlier ones below. The verdicts are model-labelled.
-Nobody else has checked its own restorations.
 
 ### Weaker, and narrowed or restored
 
@@ -117,3 +116,33 @@ Two more failures were false. A second model checked both verdicts, and narrowed
 | --- | --- | --- | --- |
 | 90941126 disk-faults S | An owner crashed between the directory's copy and the directory. Its successor could read only the copy, and completed the creation. Only the lost write counted as the creation | The copy's write counts, if the head has it, it directly preceded the creating write, and faults may have made the directory unreadable | `creation_by_the_copy_needs_that_write_and_an_unreadable_directory`, `snapshot_that_its_copy_has_created_holds_no_later_write` |
 | 200005483 restores S | After `--lost-node` for a promotion, a lagging replica's copy of a write prevented the reset, although the adopted history had that write and a later one | That copy does not count if the head is lost, and the adopted history has replaced it by a later request | `reset_adopts_no_older_request_than_an_intact_replica_holds`, `reset_adopts_no_later_request_whose_history_lacks_an_intact_write` |
+
+## Fourth check
+
+Another model that wrote none of the changes read every change to an existing test, harness, planted bug or oracle check from 5a47d63 to **7b92b6b**, and the earlier
+restorations: 42003bd, acfeaee, 2ff431f, 691d287, 478d4a1 and the third check. The verdicts are model-labelled. Changes that are not listed are as strict, or stricter.
+At 525d7bb it ran the simulator's suite and 2,000 seeds. It ran its own planted bug, but no other, and no cluster test. Nobody else has checked its restorations, 57ae3e7 and 525d7bb.
+
+It also read the lines removed since 6563faf from `oracle/{register,limits,requests,replicas,mod}.rs`, `swarm/convergence.rs`, `planted-bugs/{bugs,snapshot-dependencies}.toml`,
+`snapshot_restoration_scenarios.rs`, `classification/tests.rs`, `rebuild_tests.rs`, `node_monitor/tests.rs`, `harness/etcd.rs`, `node/tests/daemon.rs` and `attachments_tcp.rs`.
+
+| weaker change | state |
+| --- | --- |
+| `classification/tests.rs` lost its case of a promotion beyond the retained history | Restored as `replica_older_than_the_retained_history_is_quarantined_after_a_promotion`, which catches `promotion-keeps-forks` |
+| `snapshot_restoration_scenarios.rs` lost two faults: a corrupt page of the only source, and a lost saved block beside a wiped replica | Both run again. The first now expects the documented wait |
+| 6d0c239: after any reset, every higher floor excused `SavedFloorMissing` and the operator's promotion | Narrowed to the sequences that existed at the reset: `reset_explains_no_missing_floor_above_the_lost_writes` |
+| db64403: `suspended_writer_stays_fenced_after_a_write_or_a_detach` no longer reuses its tool's name | Accepted. That name is now fenced, which is the [fix's cost](sibling-disconnect-ended-attachment.md). The assertions are unchanged |
+| 764ec4b published saved floors in every seeded run, which masks errors of the proofs | 7b92b6b limits that to about a quarter of the runs |
+| `remove_blocking_disks` | **Remains.** It excuses a documented wait, and was added after 6563faf. Two requests to extend it, for seed 90456119, were rejected |
+
+The replacements of `daemon_refuses_a_revoked_etcd_member` (74dce54) and of the pinned seeds are as strict. With the former checks of a running owner and of an inactive promotion,
+the oracle accepted both of those counterexamples of the third check.
+
+The verdicts "simulator" on seeds 90672157, 90941126 and 200005483 are right, and each correction has counterexamples. The first was checked from its scenario, and the others from their traces.
+
+| argument that no fix exists | verdict |
+| --- | --- |
+| [A rollback of every copy](rollback-of-every-copy.md) | Right if the gateway's saved floor is lost too. **Not if that gateway is only down:** an inexact proof could wait for its floor, or for an operator |
+| [A restore that an absent node hides](restore-hidden-by-absent-node.md) | Right if the writing gateway is absent too. Otherwise an epoch in its saved floor could show the restore |
+| [An old block that format 2 saved](format-2-saved-old-block.md), [a gap during a generation change](gap-during-generation-change.md), [a forking forwarder](forking-forwarder-not-fenced.md), [an unproven returning block](limits-of-resyncs.md) | Right |
+| [A mixed last copy](limits-of-resyncs.md), [conflicts beyond their bound](restored-conflict.md) | These show a cost, and no impossibility |
