@@ -12,8 +12,9 @@ use super::connections::ConnectionCounts;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error(
-    "it belongs to a separate etcd cluster with {member_count} member(s), and etcd_endpoints lists \
-     {endpoint_count}; replace that member, or restore all as one cluster (runbook: \"etcd loss\")"
+    "its cluster has {member_count} member(s), but etcd_endpoints lists {endpoint_count}; list each \
+     member once there. If that list is right, this is a separate etcd cluster: replace that member, \
+     or restore all as one cluster (runbook: \"etcd loss\")"
 )]
 pub struct SeparateCluster {
     member_count: usize,
@@ -65,5 +66,18 @@ impl Membership {
 
     pub fn is_accepted(&self, member_index: usize) -> bool {
         self.get_result(member_index) == Some(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_of_two_addresses_for_each_member_names_the_configuration() {
+        let endpoints = ["https://etcd-0:2379", "https://10.0.0.1:2379"].map(String::from);
+        let membership = Membership::new(&endpoints, ConnectionCounts::new(endpoints.len()));
+        let message = membership.record_member_count(0, 1, 1).unwrap_err().to_string();
+        assert!(message.contains("list each member once"), "{message}");
     }
 }
