@@ -20,7 +20,7 @@ use mirrorvol_core::{
 
 use crate::{
     space::{get_missing_bytes, get_volume_bytes},
-    view::View,
+    view::{NodeView, View},
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -142,12 +142,30 @@ pub struct Placer {
     mean_replica_bytes: u64,
     overcommit_ratio: f64,
     random: fastrand::Rng,
+    /// Has the running nodes in maintenance, if there are any.
+    maintenance_placer: Option<Box<Self>>,
 }
 
 impl Placer {
     pub fn new(view: &View, overcommit_ratio: f64, seed: u64) -> Self {
+        let is_in_maintenance =
+            |node: &NodeView| node.is_in_maintenance && node.accepts_urgent_replicas();
+        let maintenance_placer =
+            view.nodes.values().any(is_in_maintenance).then(|| {
+                Box::new(Self::from_nodes(view, is_in_maintenance, overcommit_ratio, seed))
+            });
+        let placer = Self::from_nodes(view, NodeView::accepts_replicas, overcommit_ratio, seed);
+        Self { maintenance_placer, ..placer }
+    }
+
+    fn from_nodes(
+        view: &View,
+        is_candidate: fn(&NodeView) -> bool,
+        overcommit_ratio: f64,
+        seed: u64,
+    ) -> Self {
         let nodes = view.nodes.iter();
-        let nodes = nodes.filter(|(_, node)| node.accepts_replicas() && node.capacity_bytes > 0);
+        let nodes = nodes.filter(|(_, node)| is_candidate(node) && node.capacity_bytes > 0);
         let candidates = nodes.map(|(name, node)| Candidate {
             name: name.clone(),
             rack: node.rack.clone(),
@@ -186,12 +204,18 @@ impl Placer {
             mean_replica_bytes: total_bytes / view.volumes.len().max(1) as u64,
             overcommit_ratio,
             random: fastrand::Rng::with_seed(seed),
+            maintenance_placer: None,
         };
         for index in 0..placer.candidates.len() {
             placer.candidates[index].rank.1 = index;
             placer.rank_candidate(index, placer.mean_replica_bytes.max(1));
         }
         placer
+    }
+
+    /// Returns the last choice for a replica that writes need.
+    pub fn get_maintenance_placer(&mut self) -> Option<&mut Self> {
+        self.maintenance_placer.as_deref_mut()
     }
 
     pub fn get_candidates(&self) -> &[Candidate] {

@@ -223,6 +223,21 @@ fn maintenance_holds_off_replacement() {
 }
 
 #[test]
+fn node_in_maintenance_takes_only_a_replica_that_writes_need() {
+    let mut scenario = Scenario::new(3, 1, 1);
+    let replaced_node = scenario.nodes[1].clone();
+    scenario.fleet.edit_node(&replaced_node).is_removed = true;
+    scenario.converge_fleet();
+    let node = scenario.fleet.edit_node(&replaced_node);
+    (node.is_removed, node.is_in_maintenance) = (false, true);
+    assert_eq!(scenario.advance_time(HOUR), 0);
+
+    scenario.stop_first_node();
+    assert_eq!(scenario.advance_time(MINUTE), 1, "the volume stays below min_write_replicas");
+    assert!(scenario.fleet.get_record().find_assignment(&replaced_node.parse().unwrap()).is_some());
+}
+
+#[test]
 fn removed_node_is_replaced_at_once() {
     let mut scenario = Scenario::new(3, 2, 1);
     scenario.stop_first_node();

@@ -226,24 +226,35 @@ fn add_replicas(
     plan: &mut Reassignment,
 ) {
     // Adds replicas until those that `is_counted` span `count` racks. Returns whether they do.
-    let mut fill_racks = |count, reason, is_counted: &dyn Fn(&Assignment) -> bool| loop {
-        let counted = plan.assignments.iter().filter(|assignment| is_counted(assignment));
-        let occupied = view.select_distinct_racks(counted);
-        if occupied.len() >= count {
-            return true;
-        }
-        let target = find_target(view, record, &occupied, &plan.assignments, placer);
-        let Some(node) = target.filter(|_| plan.assignments.len() < MAX_ASSIGNMENTS) else {
-            return false;
+    let mut fill_racks =
+        |placer: &mut Placer, count, reason, is_counted: &dyn Fn(&Assignment) -> bool| loop {
+            let counted = plan.assignments.iter().filter(|assignment| is_counted(assignment));
+            let occupied = view.select_distinct_racks(counted);
+            if occupied.len() >= count {
+                return true;
+            }
+            let target = find_target(view, record, &occupied, &plan.assignments, placer);
+            let Some(node) = target.filter(|_| plan.assignments.len() < MAX_ASSIGNMENTS) else {
+                return false;
+            };
+            placer.add_replica(&node, ReplicaSize::from_record(view, record));
+            plan.assign_node(view, node, reason);
         };
-        placer.add_replica(&node, ReplicaSize::from_record(view, record));
-        plan.assign_node(view, node, reason);
-    };
     let is_writable = |entry: &Assignment| get_outage(&entry.node) == Outage::None;
-    fill_racks(record.min_write_replicas, "the volume is below min_write_replicas", &is_writable);
+    let reason = "the volume is below min_write_replicas";
+    if !fill_racks(placer, record.min_write_replicas, reason, &is_writable)
+        && let Some(placer) = placer.get_maintenance_placer()
+    {
+        fill_racks(placer, record.min_write_replicas, reason, &is_writable);
+    }
     let is_expected =
         |entry: &Assignment| is_staying(view, entry) && get_outage(&entry.node) < Outage::Expired;
-    if fill_racks(REPLICA_COUNT, "it replaces a lost, draining or missing replica", &is_expected) {
+    if fill_racks(
+        placer,
+        REPLICA_COUNT,
+        "it replaces a lost, draining or missing replica",
+        &is_expected,
+    ) {
         for entry in record.assignments.iter().filter(|entry| is_draining(view, &entry.node)) {
             plan.retire_node(&entry.node, "its node is draining");
         }

@@ -60,7 +60,11 @@ impl NodeView {
     }
 
     pub fn accepts_replicas(&self) -> bool {
-        self.is_writable() && !self.is_draining && !self.is_in_maintenance
+        self.accepts_urgent_replicas() && !self.is_in_maintenance
+    }
+
+    pub fn accepts_urgent_replicas(&self) -> bool {
+        self.is_writable() && !self.is_draining
     }
 }
 
