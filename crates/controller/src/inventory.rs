@@ -4,15 +4,17 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
+    counter::Epoch,
     discarded_writes::SavedFile,
     id::{Name, VolumeId},
-    message::AdminReply,
+    message::{AdminReply, ReplicaDetails},
     record::VolumeRecord,
 };
 use mirrorvol_metadata::{Entry, get_unix_time_ms};
 use mirrorvol_policy::{
     collection::{Collection, Decision, start_collection},
     lineage::Answer,
+    rebuild_plan::compute_min_epoch,
 };
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
@@ -39,11 +41,24 @@ pub struct Tombstone {
     /// The volume's id, in hexadecimal.
     pub key: Name,
     pub deleted_at_ms: u64,
+    /// The deleted record's. Earlier formats have 0.
+    #[serde(default)]
+    pub epoch: Epoch,
 }
 
 impl Tombstone {
     pub fn new(record: &VolumeRecord) -> Self {
-        Self { key: Self::format_key(record.volume.id), deleted_at_ms: get_unix_time_ms() }
+        Self {
+            key: Self::format_key(record.volume.id),
+            deleted_at_ms: get_unix_time_ms(),
+            epoch: record.epoch,
+        }
+    }
+
+    /// Returns false if a rebuild revived the volume while etcd lacked this tombstone. Only that gives
+    /// an owner an epoch above both the record's and that of a rebuild at the time of the deletion.
+    pub fn covers_replica(&self, details: &ReplicaDetails) -> bool {
+        details.fence.epoch <= self.epoch.max(compute_min_epoch(self.deleted_at_ms))
     }
 
     pub fn format_key(id: VolumeId) -> Name {
@@ -182,7 +197,8 @@ async fn take_inventory(
         let stored = context.metadata.read_record(name).await?;
         let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
         let record = stored.map(|stored| stored.record);
-        let collection = start_collection(*details, record, tombstone.is_some());
+        let is_deleted = tombstone.is_some_and(|stored| stored.value.covers_replica(&details));
+        let collection = start_collection(*details, record, is_deleted);
         // One replica that cannot be deleted now must not hold up the node's others.
         if let Err(failure) =
             collect_replica(context, node, (id, name), collection, &mut inventory).await

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use mirrorvol_core::{
     continuity::Term,
     counter::Epoch,
-    id::{DiskId, MAX_NAME_LENGTH, Name, OwnerId, VolumeId},
+    id::{DiskId, MAX_NAME_LENGTH, Name, OwnerId, VolumeId, join_names},
     lineage::{GenerationId, WriteQuorum},
     message::{AdminRequest, ReplicaDetails},
     rebuild::{
@@ -19,6 +19,14 @@ use mirrorvol_core::{
 };
 
 use super::{assessment::is_marked_outdated, lineage::is_newer_than_record};
+
+/// More than one volume can use, since each takeover is a write to etcd.
+const EPOCHS_PER_MILLISECOND: u64 = 1000;
+
+/// Returns `FleetSurvey::min_epoch` for a rebuild at the Unix time `rebuild_ms`.
+pub fn compute_min_epoch(rebuild_ms: u64) -> Epoch {
+    Epoch(rebuild_ms.saturating_mul(EPOCHS_PER_MILLISECOND))
+}
 
 pub struct FleetSurvey {
     /// The whole metadata store is known to be lost or restored, so no record is trusted.
@@ -203,7 +211,7 @@ fn build_step(
         fences.extend(unfenced.map(|details| (details.member.node.clone(), request.clone())));
     }
     let volume = fallback.name.clone();
-    let (record, result) = match result.map_err(|refusal| refusal.to_string()) {
+    let (record, result) = match result.map_err(|refusal| describe_refusal(&refusal, replicas)) {
         Ok(record) => {
             let description = describe_rebuild(&fallback, &record);
             (Some(record), Ok(description))
@@ -221,12 +229,24 @@ fn build_step(
     RebuildStep { volume, write: record.map(|record| (expected_revision, record)), fences, result }
 }
 
+fn describe_refusal(refusal: &RebuildRefusal, replicas: &[ReplicaDetails]) -> String {
+    let quarantined = replicas.iter().filter(|details| details.summary.is_quarantined);
+    let nodes = join_names(quarantined.map(|details| &details.member.node));
+    match refusal {
+        RebuildRefusal::DivergentBranches(_) if !nodes.is_empty() => format!(
+            "{refusal}. Already quarantined: {nodes}; to keep such a history, select another, and \
+             then run `mirrorvol volume resolve`"
+        ),
+        _ => refusal.to_string(),
+    }
+}
+
 fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
     let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
     let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
     if rebuilt.attachments.has_given_up_writes() {
-        description += "; writes that only its lost nodes hold are given up, and clients that may \
-                        have seen them are fenced";
+        description += "; other histories and writes that only its lost nodes hold are given up, \
+                        and clients that may have seen them are fenced";
     }
     if previous.write_quorum != rebuilt.write_quorum || rebuilt.has_majority_head() {
         description += &format!(
@@ -349,6 +369,25 @@ mod tests {
         assert!(plan_rebuild(&survey).0[0].result.is_err());
         assume_fences(&mut survey);
         assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.head, Some(child));
+    }
+
+    #[test]
+    fn quarantined_history_is_not_kept_beside_one_that_can_serve() {
+        let mut survey = build_survey();
+        let [quarantined_id, live_id] = [0, 1].map(|index| {
+            let ReplicaDetails { member, summary, .. } = &mut edit_replicas(&mut survey)[index];
+            let (parent, members) = (summary.lineage.get_last(), vec![member.clone()]);
+            let entry =
+                Generation::new(parent, Sequence::ZERO, Epoch(5), members, ChangeReason::Forced, 0);
+            summary.lineage.append_generation(entry);
+            summary.is_quarantined = index == 0;
+            summary.lineage.get_last_id()
+        });
+        survey.kept_generations = vec![quarantined_id];
+        let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(cause.contains("Already quarantined: node-"), "{cause}");
+        survey.kept_generations = vec![live_id];
+        assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.get_head_id(), live_id);
     }
 
     #[test]

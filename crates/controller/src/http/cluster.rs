@@ -12,7 +12,6 @@ use mirrorvol_api::{
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
 };
 use mirrorvol_core::{
-    counter::Epoch,
     id::Name,
     lineage::GenerationId,
     message::{AdminReply, AdminRequest, ReplicaDetails},
@@ -21,7 +20,7 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{NodeRecord, Version, WriteOutcome};
 use mirrorvol_policy::{
     lineage::Answer,
-    rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, plan_rebuild},
+    rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, compute_min_epoch, plan_rebuild},
     summary::summarize_cluster,
 };
 use utoipa_axum::routes;
@@ -37,8 +36,6 @@ use crate::{
 };
 
 const MAX_REBUILD_ATTEMPTS: usize = 5;
-/// More than one volume can use, since each takeover is a write to etcd.
-const EPOCHS_PER_MILLISECOND: u64 = 1000;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_cluster)).routes(routes!(rebuild_cluster))
@@ -182,10 +179,11 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         absent_nodes: BTreeSet::new(),
         lost_nodes: lost_nodes.into_iter().collect(),
         kept_generations: Vec::new(),
-        min_epoch: Epoch(rebuild_ms.saturating_mul(EPOCHS_PER_MILLISECOND)),
+        min_epoch: compute_min_epoch(rebuild_ms),
         term,
     };
-    let deleted_keys: BTreeSet<_> = tombstones.into_iter().map(|stored| stored.value.key).collect();
+    let tombstones =
+        BTreeMap::from_iter(tombstones.into_iter().map(|it| (it.value.key.clone(), it.value)));
     let recorded_ids: BTreeSet<_> =
         survey.records.iter().map(|stored| stored.record.volume.id).collect();
     let queries = stream::iter(nodes).map(|node| async move {
@@ -205,7 +203,10 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         known_nodes.extend(node_names);
         for details in replicas {
             let id = details.volume.id;
-            if recorded_ids.contains(&id) || !deleted_keys.contains(&Tombstone::format_key(id)) {
+            let tombstone = tombstones.get(&Tombstone::format_key(id));
+            if recorded_ids.contains(&id)
+                || !tombstone.is_some_and(|it| it.covers_replica(&details))
+            {
                 survey.replicas.entry(id).or_default().push(details);
             }
         }

@@ -116,7 +116,17 @@ pub fn list_recent_members(head: &Generation, history: Option<&Lineage>) -> BTre
 pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     let mut tips = list_tips(input);
     let find_head = |tip: &Candidate<'a>| find_prepared_child(input, tip.entry.id).unwrap_or(*tip);
-    reject_tips(&mut tips, |tip| !input.kept_generations.contains(&find_head(tip).entry.id));
+    // Only the activation of a promotion ends a quarantine. Keeping a history that cannot serve would
+    // quarantine the one that can.
+    let can_serve = |tip: &Candidate<'a>| {
+        tip.iterate_holders(input)
+            .any(|it| !it.summary.is_quarantined || !it.summary.lineage.contains(tip.entry))
+    };
+    let can_any_serve = tips.iter().any(can_serve);
+    reject_tips(&mut tips, |tip| {
+        !input.kept_generations.contains(&find_head(tip).entry.id)
+            || (can_any_serve && !can_serve(tip))
+    });
     reject_tips(&mut tips, |tip| tip.is_erased(input));
     // A quarantine does not show that a promotion was replaced. It may precede the promotion, or
     // come from an owner whose record a restore has erased.

@@ -448,3 +448,33 @@ fn second_loss_of_etcd_keeps_the_names_from_the_first_rebuild() {
     rebuild_metadata(&cluster, None);
     assert_eq!(list_names(), expected, "the second rebuild renamed a volume");
 }
+
+#[test]
+fn restored_tombstone_does_not_delete_a_volume_that_a_rebuild_has_revived() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    cluster.stop(&["node"]);
+    cluster.run(&["volume", "delete", VOLUME, "--yes", "--force"]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.stop(&["controller"]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller", "node"]);
+    wait_for_nodes(&cluster, 3);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.fill_regions(&[(0, 2)]);
+
+    rebuild_metadata(&cluster, Some(&backup));
+    assert!(cluster.run(&["volume", "list", "--json"]).contains(VOLUME), "the volume is deleted");
+    assert_eq!(cluster.export_replica(NODE_A)[0], 2);
+}
+
+/// A running owner does not follow a refused record.
+#[test]
+fn write_quorum_of_a_refused_volume_cannot_be_changed() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.stop(&[NODE_C]);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    cluster.assert_refused(&["volume", "quorum", VOLUME, "all"], "cluster rebuild");
+}
