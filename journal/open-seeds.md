@@ -249,8 +249,8 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
-| 90589572 | 9a7fa2a | **product, open** | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
-| 90566608 restores | 9a7fa2a | **product, open** | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
+| 90589572 | 9a7fa2a | product, [fixed](erased-owner-replaced-entry.md) | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
+| 90566608 restores | 9a7fa2a | product, [fixed](rebuild-could-not-select-promotion.md) | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
 | 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](member-lag-not-adopted.md) |
 | 90700971 disk-faults S | afc57a4 | product | A read failed on two corrupt members without waiting for the third, which lagged | [Fixed](read-skipped-joining-member.md) |
 | 90672157 restores | afc57a4 | simulator | The only member of a promotion was wiped. The reset acknowledged two writes that only non-members had stored | [Corrected](checked-test-changes.md#third-check) |
