@@ -6,3 +6,4 @@
 - **Fix:** Each connection inherits how the client's others ended. One that carries no write ends with that cause. This replaces three separate cases, for refusals, hangups and anonymous writers.
 - **Test:** `disconnect_without_a_write_does_not_end_the_attachment_of_an_interrupted_writer`. `suspended_writer_stays_fenced_after_a_write_or_a_detach` now gives its tool a name for each case, because of the cost.
 - **Cost:** A client that was interrupted, and then leaves without a write, stays suspended: a process until it exits, and a TCP client until it writes and leaves, or is fenced.
+  The gateway cannot distinguish it from the second connection, so `interrupted_tcp_writer_that_disconnects_without_a_write_is_detached` is expected to fail.

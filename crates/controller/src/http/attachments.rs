@@ -299,6 +299,11 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
     let next_step = match error {
         CommandError::AttachedElsewhere(attachment) => suggest_detach(attachment, "migration"),
         CommandError::WriterExists(attachment) => suggest_detach(attachment, "share"),
+        CommandError::EarlierWriter(attachment) => format!(
+            "repeat this command after that guest has written, or end it with `mirrorvol volume \
+             detach {name} --attachment {}`",
+            attachment.id
+        ),
         CommandError::AmbiguousMigration(_) => {
             format!("end one side with `mirrorvol volume detach {name} --attachment ID`")
         }

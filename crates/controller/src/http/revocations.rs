@@ -91,7 +91,11 @@ pub async fn persist_revocations(
         context.read_volume(name).await
     };
     let can_fence = |record: &VolumeRecord| {
-        record.owner.as_ref().is_none_or(|owner| owner.kind != OwnerKind::Gateway)
+        // An owner that cannot confirm may not reach etcd, which it needs to acquire the volume again.
+        let owner = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway);
+        record
+            .iter_unsaved_revocations(id)
+            .all(|it| owner.is_none_or(|owner| owner.name != it.gateway))
             || record.can_fence_for(record.iter_unsaved_revocations(id))
     };
     let mut stored = context.read_volume(name).await?;

@@ -28,6 +28,8 @@ pub enum CommandError {
     UnknownAttachment(AttachmentId),
     #[error("it has clients on {}, and neither gateway is its owner and running", join_names(.0))]
     AmbiguousMigration(BTreeSet<Name>),
+    #[error("the other gateway has written after {0}, which may resend an older write")]
+    EarlierWriter(Box<Attachment>),
 }
 
 impl VolumeRecord {

@@ -41,6 +41,16 @@ impl VolumeRecord {
             || self.attachments.last_writing_gateway.as_ref() == Some(gateway)
     }
 
+    /// Returns whether `gateway` has the only writers, and can be recorded before their first write, which
+    /// then needs no metadata store.
+    pub(super) fn is_next_writing_gateway(&self, gateway: &Name) -> bool {
+        let mut writers =
+            self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
+        !self.can_forward_writes(gateway)
+            && writers.clone().any(Attachment::is_active)
+            && writers.all(|entry| entry.gateway == *gateway && !entry.has_later_writer)
+    }
+
     /// Requires that `gateway` owns the volume, or acquires it with this change.
     pub(super) fn note_writing_gateway(&mut self, gateway: &Name) {
         if self.can_forward_writes(gateway)
@@ -78,6 +88,7 @@ impl VolumeRecord {
     pub fn set_migration_permit(&mut self, gateways: Vec<Name>) -> Result<(), CommandError> {
         let mut record = self.clone();
         if record.is_permit_ended_by(&gateways) {
+            record.check_sole_writer()?;
             record.revoke_attachments(|it| it.fence_entries(|entry| entry.has_later_writer));
         }
         if let Some(kept) = record.select_kept_gateway(&gateways)? {
@@ -91,6 +102,22 @@ impl VolumeRecord {
         record.attachments.probed_gateway = None;
         *self = record;
         Ok(())
+    }
+
+    /// Fails if the only writer may be either the resumed source of a failed migration, or a source
+    /// with an old write in a half-open connection.
+    fn check_sole_writer(&self) -> Result<(), CommandError> {
+        let writers = self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
+        match Vec::from_iter(writers)[..] {
+            [entry]
+                if entry.has_later_writer
+                    && entry.is_active()
+                    && get_owning_gateway(self) == Some(&entry.gateway) =>
+            {
+                Err(CommandError::EarlierWriter(entry.clone().into()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn is_permit_ended_by(&self, gateways: &[Name]) -> bool {

@@ -348,3 +348,67 @@ fn end_of_a_migration_does_not_fence_the_source_in_favor_of_a_crashed_owner() {
     assert!(status.attachments[0].client.contains("source"), "the running source was fenced");
     source.finish_request();
 }
+
+#[test]
+fn named_reader_that_resumes_and_disconnects_is_detached() {
+    let cluster = start_tcp_cluster();
+    let uri = format_tcp_uri(&cluster, "gateway-0", "vm/backup");
+    let guest = start_writer(&cluster, "gateway-0", "vm/guest", 1);
+    Guest::start_reader(&uri).verify_block(1);
+    cluster.wait_for_status(VOLUME, "has a suspended reader", |it| it.fenced_clients.len() == 1);
+    Guest::start_reader(&uri).disconnect();
+    guest.disconnect();
+    wait_for_release(&cluster);
+    assert_eq!(cluster.get_status(VOLUME).fenced_clients, []);
+}
+
+#[test]
+fn sole_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    source.disconnect();
+    wait_for_release(&cluster);
+    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    destination.verify_block(1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&["etcd-0"]);
+    destination.write_block(2);
+}
+
+#[test]
+fn end_of_a_failed_migration_is_refused_until_the_resumed_source_has_written() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    start_writer(&cluster, "gateway-1", "vm/destination", 2).disconnect();
+    cluster.wait_for_status(VOLUME, "has one client", |status| status.attachments.len() == 1);
+    source.verify_block(2);
+    cluster.assert_refused(&REVOKE_MIGRATION, "after that guest has written");
+    source.write_block(3);
+    cluster.run(&REVOKE_MIGRATION);
+    source.write_block(4);
+}
+
+#[test]
+fn migration_ends_although_the_crashed_source_gateway_has_a_reader() {
+    let cluster = start_tcp_cluster();
+    cluster.create_attachment(VOLUME, "gateway-0", &["--read-only"]);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = start_writer(&cluster, "gateway-1", "vm/destination", 1);
+    cluster.kill(&["gateway-0"]);
+    cluster.run(&REVOKE_MIGRATION);
+    destination.write_block(2);
+}
+
+#[test]
+#[should_panic(expected = "the guest stays suspended")]
+fn interrupted_tcp_writer_that_disconnects_without_a_write_is_detached() {
+    let cluster = start_tcp_cluster();
+    let guest = start_writer(&cluster, "gateway-0", "vm/guest", 1);
+    cluster.restart_tcp_gateway("gateway-0");
+    guest.verify_block(1);
+    guest.disconnect();
+    wait_for_release(&cluster);
+    assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the guest stays suspended");
+}

@@ -237,12 +237,16 @@ impl Connections {
     ) -> bool {
         let Opening { client, scope, new_id, is_moving, is_preemptible, .. } =
             self.openings.remove(&connection).expect("it is opening");
+        // Neither a write nor an exit could end its suspension.
+        let is_named_tcp_reader =
+            client.is_tcp() && !client.is_anonymous() && entry.access == Access::ReadOnly;
         let departure = self.departures.get(&entry.id).copied().filter(|_| !entry.is_explicit());
         let mut inherited_cause =
             (self.iter_siblings(entry.id, &scope).map(|it| it.inherited_cause))
                 .chain(departure)
                 .chain(is_preemptible.then_some(CloseCause::HangupWithoutWrites))
                 .chain((entry.id == new_id && !is_moving).then_some(CloseCause::Client))
+                .chain(is_named_tcp_reader.then_some(CloseCause::Client))
                 .fold(CloseCause::Hangup, CloseCause::min);
         if access == entry.access {
             self.departures.remove(&entry.id);

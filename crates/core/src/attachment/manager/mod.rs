@@ -224,6 +224,7 @@ impl AttachmentManager {
             && self.cache.get_record().is_some_and(|known| is_older(known, &record))
         {
             if self.has_unbound_socket(&record)
+                || record.is_next_writing_gateway(&self.gateway)
                 || record.attachments.has_revocation_for(&self.gateway)
             {
                 self.schedule_read(now);

@@ -362,7 +362,7 @@ impl AttachmentManager {
         if is_blocked && is_needed && plan == (Plan::Follow { can_request_handover: true }) {
             record.handover_request = Some(self.gateway.clone());
         }
-        if self.has_waiting_write
+        if (self.has_waiting_write || record.is_next_writing_gateway(&self.gateway))
             && is_needed
             && matches!(plan, Plan::Acquire | Plan::KeepOwnership)
         {
