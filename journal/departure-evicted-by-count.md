@@ -13,3 +13,5 @@ Evicting former disks first was rejected: one that is mounted late needs its dep
 **Test.** `departures_of_many_later_disks_do_not_evict_an_earlier_one`, and `oldest_departures_are_dropped_only_beyond_their_total_size` for the bound.
 
 **Cost.** Small departures stay until the base advances. Five that each hold millions of scattered blocks still evict the oldest.
+
+**Open.** `changes_stay_exact_when_departures_exceed_their_total_size` is the expected failure for that eviction.

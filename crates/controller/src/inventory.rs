@@ -281,3 +281,64 @@ async fn prune_tombstones(
     let results: Vec<_> = deletions.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
     Ok(results.into_iter().try_for_each(|result| result.map(drop))?)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, slice};
+
+    use mirrorvol_core::{
+        block::ChecksumKey,
+        continuity::Term,
+        counter::Sequence,
+        id::{DiskId, Incarnation, InstanceId, OwnerId},
+        lineage::{ChangeReason, Generation, Member},
+        rebuild::{RebuildInput, rebuild_record},
+        replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
+    };
+
+    use super::*;
+
+    /// Returns a replica of epoch 1 after a rebuild at `rebuild_ms` and the next owner's fence.
+    fn build_revived_replica(rebuild_ms: u64) -> ReplicaDetails {
+        let member = Member {
+            node: "node-0".parse().unwrap(),
+            disk_id: DiskId(1),
+            incarnation: Incarnation(1),
+            instance: InstanceId::default(),
+        };
+        let (members, reason) = (vec![member.clone()], ChangeReason::Created);
+        let head = Generation::new(None, Sequence::ZERO, Epoch(1), members, reason, 0);
+        let mut details = ReplicaDetails {
+            member,
+            volume: VolumeDescriptor::new(VolumeId(1), 1 << 20, ChecksumKey(0)),
+            label: VolumeLabel { name: "volume-0".parse().unwrap(), min_write_replicas: 1 },
+            fence: Fence { epoch: Epoch(1), owner_id: OwnerId(1) },
+            summary: ReplicaSummary::default(),
+        };
+        details.summary.lineage.append_generation(head);
+        let rebuilt = rebuild_record(&RebuildInput {
+            record: None,
+            replicas: slice::from_ref(&details),
+            answered_nodes: &BTreeSet::from([details.member.node.clone()]),
+            absent_nodes: &BTreeSet::new(),
+            lost_nodes: &BTreeSet::new(),
+            kept_generations: &[],
+            term: Term::default(),
+            min_epoch: compute_min_epoch(rebuild_ms),
+        });
+        details.fence = Fence { epoch: Epoch(rebuilt.unwrap().epoch.0 + 1), owner_id: OwnerId(2) };
+        details
+    }
+
+    #[test]
+    #[should_panic(expected = "the tombstone covers a revived replica")]
+    fn tombstone_does_not_cover_a_replica_revived_with_clock_skew() {
+        let (key, deleted_at_ms) = (Tombstone::format_key(VolumeId(1)), 1_800_000_000_000);
+        let tombstone = Tombstone { key, deleted_at_ms, epoch: Epoch(1) };
+        assert!(!tombstone.covers_replica(&build_revived_replica(deleted_at_ms + 60_000)));
+        assert!(
+            !tombstone.covers_replica(&build_revived_replica(deleted_at_ms - 60_000)),
+            "the tombstone covers a revived replica if rebuild_ms < deleted_at_ms"
+        );
+    }
+}

@@ -551,3 +551,16 @@ fn drain_names_a_stopped_node_in_maintenance() {
     let reason = find_drain_reason(&scenario);
     assert!(reason.contains(&format!("waits for {}", scenario.nodes[0])), "reason={reason:?}");
 }
+
+#[test]
+#[should_panic(expected = "the drain waits without a drain_blocked_reason")]
+fn drain_names_a_stopped_node_that_is_not_in_maintenance() {
+    let mut scenario = Scenario::new(3, 2, 1);
+    scenario.stop_first_node();
+    scenario.fleet.edit_node(&scenario.nodes[1]).is_draining = true;
+    scenario.converge_fleet();
+    let is_drained = !scenario.list_assigned().contains(&scenario.nodes[1]);
+    let reason = find_drain_reason(&scenario);
+    assert!(is_drained || !reason.is_empty(), "the drain waits without a drain_blocked_reason");
+    assert!(is_drained || reason.contains(&scenario.nodes[0]), "reason={reason:?}");
+}

@@ -371,23 +371,41 @@ mod tests {
         assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.head, Some(child));
     }
 
-    #[test]
-    fn quarantined_history_is_not_kept_beside_one_that_can_serve() {
-        let mut survey = build_survey();
-        let [quarantined_id, live_id] = [0, 1].map(|index| {
-            let ReplicaDetails { member, summary, .. } = &mut edit_replicas(&mut survey)[index];
+    /// Promotes replicas 0 and 1 separately, and quarantines replica 0. Returns their generation ids.
+    fn add_divergent_promotions(survey: &mut FleetSurvey) -> [GenerationId; 2] {
+        [0, 1].map(|index| {
+            let ReplicaDetails { member, summary, .. } = &mut edit_replicas(survey)[index];
             let (parent, members) = (summary.lineage.get_last(), vec![member.clone()]);
             let entry =
                 Generation::new(parent, Sequence::ZERO, Epoch(5), members, ChangeReason::Forced, 0);
             summary.lineage.append_generation(entry);
             summary.is_quarantined = index == 0;
             summary.lineage.get_last_id()
-        });
+        })
+    }
+
+    #[test]
+    fn quarantined_history_is_not_kept_beside_one_that_can_serve() {
+        let mut survey = build_survey();
+        let [quarantined_id, live_id] = add_divergent_promotions(&mut survey);
         survey.kept_generations = vec![quarantined_id];
         let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
         assert!(cause.contains("Already quarantined: node-"), "{cause}");
         survey.kept_generations = vec![live_id];
         assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.get_head_id(), live_id);
+    }
+
+    #[test]
+    #[should_panic(expected = "lost_nodes selected the quarantined history")]
+    fn lost_node_does_not_select_a_quarantined_history() {
+        let mut survey = build_survey();
+        let [quarantined_id, _] = add_divergent_promotions(&mut survey);
+        assert!(plan_rebuild(&survey).0[0].result.is_err());
+        let live_node = edit_replicas(&mut survey)[1].member.node.clone();
+        survey.lost_nodes.insert(live_node);
+        let step = plan_rebuild(&survey).0.remove(0);
+        let head_id = step.result.ok().and(step.write).map(|(_, record)| record.get_head_id());
+        assert_ne!(head_id, Some(quarantined_id), "lost_nodes selected the quarantined history");
     }
 
     #[test]

@@ -112,3 +112,22 @@ fn oldest_departures_are_dropped_only_beyond_their_total_size() {
     let nodes = Vec::from_iter(bitmap.departures.into_iter().filter_map(|it| it.node));
     assert_eq!(nodes, Vec::from_iter((11..=21).map(parse_node)));
 }
+
+/// A resync invalidates each listed block on its target, which may hold the last readable copy.
+#[test]
+#[should_panic(expected = "the changes since sequence 10 include unchanged block 1")]
+fn changes_stay_exact_when_departures_exceed_their_total_size() {
+    let is_block_listed = |bitmap: &IntentBitmap, block| {
+        let blocks = bitmap.list_changes_since(Sequence(10)).blocks.unwrap();
+        blocks.iterate_from(block).next() == Some(block)
+    };
+    let mut bitmap = build_bitmap(20);
+    // Every second block, from block 0: 3 MiB in each departure, of which ten fit.
+    bitmap.newer_blocks.0 = Some(BlockSet::from_bits(&vec![0x55; 3 << 20]));
+    assert!(!is_block_listed(&bitmap, 1));
+    bitmap.add_departure(Some(&build_member(21)), Vec::new(), Sequence(300));
+    assert!(
+        !is_block_listed(&bitmap, 1),
+        "the changes since sequence 10 include unchanged block 1"
+    );
+}
