@@ -119,9 +119,9 @@ Two more failures were false. A second model checked both verdicts, and narrowed
 
 ## Fourth check
 
-Another model that wrote none of the changes read every change to an existing test, harness, planted bug or oracle check from 5a47d63 to **7b92b6b**, and the earlier
+Another model that wrote none of the changes read every change to an existing test, harness, planted bug or oracle check from 5a47d63 to **b9be05e**, and the earlier
 restorations: 42003bd, acfeaee, 2ff431f, 691d287, 478d4a1 and the third check. The verdicts are model-labelled. Changes that are not listed are as strict, or stricter.
-At 525d7bb it ran the simulator's suite and 2,000 seeds. It ran its own planted bug, but no other, and no cluster test. Nobody else has checked its restorations, 57ae3e7 and 525d7bb.
+At 525d7bb it ran the simulator's suite and 2,000 seeds. It ran its own planted bug, but no other, and of the cluster tests only the one that 2ac6424 deleted. Nobody else has checked its restorations, 57ae3e7 and 525d7bb.
 
 It also read the lines removed since 6563faf from `oracle/{register,limits,requests,replicas,mod}.rs`, `swarm/convergence.rs`, `planted-bugs/{bugs,snapshot-dependencies}.toml`,
 `snapshot_restoration_scenarios.rs`, `classification/tests.rs`, `rebuild_tests.rs`, `node_monitor/tests.rs`, `harness/etcd.rs`, `node/tests/daemon.rs` and `attachments_tcp.rs`.
@@ -133,6 +133,7 @@ It also read the lines removed since 6563faf from `oracle/{register,limits,reque
 | 6d0c239: after any reset, every higher floor excused `SavedFloorMissing` and the operator's promotion | Narrowed to the sequences that existed at the reset: `reset_explains_no_missing_floor_above_the_lost_writes` |
 | db64403: `suspended_writer_stays_fenced_after_a_write_or_a_detach` no longer reuses its tool's name | Accepted. That name is now fenced, which is the [fix's cost](sibling-disconnect-ended-attachment.md). The assertions are unchanged |
 | 764ec4b published saved floors in every seeded run, which masks errors of the proofs | 7b92b6b limits that to about a quarter of the runs |
+| 2ac6424 replaced `rebuild_refuses_endpoints_of_separate_etcd_clusters` by a test whose daemons keep running | Accepted. Its assertions are stricter, but no test starts a controller on a split etcd. Such a controller logs the refusal and cannot register, and the former test did not end within 90 s |
 | `remove_blocking_disks` | **Remains.** It excuses a documented wait, and was added after 6563faf. Two requests to extend it, for seed 90456119, were rejected |
 
 The replacements of `daemon_refuses_a_revoked_etcd_member` (74dce54) and of the pinned seeds are as strict. With the former checks of a running owner and of an inactive promotion,
