@@ -255,3 +255,33 @@ fn suspended_process_loses_write_access_only_to_a_successor_that_wrote() {
         assert_eq!(access, expected, "successor_cause={successor_cause:?}");
     }
 }
+
+#[test]
+fn client_whose_former_attachment_ends_during_its_admission_is_a_new_client() {
+    let ((_, mut record, client), now) = (accept_tcp_client(Some("guest")), Duration::ZERO);
+    let (name, connection): (Name, _) = ("other".parse().unwrap(), ConnectionId(1));
+    let mut manager = AttachmentManager::new(name.clone(), Vec::new(), Default::default());
+    manager.open_connection(
+        connection,
+        client,
+        WriterScope::Connection,
+        AttachmentId(2),
+        None,
+        now,
+    );
+    assert!(matches!(answer_read(&mut manager, &record, now), Some(Action::Acquire { .. })));
+    manager.handle_owner_close(CloseReason::Contended, false, now);
+    record.attachments.remove_entries(|_| true);
+    record.version += 1;
+    let action = answer_read(&mut manager, &record, now);
+    let Some(Action::Acquire { record, .. }) = action else { panic!("{action:?}") };
+    let owner = record.owner.clone().map(|owner| Owner { name, ..owner });
+    let record = VolumeRecord { version: 4, epoch: Epoch(2), owner, ..*record };
+    manager.handle_owner_status(record.clone().into(), Availability::Writable, now);
+    assert!(matches!(poll_action(&mut manager, now), Some(Action::StartForwarding)));
+    assert!(matches!(poll_action(&mut manager, now), Some(Action::Accept { .. })));
+    manager.close_connection(connection, CloseCause::ClientWithoutWrites, now);
+    let action = answer_read(&mut manager, &record, now);
+    let Some(Action::SwapRecord { record, .. }) = action else { panic!("{action:?}") };
+    assert!(record.attachments.is_empty(), "the client stays suspended");
+}

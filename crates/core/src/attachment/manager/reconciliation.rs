@@ -315,7 +315,9 @@ impl AttachmentManager {
                 opening.note_decision(Err(refusal), now);
                 continue;
             }
-            opening.is_moving |= is_new && record.attachments.has_former_entry(&opening.client);
+            if is_new {
+                opening.is_moving = record.attachments.has_former_entry(&opening.client);
+            }
             opening.is_preemptible |=
                 record.attachments.has_preemption(&opening.client, Preemption::Enabled);
             let applicant = Applicant {
