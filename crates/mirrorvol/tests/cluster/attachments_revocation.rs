@@ -1,6 +1,6 @@
 //! Which writers keep a volume after a revocation, if a connection, `state_dir` or etcd fails too.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, thread, time::Duration};
 
 use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
@@ -374,6 +374,27 @@ fn sole_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.kill(&["etcd-0"]);
     destination.write_block(2);
+}
+
+#[test]
+#[should_panic(expected = "the destination's first write needs etcd")]
+fn second_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    source.write_block(2);
+    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    // The read makes `gateway-1` the owner, so the write needs no handover.
+    destination.verify_block(2);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&["etcd-0"]);
+    destination.start_write(3);
+    // Polls for 5 s, since EIO arrives only after `io_timeout`.
+    let result = (0..100).find_map(|_| {
+        thread::sleep(Duration::from_millis(50));
+        destination.poll_request()
+    });
+    assert_eq!(result, Some(true), "the destination's first write needs etcd");
 }
 
 #[test]

@@ -319,6 +319,48 @@ fn anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_volume() {
 }
 
 #[test]
+#[should_panic(expected = "the interrupted reader reached a later volume")]
+fn interrupted_named_reader_does_not_reach_a_later_volume_after_another_has_disconnected() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let wait_for_release =
+        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let wait_for_sole_attachment =
+        || cluster.wait_for_status("vm", "has one attachment", |it| it.attachments.len() == 1);
+    let job_uri = set_client_name(&uri, "job");
+    // A named client gets a read-only attachment only while the volume has a writer.
+    let writer = Guest::start(&uri);
+    Guest::start_reader(&job_uri).verify_block(0);
+    wait_for_sole_attachment();
+    Guest::start_reader(&job_uri).disconnect();
+    wait_for_sole_attachment();
+    writer.disconnect();
+    wait_for_release();
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    cluster.create_volume("vm", 16 * MIB);
+    let reader = Guest::try_start(&job_uri, |command| command.arg("--read-only"));
+    assert!(reader.is_err(), "the interrupted reader reached a later volume");
+}
+
+#[test]
+#[should_panic(expected = "the later volume fences anonymous clients")]
+fn interrupted_anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_volume() {
+    let (cluster, [uri, _]) = start_cluster(&[]);
+    let uri = NbdUri { export: "vm".into(), ..uri };
+    let interrupted = Guest::start_reader(&uri);
+    interrupted.verify_block(0);
+    cluster.restart_tcp_gateway("gateway-0");
+    interrupted.verify_block(0);
+    interrupted.disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    cluster.run(&["volume", "delete", "vm", "--yes"]);
+    cluster.create_volume("vm", 16 * MIB);
+    let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
+    let is_fenced = reader.as_ref().is_err_and(|output| output.contains("this client is fenced"));
+    assert!(!is_fenced, "the later volume fences anonymous clients");
+    reader.unwrap().verify_block(0);
+}
+
+#[test]
 fn migration_permit_gives_one_client_name_no_second_writable_connection() {
     let (cluster, uris) = start_cluster(&[]);
     let source = Guest::start(&uris[0]);
