@@ -244,11 +244,16 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 | 91afc3e | 278,400 | 96,000 | 6 |
 | 9a7fa2a | 612,480 | 211,200 | 36 |
 | afc57a4 | 932,640 | 321,600 | 8 |
+| addd751 | 793,440 | 273,600 | 25 |
+| 74dce54 | 208,800 | 72,000 | 9 |
+| d9b1db7 | 296,960 | 102,400 | 7 |
 
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
+| 94416446 disk-faults S | d9b1db7 | open | `LostWrite` at the start of a generation. It also fails at 9a7fa2a | `open_seeds.rs` |
+| 94401344 | d9b1db7 | open | A sealed `majority` volume stays in `Starting`. It passes at 74dce54 | `open_seeds.rs` |
 | 90589572 | 9a7fa2a | product, [fixed](erased-owner-replaced-entry.md) | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
 | 90566608 restores | 9a7fa2a | product, [fixed](rebuild-could-not-select-promotion.md) | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
 | 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](member-lag-not-adopted.md) |

@@ -1,0 +1,27 @@
+//! Failing seeds that have no scenario yet. `journal/open-seeds.md` lists them.
+//!
+//! A change of the protocol can alter a seed's run, so a seed that passes here is not proven fixed.
+
+use mirrorvol_sim::{
+    swarm::{Focus, Outcome, Workload},
+    trace::Trace,
+};
+
+fn check_seed(seed: u64, focus: Focus, has_snapshots: bool) {
+    let (outcome, _) = Workload { focus, has_snapshots }.run_seed(seed, Trace::default());
+    if let Outcome::Failed(violation) = outcome {
+        panic!("{violation}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "starts with Stamp(26) in sector 0 of block 253")]
+fn generation_starts_with_every_acknowledged_write_after_disk_faults() {
+    check_seed(94_416_446, Focus::DiskFaults, true);
+}
+
+#[test]
+#[should_panic(expected = "Unavailable: the working nodes serve no write or no read")]
+fn takeover_of_a_sealed_majority_volume_finishes() {
+    check_seed(94_401_344, Focus::General, false);
+}
