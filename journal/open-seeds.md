@@ -252,8 +252,8 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
-| 94416446 disk-faults S | d9b1db7 | open | `LostWrite` at the start of a generation. It also fails at 9a7fa2a | `open_seeds.rs` |
-| 94401344 | d9b1db7 | open | A sealed `majority` volume stays in `Starting`. It passes at 74dce54 | `open_seeds.rs` |
+| 94416446 disk-faults S | d9b1db7 | open | `LostWrite`, also at 9a7fa2a. By one unchecked trace, the oracle resets to sequence 0 instead of the forced generation's `start_sequence`, because the promoting owner's answers predate that generation | `open_seeds.rs` |
+| 94401344 | d9b1db7 | product, [fixed](generation-omitted-unverified-member.md) | A generation omitted a member that awaited verification | `open_seeds.rs` |
 | 90589572 | 9a7fa2a | product, [fixed](erased-owner-replaced-entry.md) | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
 | 90566608 restores | 9a7fa2a | product, [fixed](rebuild-could-not-select-promotion.md) | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
 | 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](member-lag-not-adopted.md) |

@@ -238,6 +238,7 @@ impl Membership {
         let needs_probe =
             volume.can_acknowledge() && (is_store_slow || !is_removal(volume, &indexes));
         if volume.record.is_failing()
+            || volume.has_unverified_member()
             || !volume.record.poll_refusal_end(&mut volume.context)
             || (needs_probe && !volume.record.probe_store(volume.context.get_time()))
         {

@@ -95,13 +95,8 @@ impl Takeover {
         volume.record.is_confirmed()
     }
 
-    /// A member that `needs_verification` cannot follow the writes, so the first generation would omit it.
     fn can_trust_record(&self, volume: &OwnedVolume) -> bool {
-        let members = volume.sessions.iter().filter(|session| volume.is_head_member(session));
-        volume.record.is_confirmed()
-            && !members
-                .filter_map(Session::get_open)
-                .any(|open| open.verdict == Verdict::HoldsHead && volume.needs_verification(open))
+        volume.record.is_confirmed() && !volume.has_unverified_member()
     }
 
     fn is_confirmation_pending(&self, volume: &OwnedVolume) -> bool {

@@ -179,6 +179,14 @@ impl OwnedVolume {
             && !self.record.is_verified_since(open.first_operation_number)
     }
 
+    /// A member that `needs_verification` cannot follow the writes, so a new generation would omit it.
+    pub fn has_unverified_member(&self) -> bool {
+        let members = self.sessions.iter().filter(|session| self.is_head_member(session));
+        members
+            .filter_map(Session::get_open)
+            .any(|open| open.verdict == Verdict::HoldsHead && self.needs_verification(open))
+    }
+
     /// Has the record read until no replica `needs_verification`.
     pub fn request_verification(&mut self) {
         for open in self.sessions.iter().filter_map(Session::get_open) {

@@ -1,4 +1,4 @@
-//! Failing seeds that have no scenario yet. `journal/open-seeds.md` lists them.
+//! Seeds that have no scenario yet. `journal/open-seeds.md` lists them.
 //!
 //! A change of the protocol can alter a seed's run, so a seed that passes here is not proven fixed.
 
@@ -21,7 +21,6 @@ fn generation_starts_with_every_acknowledged_write_after_disk_faults() {
 }
 
 #[test]
-#[should_panic(expected = "Unavailable: the working nodes serve no write or no read")]
-fn takeover_of_a_sealed_majority_volume_finishes() {
+fn generation_does_not_omit_a_member_that_awaits_verification() {
     check_seed(94_401_344, Focus::General, false);
 }
