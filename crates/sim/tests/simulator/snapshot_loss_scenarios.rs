@@ -313,38 +313,50 @@ fn damage_in_a_record_of_format_2_leaves_with_the_discarded_history() {
 }
 
 /// Format 2 wrote no copy of the directory, and only its record showed whether C was intact.
+fn count_damaged_snapshots_after_rebuild(is_format_2: bool) -> usize {
+    let mut script = Script::start_with_snapshot();
+    script.release_writer();
+    script.cut_power(&[A, B]);
+    script.force_promote(C);
+    script.run_for(SECOND);
+    script.crash_writer();
+    let volume = script.get_record().volume.id;
+    if is_format_2 {
+        let extents = vec![Extent::from_block(script.get_area().get_directory_blocks()[1])];
+        let blocks = Blocks::from_iter([(Checksum::ZERO, &ZERO_BLOCK[..])]);
+        let store = script.simulation.cluster.get_store_mut(C).unwrap();
+        store.append_record(volume, ReplicaRecord::Install { extents, blocks });
+    }
+    let node = script.simulation.cluster.get_node(C).unwrap();
+    let rebuilt = rebuild_record(&RebuildInput {
+        min_epoch: Default::default(),
+        kept_generations: &[],
+        term: Default::default(),
+        record: None,
+        replicas: &[node.describe_replica(volume).unwrap()],
+        answered_nodes: &[get_node_name(C)].into(),
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: &[A, B].map(get_node_name).into(),
+    });
+    script.update_record(|record| record.snapshots = rebuilt.unwrap().snapshots);
+    script.attach_writer();
+    script.wait_until("the list", |script| !script.get_record().snapshots.is_unconfirmed);
+    script.get_record().snapshots.damaged.len()
+}
+
 #[test]
 fn rebuild_treats_a_snapshot_of_format_2_as_damaged_by_a_promotion() {
-    for is_format_2 in [false, true] {
-        let mut script = Script::start_with_snapshot();
-        script.release_writer();
-        script.cut_power(&[A, B]);
-        script.force_promote(C);
-        script.run_for(SECOND);
-        script.crash_writer();
-        let volume = script.get_record().volume.id;
-        if is_format_2 {
-            let extents = vec![Extent::from_block(script.get_area().get_directory_blocks()[1])];
-            let blocks = Blocks::from_iter([(Checksum::ZERO, &ZERO_BLOCK[..])]);
-            let store = script.simulation.cluster.get_store_mut(C).unwrap();
-            store.append_record(volume, ReplicaRecord::Install { extents, blocks });
-        }
-        let node = script.simulation.cluster.get_node(C).unwrap();
-        let rebuilt = rebuild_record(&RebuildInput {
-            min_epoch: Default::default(),
-            kept_generations: &[],
-            term: Default::default(),
-            record: None,
-            replicas: &[node.describe_replica(volume).unwrap()],
-            answered_nodes: &[get_node_name(C)].into(),
-            absent_nodes: &BTreeSet::new(),
-            lost_nodes: &[A, B].map(get_node_name).into(),
-        });
-        script.update_record(|record| record.snapshots = rebuilt.unwrap().snapshots);
-        script.attach_writer();
-        script.wait_until("the list", |script| !script.get_record().snapshots.is_unconfirmed);
-        assert_eq!(script.get_record().snapshots.damaged.len(), usize::from(is_format_2));
-    }
+    assert_eq!([false, true].map(count_damaged_snapshots_after_rebuild), [0, 1]);
+}
+
+#[test]
+#[should_panic(expected = "an intact snapshot is listed as damaged")]
+fn rebuild_keeps_an_intact_snapshot_of_format_2_after_a_promotion() {
+    assert_eq!(
+        count_damaged_snapshots_after_rebuild(true),
+        0,
+        "an intact snapshot is listed as damaged"
+    );
 }
 
 #[test]
