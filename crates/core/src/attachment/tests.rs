@@ -498,3 +498,65 @@ fn rebuilt_volume_admits_no_new_client_before_a_registered_gateway_has_read_it()
     let result = admit_client(&mut record, &applicant, &[(parse_name("other"), Incarnation(1))]);
     assert!(result.is_err(), "a new client preceded the restoration");
 }
+
+/// Returns a record that gateway `owner` owns, with a migration permit for `local` and `other`.
+fn build_migrating_record(owner: &str) -> VolumeRecord {
+    let mut record = build_record(None);
+    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+    VolumeRecord { owner: build_record(Some((OwnerKind::Gateway, owner, 1))).owner, ..record }
+}
+
+/// Known issue: the move replaces the source's entry, and drops `has_later_writer`.
+#[test]
+#[should_panic(expected = "the source can overwrite the destination's write")]
+fn end_of_a_migration_fences_a_source_that_moved_to_the_destinations_gateway() {
+    let admit_source =
+        |record: &mut _, gateway| admit_through_gateway(record, gateway, 1, Some("source"), false);
+    let mut record = build_migrating_record("other");
+    admit_source(&mut record, "local").unwrap();
+    record.note_writing_gateway(&parse_name("local"));
+    admit_through_gateway(&mut record, "other", 2, Some("destination"), false).unwrap();
+    record.note_writing_gateway(&parse_name("other"));
+    record.attachments.suspend_entries(|_| true);
+    // A refusal of the move is correct too.
+    let _ = admit_source(&mut record, "other");
+    record.set_migration_permit(Vec::new()).unwrap();
+    let access = admit_source(&mut record, "other");
+    assert_ne!(access, Ok(Access::ReadWrite), "the source can overwrite the destination's write");
+}
+
+/// Known issue: `check_sole_writer` counts the suspended destination.
+#[test]
+#[should_panic(expected = "the only running guest is fenced")]
+fn end_of_a_migration_does_not_fence_the_resumed_source_of_a_killed_destination() {
+    let mut record = build_migrating_record("local");
+    admit_process(&mut record, "local", 1).unwrap();
+    record.note_writing_gateway(&parse_name("local"));
+    admit_through_gateway(&mut record, "other", 2, Some("destination"), false).unwrap();
+    record.note_writing_gateway(&parse_name("other"));
+    record.attachments.suspend_entries(|entry| entry.client.is_tcp());
+    // A refusal of the command is correct too.
+    let _ = record.set_migration_permit(Vec::new());
+    let access = admit_process(&mut record, "local", 1);
+    assert_eq!(access, Ok(Access::ReadWrite), "the only running guest is fenced");
+}
+
+/// Known issue: `note_writing_gateway` does not clear `has_later_writer` of a suspended entry.
+#[test]
+#[should_panic(expected = "the last writer is fenced")]
+fn end_of_a_migration_keeps_a_resumed_shared_writer_that_wrote_last() {
+    let mut record = build_migrating_record("local");
+    record.set_shared(true);
+    admit_process(&mut record, "local", 1).unwrap();
+    admit_tcp_client(&mut record, 1, Some("second")).unwrap();
+    record.note_writing_gateway(&parse_name("local"));
+    admit_process(&mut record, "other", 2).unwrap();
+    record.note_writing_gateway(&parse_name("other"));
+    record.attachments.suspend_entries(|entry| entry.client.is_tcp());
+    record.note_writing_gateway(&parse_name("local"));
+    assert_eq!(admit_tcp_client(&mut record, 1, Some("second")), Ok(Access::ReadWrite));
+    record.note_writing_gateway(&parse_name("local"));
+    record.set_migration_permit(Vec::new()).unwrap();
+    let access = admit_tcp_client(&mut record, 1, Some("second"));
+    assert_eq!(access, Ok(Access::ReadWrite), "the last writer is fenced");
+}
