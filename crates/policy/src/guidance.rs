@@ -580,6 +580,20 @@ mod tests {
         describe_volume(&fleet.view, &assessment).options.join("\n")
     }
 
+    /// Known issue: journal/late-mount-hides-only-members.md.
+    #[test]
+    #[should_panic(expected = "no option mentions unmounting data_dir")]
+    fn status_suggests_unmounting_if_all_members_have_changed_disks() {
+        let mut fleet = Fleet::with_only_ejected_replica();
+        for node in ["node-1-0", "node-2-0"] {
+            fleet.start_node(node);
+            fleet.edit_node(node).process.as_mut().unwrap().disk_id.0 += 1;
+        }
+        let options = join_options(&fleet).to_lowercase();
+        assert!(options.contains("former disk at the data_dir of node-1-0, node-2-0"), "{options}");
+        assert!(options.contains("unmount"), "no option mentions unmounting data_dir: {options}");
+    }
+
     #[test]
     fn mixed_replica_is_not_offered_as_merely_behind() {
         let mut fleet = Fleet::with_only_ejected_replica();

@@ -406,6 +406,30 @@ fn writes_continue_without_the_directory_and_its_copy() {
     script.assert_deletion_recovers();
 }
 
+/// Known issue: journal/transient-read-errors-damage-snapshots.md.
+#[test]
+#[should_panic(expected = "the snapshot is unreadable after the read errors ended")]
+fn snapshot_survives_transient_read_errors_on_all_members() {
+    let mut script = Script::start_with_snapshot();
+    // Applies the logs and restarts the nodes, so that reads reach the disks.
+    script.corrupt_copies(&[], Corruption::DataBit);
+    assert_eq!(script.read_first_snapshot(Some(A)), Ok(()));
+    for node in [A, B, C] {
+        script.inject_fault(Fault::SetReadErrorPercent(node, 100));
+    }
+    script.attach_writer();
+    script.submit_write(3);
+    script.run_for(6 * SECOND);
+    for node in [A, B, C] {
+        script.inject_fault(Fault::SetReadErrorPercent(node, 0));
+    }
+    script.wait_until_in_sync(&[A, B, C]);
+    script.write_block(2);
+    script.scrub_volume();
+    let outcome = script.read_first_snapshot(None);
+    assert_eq!(outcome, Ok(()), "the snapshot is unreadable after the read errors ended");
+}
+
 #[test]
 fn snapshot_can_be_deleted_without_the_directory_and_its_copy() {
     let mut script = Script::start_with_snapshot();
