@@ -100,6 +100,29 @@ fn detach_of_a_reader_fails_rather_than_stop_a_writer_whose_gateway_cannot_reach
 }
 
 #[test]
+#[should_panic(expected = "the reader's detach stopped the writer")]
+fn detach_of_a_stopped_gateways_reader_does_not_stop_a_writer_whose_gateway_cannot_reach_etcd() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let (id, _) = cluster.create_attachment("vm", "gateway-1", &["--read-only"]);
+    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-0"]);
+    let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
+    cluster.stop(&["gateway-1"]);
+    let count_owned_volumes = || cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
+    wait_until("gateway-0 is the owner", || (count_owned_volumes() == 1).then_some(()).ok_or(()));
+    guest.write_block(1);
+
+    is_reachable.store(false, Ordering::SeqCst);
+    // The writer must continue whether the detach succeeds or fails.
+    cluster.run_command(&["volume", "detach", "vm", "--attachment", &id]).ok();
+    guest.start_write(2);
+    // A fenced gateway cannot acquire the volume without etcd, so its write can only time out.
+    let is_written = wait_until("the write completes or gateway-0 is fenced", || {
+        guest.poll_request().or_else(|| (count_owned_volumes() == 0).then_some(false)).ok_or(())
+    });
+    assert!(is_written, "the reader's detach stopped the writer");
+}
+
+#[test]
 fn repeated_detach_succeeds_after_the_gateway_has_confirmed_it_late() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);

@@ -14,6 +14,7 @@ use socket2::{SockFilter, SockRef};
 use zerocopy::IntoBytes;
 
 use crate::{
+    attachments_rebuild::get_state_directory,
     harness::{Disk, Guest, MIB, TestCluster, Topology, run_program, wait_until},
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
@@ -358,6 +359,37 @@ fn interrupted_anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_vo
     let is_fenced = reader.as_ref().is_err_and(|output| output.contains("this client is fenced"));
     assert!(!is_fenced, "the later volume fences anonymous clients");
     reader.unwrap().verify_block(0);
+}
+
+#[test]
+#[should_panic(expected = "the refused reader reached a later volume")]
+fn named_reader_whose_reconnect_was_refused_does_not_reach_a_later_volume() {
+    let (cluster, uris) = start_cluster(&[]);
+    let source = Guest::start(&uris[1]);
+    let reader = Guest::start_reader(&set_client_name(&uris[1], "job"));
+    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-0"]);
+    let destination = Guest::start(&set_client_name(&uris[0], "destination"));
+    destination.write_block(1);
+    source.disconnect();
+    drop(reader);
+    cluster.wait_for_status("vm", "has one attachment and the owner gateway-0", |status| {
+        status.attachments.len() == 1
+            && status.owner.as_ref().is_some_and(|owner| owner.as_str() == "gateway-0")
+    });
+    destination.write_block(2);
+
+    let job_uri = set_client_name(&uris[0], "job");
+    let (directory, moved_directory) =
+        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
+    std::fs::rename(&directory, &moved_directory).unwrap();
+    Guest::assert_refused(&job_uri, "cannot save this client in its state_dir");
+    std::fs::rename(&moved_directory, &directory).unwrap();
+    destination.disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
+    cluster.create_volume("vm", 16 * MIB);
+    let reader = Guest::try_start(&job_uri, |command| command.arg("--read-only"));
+    assert!(reader.is_err(), "the refused reader reached a later volume");
 }
 
 #[test]
