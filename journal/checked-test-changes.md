@@ -121,7 +121,9 @@ Two more failures were false. A second model checked both verdicts, and narrowed
 
 Another model that wrote none of the changes read every change to an existing test, harness, planted bug or oracle check from 5a47d63 to **b9be05e**, and the earlier
 restorations: 42003bd, acfeaee, 2ff431f, 691d287, 478d4a1 and the third check. The verdicts are model-labelled. Changes that are not listed are as strict, or stricter.
-At 525d7bb it ran the simulator's suite and 2,000 seeds. It ran its own planted bug, but no other, and of the cluster tests only the one that 2ac6424 deleted. Nobody else has checked its restorations, 57ae3e7 and 525d7bb.
+At 525d7bb it ran the simulator's suite and 2,000 seeds. It ran its own planted bug, but no other, and of the cluster tests only the one that 2ac6424 deleted. A further model read its restorations, 57ae3e7 and 525d7bb: they only add tests and narrow an exemption.
+That model also read every change to `oracle/snapshots.rs` since 6563faf. One exemption is narrower, and three checks are weaker and accepted: a provisional list requires only the snapshots
+within the floor, since no creation succeeds on such a list; a restored list implies no deletion; and the directory's copy can complete a creation if a fault explains the loss of the directory.
 
 It also read the lines removed since 6563faf from `oracle/{register,limits,requests,replicas,mod}.rs`, `swarm/convergence.rs`, `planted-bugs/{bugs,snapshot-dependencies}.toml`,
 `snapshot_restoration_scenarios.rs`, `classification/tests.rs`, `rebuild_tests.rs`, `node_monitor/tests.rs`, `harness/etcd.rs`, `node/tests/daemon.rs` and `attachments_tcp.rs`.
