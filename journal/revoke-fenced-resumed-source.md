@@ -6,3 +6,5 @@
 - **Fix:** If that is the only writer and its gateway is the owner, the command fails and names both ways to continue.
 - **Test:** `end_of_a_failed_migration_is_refused_until_the_resumed_source_has_written`.
 - **Cost:** The permit stays until the guest writes or is detached.
+
+[A later rule](end-of-a-migration.md) replaced this fix.

@@ -11,3 +11,5 @@
   `every_end_of_a_migration_fences_an_active_writer_after_whom_the_other_gateway_wrote` covers a takeover, another permit and a rebuild.
 - **Cost:** A gateway that acquired the volume for a read needs one read and one swap in etcd before its first write, so that write waits during an outage of etcd.
   A source that is to continue after its destination has written must write before `--revoke`, or be unfenced.
+
+[A later rule](end-of-a-migration.md) replaced this fix.

@@ -6,3 +6,5 @@
 - **Fix:** The owner counts only after it has answered a probe in the record. The command waits 10 s for that or for a new owner, and otherwise fails and names `volume detach`.
 - **Test:** `end_of_a_migration_does_not_fence_the_source_in_favor_of_a_crashed_owner`.
 - **Cost:** Two more swaps when both gateways still have clients.
+
+[A later rule](end-of-a-migration.md) replaced this fix.

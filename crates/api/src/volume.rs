@@ -244,6 +244,10 @@ pub struct MigrationPermit {
     /// gateway of the volume's attachments. An empty list revokes the permit.
     #[schema(value_type = Vec<String>)]
     pub gateways: Vec<Name>,
+    /// For a revocation, the id of the attachment whose guest continues. Without it, the request
+    /// fails unless the gateways can show which guest that is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_attachment: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

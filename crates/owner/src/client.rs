@@ -1,9 +1,9 @@
 //! The connections to one volume, across successive ownerships of it.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use mirrorvol_core::{
-    attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable},
+    attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable, WriteEvidence},
     coordinator::IoRequest,
 };
 use parking_lot::Mutex;
@@ -52,23 +52,19 @@ impl VolumeClients {
     }
 
     /// Gives the unanswered and all further requests to `volume`.
-    pub fn start_forwarding(&self, volume: &OwnedVolume, can_write: bool) {
+    pub fn start_forwarding(&self, volume: &OwnedVolume) {
         let mut location = self.location.lock();
         let previous = std::mem::replace(&mut *location, Location::Owned(volume.0.clone()));
         let Location::Unowned(requests) = previous else { panic!("the volume has two owners") };
         volume.0.apply_input(|state, now| {
             state.requests = requests;
-            state.requests.start_forwarding(can_write, &mut state.coordinator, now);
+            state.requests.start_forwarding(&mut state.coordinator, now);
         });
     }
 
-    /// See `RequestTable::unblock_requests`.
-    pub fn unblock_requests(&self, can_write: bool) {
-        self.edit_requests(|requests, sink, now| requests.unblock_requests(can_write, sink, now));
-    }
-
-    pub fn has_waiting_write(&self) -> bool {
-        self.edit_requests(|requests, _, _| requests.has_waiting_write())
+    /// See `RequestTable::list_write_evidence`.
+    pub fn list_write_evidence(&self) -> BTreeMap<ConnectionId, WriteEvidence> {
+        self.edit_requests(|requests, _, _| requests.list_write_evidence())
     }
 
     /// Takes the unanswered requests back from an ownership that has closed. Returns whether that

@@ -34,8 +34,8 @@ use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_i
 
 /// How long a gateway gets to listen on a new attachment's socket.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
-/// Exceeds a gateway's lease, after which a waiting client's gateway replaces a crashed owner.
-const OWNER_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a gateway gets to answer a probe.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -181,10 +181,15 @@ async fn set_migration(
     Path(name): Path<Name>,
     Json(permit): Json<MigrationPermit>,
 ) -> Reply<VolumeStatus> {
+    let kept_id = parse_id(&name, permit.kept_attachment)?;
+    if kept_id.is_some() && !permit.gateways.is_empty() {
+        let message = "kept_attachment revokes the permit, so gateways must be empty";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
     let mut gateways: BTreeSet<_> = permit.gateways.into_iter().collect();
-    let attachments = context.read_volume(&name).await?.record.attachments;
+    let record = context.read_volume(&name).await?.record;
     if gateways.len() == 1 {
-        gateways.extend(attachments.iter_active().map(|entry| entry.gateway.clone()));
+        gateways.extend(record.attachments.iter_active().map(|entry| entry.gateway.clone()));
     }
     if ![0, 2].contains(&gateways.len()) {
         let message =
@@ -194,18 +199,21 @@ async fn set_migration(
     for gateway in &gateways {
         check_gateway(&context, gateway).await?;
     }
-    // If the source has just exited, its gateway is still the owner, and the destination's client
-    // would be fenced. So its attachment first gets the time to end.
     let gateways = Vec::from_iter(gateways);
-    let is_permitted =
-        |record: &VolumeRecord| record.find_unpermitted_gateways(&gateways).is_none().then_some(());
-    if wait_for_record(&context, &name, DETACH_TIMEOUT, is_permitted).await.is_none() {
-        probe_owner(&context, &name, &gateways).await?;
-    }
     let set_permit = |record: &mut VolumeRecord| {
         record.writer_permit_count += u64::from(!gateways.is_empty());
-        record.set_migration_permit(gateways.clone())
+        match kept_id {
+            Some(id) => record.revoke_migration_keeping(id),
+            None => record.set_migration_permit(gateways.clone()),
+        }
     };
+    if kept_id.is_none() && record.is_permit_ended_by(&gateways) {
+        // The attachment of a guest that has just exited first gets the time to end.
+        let has_one_gateway =
+            |record: &VolumeRecord| record.find_unpermitted_gateways(&[]).is_none().then_some(());
+        wait_for_record(&context, &name, DETACH_TIMEOUT, has_one_gateway).await;
+        probe_gateways(&context, &name, |record| set_permit(&mut record.clone()).is_ok()).await?;
+    }
     change_clients(&context, &name, set_permit).await?;
     enforce_revocations(&context, &name, None).await??;
     persist_revocations(&context, &name, None).await?;
@@ -216,15 +224,22 @@ async fn set_migration(
     report_change(&context, &name, message).await
 }
 
-async fn probe_owner(context: &Context, name: &Name, permit: &[Name]) -> Result<(), Failure> {
+/// Probes the gateways with active attachments. Waits until all have answered, or `is_decided` holds.
+pub async fn probe_gateways(
+    context: &Context,
+    name: &Name,
+    is_decided: impl Fn(&VolumeRecord) -> bool,
+) -> Result<(), Failure> {
     let probe = |record: &mut VolumeRecord| {
-        record.probe_owner();
+        record.attachments.start_probes();
         Ok(())
     };
     change_clients(context, name, probe).await?;
     let version = context.read_volume(name).await?.record.version;
-    let is_decided = |it: &VolumeRecord| it.version >= version && !it.is_awaiting_probe(permit);
-    wait_for_record(context, name, OWNER_PROBE_TIMEOUT, |it| is_decided(it).then_some(())).await;
+    let is_finished = |it: &VolumeRecord| {
+        it.version >= version && (!it.attachments.has_pending_probe() || is_decided(it))
+    };
+    wait_for_record(context, name, PROBE_TIMEOUT, |it| is_finished(it).then_some(())).await;
     Ok(())
 }
 
@@ -237,8 +252,16 @@ async fn take_over_volume(
 ) -> Reply<VolumeStatus> {
     let gateway = request.gateway;
     check_gateway(&context, &gateway).await?;
+    if !context.read_volume(&name).await?.record.migration_gateways.is_empty() {
+        let is_decided = |record: &VolumeRecord| {
+            !record.attachments.is_probe_pending(&gateway)
+                || record.check_kept_writers(&gateway).is_ok()
+        };
+        probe_gateways(&context, &name, is_decided).await?;
+    }
     let mut fence_epoch = None;
     let reserve = |record: &mut VolumeRecord| {
+        record.check_kept_writers(&gateway)?;
         if record.attachments.iter_unfenced().any(|it| !it.is_explicit() && it.gateway != gateway) {
             fence_epoch = Some(record.epoch);
         }
@@ -299,14 +322,11 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
     let next_step = match error {
         CommandError::AttachedElsewhere(attachment) => suggest_detach(attachment, "migration"),
         CommandError::WriterExists(attachment) => suggest_detach(attachment, "share"),
-        CommandError::EarlierWriter(attachment) => format!(
-            "repeat this command after that guest has written, or end it with `mirrorvol volume \
-             detach {name} --attachment {}`",
-            attachment.id
+        CommandError::AmbiguousMigration(_) => format!(
+            "if the guest that ran last is listed, run `mirrorvol volume migration {name} --revoke \
+             --keep ID` with its attachment; any other guest may overwrite its data. Otherwise run \
+             `mirrorvol volume detach {name}`, and repeat this command"
         ),
-        CommandError::AmbiguousMigration(_) => {
-            format!("end one side with `mirrorvol volume detach {name} --attachment ID`")
-        }
         _ => format!("see `mirrorvol volume status {name}`"),
     };
     let is_unknown = matches!(error, CommandError::UnknownAttachment(_));

@@ -14,7 +14,7 @@ use mirrorvol_core::{
 use mirrorvol_metadata::GatewayRegistration;
 use mirrorvol_policy::{assessment::is_marked_outdated, lineage::Answer};
 
-use super::attachments::wait_for_record;
+use super::attachments::{probe_gateways, wait_for_record};
 use crate::{
     context::Context,
     failure::Failure,
@@ -90,14 +90,8 @@ pub async fn persist_revocations(
         wait_for_record(context, name, time_limit, |it| is_saved(it).then_some(())).await;
         context.read_volume(name).await
     };
-    let can_fence = |record: &VolumeRecord| {
-        // An owner that cannot confirm may not reach etcd, which it needs to acquire the volume again.
-        let owner = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway);
-        record
-            .iter_unsaved_revocations(id)
-            .all(|it| owner.is_none_or(|owner| owner.name != it.gateway))
-            || record.can_fence_for(record.iter_unsaved_revocations(id))
-    };
+    let can_fence =
+        |record: &VolumeRecord| record.can_fence_for(record.iter_unsaved_revocations(id));
     let mut stored = context.read_volume(name).await?;
     if let Some(Revocation { gateway, .. }) = find_unsaved(&stored.record)
         && context.metadata.get_entry::<GatewayRegistration>(&gateway).await?.is_some()
@@ -110,8 +104,15 @@ pub async fn persist_revocations(
         stored = await_save(stored.record.version, timeout).await?;
     }
     for _ in 0..MAX_TAKEOVER_ATTEMPTS {
-        if find_unsaved(&stored.record).is_none() || !can_fence(&stored.record) {
+        if find_unsaved(&stored.record).is_none() {
             break;
+        }
+        if !can_fence(&stored.record) {
+            let is_safe = can_interrupt_owner(context, &stored.record, id).await?;
+            stored = context.read_volume(name).await?;
+            if !is_safe {
+                break;
+            }
         }
         let version = stored.record.version;
         let has_finished = fence_owner(context, stored).await?;
@@ -127,6 +128,25 @@ pub async fn persist_revocations(
          client, or see `mirrorvol cluster status` and that gateway's log, and repeat this command"
     );
     Err(Failure::new(ErrorCode::Unavailable, message))
+}
+
+/// Returns whether a takeover may store the end of the reader `id`, or of all readers. The writer's
+/// gateway needs etcd to acquire the volume again, so it must first answer a probe.
+async fn can_interrupt_owner(
+    context: &Context,
+    record: &VolumeRecord,
+    id: Option<AttachmentId>,
+) -> Result<bool, Failure> {
+    let Some(owner) = record.owner.as_ref().filter(|it| it.kind == OwnerKind::Gateway) else {
+        return Ok(true);
+    };
+    if record.iter_unsaved_revocations(id).any(|revocation| revocation.gateway == owner.name) {
+        return Ok(false);
+    }
+    let has_answered = |it: &VolumeRecord| it.attachments.find_probe_answer(&owner.name).is_some();
+    probe_gateways(context, &record.name, has_answered).await?;
+    let present = context.read_volume(&record.name).await?.record;
+    Ok(has_answered(&present) || present.owner != record.owner)
 }
 
 /// Fences, at the replicas, an owner that a rebuilt or refused record does not name. Returns whether

@@ -223,8 +223,10 @@ fn check_move(
     gateway: &Name,
     former_ids: &[AttachmentId],
 ) -> Result<(), Refusal> {
-    let writer = record.attachments.find_exclusive_writer(gateway);
-    let has_other_writer = writer.is_some_and(|writer| !former_ids.contains(&writer.id));
+    let has_other_writer = !record.attachments.is_shared()
+        && record.attachments.iter_unfenced_writers().any(|it| {
+            it.gateway == *gateway && it.preemption.is_disabled() && !former_ids.contains(&it.id)
+        });
     for entry in record.attachments.iter_all().filter(|entry| former_ids.contains(&entry.id)) {
         if entry.client.is_tcp() && record.has_attachment_ended(entry.id) {
             return Err(Refusal::Fenced);

@@ -1,13 +1,11 @@
 //! What operators' commands change in a volume's attachments. An error leaves the record unchanged.
 
-use std::collections::BTreeSet;
-
 use super::{
     admission::can_coexist,
     table::{Access, Attachment, MAX_ATTACHMENT_COUNT},
 };
 use crate::{
-    id::{AttachmentId, Name, join_names},
+    id::{AttachmentId, Name},
     record::VolumeRecord,
 };
 
@@ -26,10 +24,12 @@ pub enum CommandError {
     DuplicateAttachment(AttachmentId),
     #[error("it has no attachment {0}")]
     UnknownAttachment(AttachmentId),
-    #[error("it has clients on {}, and neither gateway is its owner and running", join_names(.0))]
-    AmbiguousMigration(BTreeSet<Name>),
-    #[error("the other gateway has written after {0}, which may resend an older write")]
-    EarlierWriter(Box<Attachment>),
+    #[error("its gateways cannot show which guest continues; it has {}", join_attachments(.0))]
+    AmbiguousMigration(Vec<Attachment>),
+}
+
+fn join_attachments(attachments: &[Attachment]) -> String {
+    Vec::from_iter(attachments.iter().map(Attachment::to_string)).join(" and ")
 }
 
 impl VolumeRecord {
@@ -54,7 +54,9 @@ impl VolumeRecord {
         if attachments.is_full() {
             return Err(CommandError::TooManyAttachments);
         }
+        let previous = attachments.clone();
         self.insert_attachment(attachment);
+        self.note_departed_writers(&previous, |_| true);
         Ok(())
     }
 
@@ -84,6 +86,7 @@ impl VolumeRecord {
 
     /// `volume share`. Revoking it fences all but the oldest writer of each gateway.
     pub fn set_shared(&mut self, is_shared: bool) {
+        let previous = self.attachments.clone();
         self.revoke_attachments(|attachments| {
             if attachments.is_shared && !is_shared {
                 attachments.fence_suspended_writers();
@@ -93,12 +96,17 @@ impl VolumeRecord {
                 attachments.fence_surplus_writers();
             }
         });
+        self.note_departed_writers(&previous, |_| true);
     }
 
     /// `volume takeover`. `is_owner` tells whether the running process of `gateway` is the owner.
+    /// Requires `check_kept_writers`.
     pub fn reserve_for_gateway(&mut self, gateway: &Name, is_owner: bool) {
         (self.reserved_gateway, self.attachments.rebuild_epoch) = (Some(gateway.clone()), None);
-        self.replace_permit(Vec::new());
+        if !self.migration_gateways.is_empty() {
+            self.end_permit(Some(gateway));
+            self.migration_gateways.clear();
+        }
         self.handover_request = None;
         self.attachments.resume_entries(|entry| entry.gateway == *gateway);
         self.revoke_attachments(|it| it.suspend_entries(|entry| entry.gateway != *gateway));
@@ -117,10 +125,13 @@ impl VolumeRecord {
 
     /// `cluster rebuild`: ends what `has_revocable_access` finds. Running gateways restore their own.
     pub fn remove_revocable_access(&mut self) {
+        if self.has_competing_writers() {
+            self.attachments.fence_entries(|entry| entry.access == Access::ReadWrite);
+        }
         if self.attachments.is_shared || !self.migration_gateways.is_empty() {
             self.attachments.fence_suspended_writers();
         }
-        self.attachments.fence_earlier_writers();
+        self.attachments.has_departed_writer = false;
         self.migration_gateways.clear();
         self.attachments.is_shared = false;
         self.attachments.remove_entries(Attachment::is_explicit);

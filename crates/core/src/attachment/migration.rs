@@ -1,166 +1,180 @@
-//! The migration permit, and which of its two gateways wrote last.
+//! The migration permit, and which clients outlast it.
 //!
-//! The state of an attachment does not show that: a source stays active through its gateway's crash,
-//! and a destination is suspended by a reset. Nor does the owner, which may only have read. So under a
-//! permit a gateway forwards writes only while the record names it as `last_writing_gateway`.
+//! The record does not show which guest runs, or which wrote last: a source stays active through its
+//! gateway's crash, a destination is suspended by a reset, and the owner may only have read. So if a
+//! permit has had competing writers, a writer outlasts it only if the operator names it, or if its
+//! gateway answers a probe with `WriteEvidence`. Otherwise the command fails.
 
 use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 
 use super::{
     CommandError,
     admission::get_owning_gateway,
     table::{Access, Attachment, Attachments},
 };
-use crate::{id::Name, record::VolumeRecord};
+use crate::{
+    id::{AttachmentId, Name},
+    record::VolumeRecord,
+};
 
-impl Attachments {
-    /// Applies at the end of a migration permit. Their resent writes would replace later ones.
-    pub(super) fn fence_earlier_writers(&mut self) {
-        self.fence_entries(|entry| entry.has_later_writer);
-        self.last_writing_gateway = None;
-    }
-
-    /// A socket without a writing process has no write to resend. Requires that the entries of
-    /// `gateway` have all its `WriterChanges`.
-    pub(super) fn reset_unused_sockets(&mut self, gateway: &Name) {
-        for entry in self.edit_entries().filter(|it| it.gateway == *gateway && it.is_explicit()) {
-            entry.has_later_writer &= !entry.writers.is_empty();
-        }
-    }
+/// What an open connection shows about its client's writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WriteEvidence {
+    /// The present ownership has acknowledged one, so no other gateway has written since.
+    LastWriter,
+    NoWrites,
+    /// Another client may have written later.
+    Unknown,
 }
 
-/// Returns the gateway of `entries`, if they have exactly one.
-fn find_sole_gateway<'a>(mut entries: impl Iterator<Item = &'a Attachment>) -> Option<&'a Name> {
-    let gateway = &entries.next()?.gateway;
-    entries.all(|entry| entry.gateway == *gateway).then_some(gateway)
+impl Attachments {
+    pub(super) fn iter_unfenced_writers(&self) -> impl Iterator<Item = &Attachment> {
+        self.iter_unfenced().filter(|entry| entry.access == Access::ReadWrite)
+    }
+
+    fn list_writer_gateways(&self) -> BTreeSet<&Name> {
+        self.iter_unfenced_writers().map(|entry| &entry.gateway).collect()
+    }
+
+    /// Asks each gateway with an active attachment for its `WriteEvidence`, and drops earlier answers.
+    pub fn start_probes(&mut self) {
+        self.probes = self.iter_active().map(|entry| (entry.gateway.clone(), None)).collect();
+    }
+
+    pub fn has_pending_probe(&self) -> bool {
+        self.probes.values().any(Option::is_none)
+    }
+
+    pub fn is_probe_pending(&self, gateway: &Name) -> bool {
+        self.probes.get(gateway) == Some(&None)
+    }
+
+    pub(super) fn answer_probe(&mut self, gateway: &Name, evidence: WriteEvidence) {
+        if evidence == WriteEvidence::LastWriter {
+            let outdated = self.probes.values_mut().filter(|answer| **answer == Some(evidence));
+            outdated.for_each(|answer| *answer = Some(WriteEvidence::Unknown));
+        }
+        self.probes.insert(gateway.clone(), Some(evidence));
+    }
+
+    pub fn find_probe_answer(&self, gateway: &Name) -> Option<WriteEvidence> {
+        *self.probes.get(gateway)?
+    }
 }
 
 impl VolumeRecord {
-    pub(super) fn can_forward_writes(&self, gateway: &Name) -> bool {
-        !self.migration_gateways.contains(gateway)
-            || self.attachments.last_writing_gateway.as_ref() == Some(gateway)
+    /// Returns whether the permit may have let another client write after an unfenced writer.
+    /// `volume detach` ends the competition, because the operator selects the client that loses.
+    pub fn has_competing_writers(&self) -> bool {
+        let gateway_count = self.attachments.list_writer_gateways().len();
+        !self.migration_gateways.is_empty()
+            && gateway_count + usize::from(self.attachments.has_departed_writer) > 1
     }
 
-    /// Returns whether `gateway` has the only writers, and can be recorded before their first write, which
-    /// then needs no metadata store.
-    pub(super) fn is_next_writing_gateway(&self, gateway: &Name) -> bool {
-        let mut writers =
-            self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
-        !self.can_forward_writes(gateway)
-            && writers.clone().any(Attachment::is_active)
-            && writers.all(|entry| entry.gateway == *gateway && !entry.has_later_writer)
-    }
-
-    /// Requires that `gateway` owns the volume, or acquires it with this change.
-    pub(super) fn note_writing_gateway(&mut self, gateway: &Name) {
-        if self.can_forward_writes(gateway)
-            || !self.attachments.iter_on_gateway(gateway).any(Attachment::is_active_writer)
-        {
-            return;
-        }
-        let previous = self.attachments.last_writing_gateway.replace(gateway.clone());
-        for entry in self.attachments.edit_entries().filter(|it| it.access == Access::ReadWrite) {
-            if previous.as_ref() == Some(&entry.gateway) {
-                entry.has_later_writer = true;
-            } else if entry.gateway == *gateway && entry.is_active() {
-                entry.has_later_writer = false;
-            }
-        }
-    }
-
-    /// Precedes `set_migration_permit`. The record names a crashed owner until its lease has expired, and
-    /// its clients must not be kept in place of running ones.
-    pub fn probe_owner(&mut self) {
-        self.attachments.probed_gateway = get_owning_gateway(self).cloned();
-    }
-
-    /// Returns whether `set_migration_permit` fails for `permit` until the owner answers or is replaced.
-    pub fn is_awaiting_probe(&self, permit: &[Name]) -> bool {
-        get_owning_gateway(self) != self.get_responsive_owner()
-            && self.clone().set_migration_permit(permit.into()).is_err()
-    }
-
-    fn get_responsive_owner(&self) -> Option<&Name> {
-        get_owning_gateway(self).filter(|&it| self.attachments.probed_gateway.as_ref() != Some(it))
+    /// Follows each change from `previous` that may end a writer's attachment, except `volume detach`.
+    pub(super) fn note_departed_writers(
+        &mut self,
+        previous: &Attachments,
+        may_have_written: impl Fn(AttachmentId) -> bool,
+    ) {
+        let list_ids = |it: &Attachments| it.iter_unfenced_writers().map(|it| it.id).collect();
+        let [previous_ids, ids]: [BTreeSet<_>; 2] = [previous, &self.attachments].map(list_ids);
+        self.attachments.has_departed_writer = !self.migration_gateways.is_empty()
+            && !ids.is_empty()
+            && (previous.has_departed_writer
+                || previous_ids.difference(&ids).any(|&id| may_have_written(id)));
     }
 
     /// `volume migration`, with two `gateways` or none.
     pub fn set_migration_permit(&mut self, gateways: Vec<Name>) -> Result<(), CommandError> {
-        let mut record = self.clone();
-        if record.is_permit_ended_by(&gateways) {
-            record.check_sole_writer()?;
-            record.revoke_attachments(|it| it.fence_entries(|entry| entry.has_later_writer));
+        if self.is_permit_ended_by(&gateways) {
+            let kept = self.select_kept_gateway()?;
+            self.end_permit(kept.as_ref());
+            self.fence_other_gateways(kept.as_ref());
         }
-        if let Some(kept) = record.select_kept_gateway(&gateways)? {
-            record.revoke_attachments(|it| it.fence_entries(|entry| entry.gateway != kept));
-        }
-        record.handover_request.take_if(|gateway| !gateways.contains(gateway));
         if !gateways.is_empty() {
-            record.end_reservation();
+            self.end_reservation();
         }
-        record.replace_permit(gateways);
-        record.attachments.probed_gateway = None;
-        *self = record;
+        self.attachments.fence_displaced_entries(&gateways);
+        self.handover_request.take_if(|gateway| !gateways.contains(gateway));
+        self.migration_gateways = gateways;
         Ok(())
     }
 
-    /// Fails if the only writer may be either the resumed source of a failed migration, or a source
-    /// with an old write in a half-open connection.
-    fn check_sole_writer(&self) -> Result<(), CommandError> {
-        let writers = self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
-        match Vec::from_iter(writers)[..] {
-            [entry]
-                if entry.has_later_writer
-                    && entry.is_active()
-                    && get_owning_gateway(self) == Some(&entry.gateway) =>
-            {
-                Err(CommandError::EarlierWriter(entry.clone().into()))
+    /// `volume migration --revoke --keep`.
+    pub fn revoke_migration_keeping(&mut self, id: AttachmentId) -> Result<(), CommandError> {
+        let kept = (self.attachments.iter_unfenced())
+            .find(|entry| entry.id == id && !self.has_attachment_ended(id))
+            .ok_or(CommandError::UnknownAttachment(id))?
+            .clone();
+        if !self.migration_gateways.is_empty() {
+            if !self.attachments.is_shared() || kept.access == Access::ReadOnly {
+                let is_rival = |it: &Attachment| it.access == Access::ReadWrite && it.id != id;
+                self.revoke_attachments(|attachments| attachments.fence_entries(is_rival));
             }
+            self.end_permit(Some(&kept.gateway));
+            self.fence_other_gateways(Some(&kept.gateway));
+            (self.migration_gateways, self.handover_request) = (Vec::new(), None);
+        }
+        Ok(())
+    }
+
+    pub fn is_permit_ended_by(&self, gateways: &[Name]) -> bool {
+        self.migration_gateways.iter().any(|gateway| !gateways.contains(gateway))
+    }
+
+    /// Fails unless the writers of `gateway` may outlast the permit.
+    pub fn check_kept_writers(&self, gateway: &Name) -> Result<(), CommandError> {
+        let needs_evidence = self.has_competing_writers()
+            && self.attachments.list_writer_gateways().contains(gateway);
+        match self.attachments.find_probe_answer(gateway) {
+            None | Some(WriteEvidence::Unknown) if needs_evidence => Err(self.build_ambiguity()),
             _ => Ok(()),
         }
     }
 
-    fn is_permit_ended_by(&self, gateways: &[Name]) -> bool {
-        self.migration_gateways.iter().any(|gateway| !gateways.contains(gateway))
+    /// Returns the gateway with the only writers, or else with the last one. Among readers it is the
+    /// owner, and `None` if they are on one gateway.
+    fn select_kept_gateway(&self) -> Result<Option<Name>, CommandError> {
+        let find_answer = |gateway| self.attachments.find_probe_answer(gateway);
+        let kept = match Vec::from_iter(self.attachments.list_writer_gateways())[..] {
+            [] if self.find_unpermitted_gateways(&[]).is_none() => return Ok(None),
+            [] => get_owning_gateway(self).filter(|&owner| find_answer(owner).is_some()),
+            [gateway] => Some(gateway),
+            ref gateways => (gateways.iter().copied())
+                .find(|&gateway| find_answer(gateway) == Some(WriteEvidence::LastWriter)),
+        };
+        let kept = kept.ok_or_else(|| self.build_ambiguity())?;
+        self.check_kept_writers(kept)?;
+        Ok(Some(kept.clone()))
     }
 
-    /// If the clients cannot coexist under `permit`, returns the only gateway with a writer, or else
-    /// the owner. A suspended writer counts if it wrote last, and no writer is active.
-    fn select_kept_gateway(&self, permit: &[Name]) -> Result<Option<Name>, CommandError> {
-        let attachments = &self.attachments;
-        let mut writers = attachments.iter_all().filter(|it| it.is_active_writer()).peekable();
-        if self.is_permit_ended_by(permit)
-            && writers.peek().is_none()
-            && let Some(last) = &attachments.last_writing_gateway
-            && attachments.iter_suspended_writers().any(|entry| entry.gateway == *last)
-        {
-            return Ok(Some(last.clone()));
+    fn build_ambiguity(&self) -> CommandError {
+        let mut candidates: Vec<_> = self.attachments.iter_unfenced_writers().cloned().collect();
+        if candidates.is_empty() {
+            candidates.extend(self.attachments.iter_active().cloned());
         }
-        let Some(attached) = self.find_unpermitted_gateways(permit) else { return Ok(None) };
-        match find_sole_gateway(writers).or(self.get_responsive_owner()) {
-            Some(kept) if attached.contains(kept) => Ok(Some(kept.clone())),
-            _ => Err(CommandError::AmbiguousMigration(attached)),
-        }
+        CommandError::AmbiguousMigration(candidates)
     }
 
-    pub(super) fn replace_permit(&mut self, gateways: Vec<Name>) {
-        let is_ended = self.is_permit_ended_by(&gateways);
-        if is_ended {
-            self.revoke_attachments(|attachments| {
-                let last = attachments.last_writing_gateway.clone();
-                attachments.fence_suspended_writers_except(last.as_ref());
-                attachments.fence_earlier_writers();
+    fn fence_other_gateways(&mut self, kept: Option<&Name>) {
+        let is_other = |entry: &Attachment| kept.is_some_and(|kept| entry.gateway != *kept);
+        self.revoke_attachments(|attachments| attachments.fence_entries(is_other));
+    }
+
+    /// The caller then ends the other gateways' active attachments, and replaces `migration_gateways`.
+    pub(super) fn end_permit(&mut self, kept: Option<&Name>) {
+        let has_competition = self.has_competing_writers();
+        self.revoke_attachments(|attachments| {
+            attachments.fence_suspended_writers_except(kept);
+            attachments.fence_entries(|entry| {
+                has_competition && entry.is_active_writer() && Some(&entry.gateway) != kept
             });
-        }
-        self.attachments.fence_displaced_entries(&gateways);
-        if !gateways.is_empty() && (is_ended || self.migration_gateways.is_empty()) {
-            // The owner forwards writes until it has read the permit.
-            let writers =
-                self.attachments.iter_unfenced().filter(|it| it.access == Access::ReadWrite);
-            let owner = get_owning_gateway(self).filter(|owner| gateways.contains(owner));
-            self.attachments.last_writing_gateway = owner.or(find_sole_gateway(writers)).cloned();
-        }
-        self.migration_gateways = gateways;
+        });
+        self.attachments.probes.clear();
+        self.attachments.has_departed_writer = false;
     }
 
     /// Returns the gateways with active attachments, unless they can coexist under `permit`.

@@ -31,6 +31,7 @@ pub use manager::{
     Action, AttachmentManager, CloseCause, ConnectionId, MetadataFailure, Observation,
     SavedClients, StoredVolume, WriterChange, WriterScope,
 };
+pub use migration::WriteEvidence;
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
 pub use revocation::{Enforcement, Revocation};
 pub use table::{

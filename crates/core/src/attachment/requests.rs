@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, ops::Deref, time::Duration};
 
 use slab::Slab;
 
-use super::ConnectionId;
+use super::{ConnectionId, WriteEvidence};
 use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
 
 const DISCONNECTED: &str = "the client closed the connection";
@@ -73,17 +73,15 @@ struct PendingRequest {
 struct ConnectionState<C> {
     connection: C,
     requests: Slab<PendingRequest>,
+    write_evidence: WriteEvidence,
 }
 
 /// Every `sink` argument is the present owner of the volume.
 pub struct RequestTable<C> {
     connections: BTreeMap<ConnectionId, ConnectionState<C>>,
     next_serial: u64,
-    /// Requests from this serial on wait for the next ownership, or for the permission to write.
-    /// `None` while all are forwarded.
+    /// Requests from this serial on wait for the next ownership. `None` while all are forwarded.
     first_waiting_serial: Option<u64>,
-    /// The present owner accepts requests, but the first write and all later requests must wait.
-    are_writes_blocked: bool,
     has_had_several_connections: bool,
     has_answered_read: bool,
 }
@@ -94,7 +92,6 @@ impl<C> Default for RequestTable<C> {
             connections: BTreeMap::new(),
             next_serial: 0,
             first_waiting_serial: Some(0),
-            are_writes_blocked: false,
             has_had_several_connections: false,
             has_answered_read: false,
         }
@@ -108,7 +105,8 @@ fn is_write(request: &IoRequest) -> bool {
 impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Withdraws the requests of all connections that their clients have closed.
     pub fn add_connection(&mut self, id: ConnectionId, connection: C, sink: &mut dyn RequestSink) {
-        let state = ConnectionState { connection, requests: Slab::new() };
+        let write_evidence = WriteEvidence::NoWrites;
+        let state = ConnectionState { connection, requests: Slab::new(), write_evidence };
         self.connections.insert(id, state);
         self.close_disconnected(sink);
         self.has_had_several_connections |= self.connections.len() > 1;
@@ -134,9 +132,6 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         }
         for (tag, request) in requests {
             let entry = state.requests.vacant_entry();
-            if self.are_writes_blocked && is_write(&request) {
-                self.first_waiting_serial.get_or_insert(self.next_serial);
-            }
             if self.first_waiting_serial.is_none() {
                 let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
                 sink.submit_request(request_id, request.clone(), now);
@@ -162,51 +157,48 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
             state.requests.remove(id.tag as usize);
         let error = result.as_ref().err().cloned();
         self.has_answered_read |= error.is_none() && !is_write(&request);
+        if error.is_none() && is_write(&request) {
+            state.write_evidence = WriteEvidence::LastWriter;
+        }
         state.connection.complete_request(tag, result);
         FinishedRequest { request, start_time, error }
     }
 
-    /// Gives all unanswered requests to a new owner. `can_write` is `AttachmentManager::can_write`.
-    pub fn start_forwarding(&mut self, can_write: bool, sink: &mut dyn RequestSink, now: Duration) {
-        assert_eq!(self.first_waiting_serial, Some(0), "a former owner holds requests");
-        self.are_writes_blocked = true;
-        self.unblock_requests(can_write, sink, now);
-    }
-
-    /// Gives the present owner the requests that wait behind a write, if `can_write` permits that
-    /// write or it has been withdrawn.
-    pub fn unblock_requests(&mut self, can_write: bool, sink: &mut dyn RequestSink, now: Duration) {
-        if self.are_writes_blocked && (can_write || !self.has_waiting_write()) {
-            self.are_writes_blocked = !can_write;
-            if !self.is_forwarding() {
-                self.forward_waiting_requests(sink, now);
-            }
-        }
-    }
-
+    /// Gives all unanswered requests to a new owner.
+    ///
     /// The former owner may have applied some of the writes. So they keep their order and precede
     /// all reads, and no read sees a block return to an earlier write.
-    fn forward_waiting_requests(&mut self, sink: &mut dyn RequestSink, now: Duration) {
+    pub fn start_forwarding(&mut self, sink: &mut dyn RequestSink, now: Duration) {
+        assert_eq!(self.first_waiting_serial.take(), Some(0), "a former owner holds requests");
         self.close_disconnected(sink);
-        let mut requests: Vec<_> = self.iter_waiting().collect();
+        let mut requests: Vec<_> = self.iter_requests().collect();
         requests.sort_by_key(|(_, pending)| (!is_write(&pending.request), pending.serial));
         for (id, pending) in requests {
             sink.submit_request(id, pending.request.clone(), now);
         }
-        self.first_waiting_serial = None;
     }
 
     /// Keeps further requests for the next owner. The present one still answers those that it has.
     pub fn stop_forwarding(&mut self) {
-        self.are_writes_blocked = false;
         self.first_waiting_serial.get_or_insert(self.next_serial);
     }
 
     /// Keeps all unanswered requests for the next owner, because the present one has closed.
     /// Returns whether that one has answered a read.
     pub fn recall_requests(&mut self) -> bool {
-        (self.first_waiting_serial, self.are_writes_blocked) = (Some(0), false);
+        self.first_waiting_serial = Some(0);
+        for state in self.connections.values_mut() {
+            if state.write_evidence == WriteEvidence::LastWriter {
+                state.write_evidence = WriteEvidence::Unknown;
+            }
+        }
         std::mem::take(&mut self.has_answered_read)
+    }
+
+    /// Omits the connections that their clients have closed.
+    pub fn list_write_evidence(&self) -> BTreeMap<ConnectionId, WriteEvidence> {
+        let open = self.connections.iter().filter(|(_, it)| !it.connection.is_disconnected());
+        open.map(|(&id, state)| (id, state.write_evidence)).collect()
     }
 
     pub fn is_forwarding(&self) -> bool {
@@ -226,10 +218,6 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Returns the arrival of the oldest request that waits for an ownership.
     pub fn find_first_waiting_time(&self) -> Option<Duration> {
         self.iter_waiting().map(|(_, pending)| pending.start_time).min()
-    }
-
-    pub fn has_waiting_write(&self) -> bool {
-        self.iter_waiting().any(|(_, pending)| is_write(&pending.request))
     }
 
     /// Fails the requests that have waited for an ownership for `timeout`.

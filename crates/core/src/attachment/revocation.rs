@@ -166,14 +166,13 @@ impl Attachments {
     pub(super) fn has_revocation_for(&self, gateway: &Name) -> bool {
         self.revocations.iter().any(|revocation| revocation.gateway == *gateway)
             || self.unconfirmed_size_gateways.contains(gateway)
-            || self.probed_gateway.as_ref() == Some(gateway)
+            || self.is_probe_pending(gateway)
     }
 
     /// Requires that `gateway` has closed the connections that these attachments do not permit.
     pub(super) fn confirm_revocations(&mut self, gateway: &Name) {
         self.revocations.retain(|revocation| revocation.gateway != *gateway);
         self.unconfirmed_size_gateways.remove(gateway);
-        self.probed_gateway.take_if(|probed| probed == gateway);
     }
 
     /// Requires `has_fenced_former_owners` for the owner of `epoch`.

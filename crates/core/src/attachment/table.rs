@@ -1,10 +1,14 @@
 //! The attachments and client fences in a volume's record.
 
-use std::{collections::BTreeSet, fmt, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    net::IpAddr,
+};
 
 use serde::{Deserialize, Serialize};
 
-use super::{admission::can_coexist, revocation::Revocation};
+use super::{WriteEvidence, admission::can_coexist, revocation::Revocation};
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
@@ -172,9 +176,6 @@ pub struct Attachment {
     /// could write since. It is suspended again if that attachment ends without a write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub displaced_by: Option<AttachmentId>,
-    /// Under a migration permit, the other gateway has written after this writer's gateway.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_later_writer: bool,
     /// The certificates of the client's latest connections, with which it may reconnect.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub certificate_serials: BTreeSet<String>,
@@ -196,7 +197,6 @@ impl Attachment {
             is_superseded,
             preemption: Preemption::Disabled,
             displaced_by: None,
-            has_later_writer: false,
             certificate_serials: BTreeSet::new(),
         }
     }
@@ -261,14 +261,15 @@ pub struct Attachments {
     /// inherits them as fences.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     interrupted_readers: Vec<Attachment>,
-    /// A command waits for this gateway to show that it runs, by clearing the field.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) probed_gateway: Option<Name>,
+    /// The gateways that a command has probed, each with its answer.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) probes: BTreeMap<Name, Option<WriteEvidence>>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
-    /// Under a migration permit, the only gateway that may forward writes.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) last_writing_gateway: Option<Name>,
+    /// Under the migration permit, a client that may have written has lost its attachment or moved,
+    /// and some writer has been attached ever since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_departed_writer: bool,
     /// One more than the last owner's epoch that `cluster rebuild` found, until the clients change. The
     /// gateway that knew that epoch restores the attachments that the metadata store lost.
     pub(super) rebuild_epoch: Option<Epoch>,
@@ -520,10 +521,6 @@ impl Attachments {
 
     pub(super) fn edit_entry(&mut self, id: AttachmentId) -> Option<&mut Attachment> {
         self.entries.iter_mut().find(|entry| entry.id == id)
-    }
-
-    pub(super) fn edit_entries(&mut self) -> impl Iterator<Item = &mut Attachment> {
-        self.entries.iter_mut()
     }
 
     pub(super) fn is_full(&self) -> bool {

@@ -1,5 +1,7 @@
 //! Decision tables. The simulator covers the manager and the request table.
 
+mod migration;
+
 use super::{
     admission::{
         Applicant, TakeoverDecision, admit_client, decide_takeover, is_handover_requested,
@@ -426,65 +428,6 @@ fn inactive_tcp_clients_refuse_only_new_tcp_clients_until_an_unfence() {
     assert_eq!(admit_tcp_client(&mut record, 1, Some("next")), Ok(Access::ReadOnly));
 }
 
-#[test]
-fn end_of_a_migration_fences_the_suspended_writer() {
-    let mut record = build_record(None);
-    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
-    admit_process(&mut record, "local", 1).unwrap();
-    record.attachments.suspend_entries(|_| true);
-    admit_process(&mut record, "other", 2).unwrap();
-    record.set_migration_permit(Vec::new()).unwrap();
-    assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced));
-}
-
-#[test]
-fn end_of_a_permit_fences_a_suspended_writer_whose_successor_has_left() {
-    let commands: [(_, fn(&mut VolumeRecord)); 4] = [
-        ("other", |record| record.set_migration_permit(Vec::new()).unwrap()),
-        ("other", |record| record.reserve_for_gateway(&parse_name("local"), false)),
-        ("other", VolumeRecord::remove_revocable_access),
-        ("local", |record| record.set_shared(false)),
-    ];
-    for (index, (gateway, end_permit)) in commands.into_iter().enumerate() {
-        let mut record = build_record(None);
-        record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
-        record.set_shared(gateway == "local");
-        admit_process(&mut record, "local", 1).unwrap();
-        record.attachments.suspend_entries(|_| true);
-        admit_process(&mut record, gateway, 2).unwrap();
-        record.attachments.remove_entries(Attachment::is_active);
-        end_permit(&mut record);
-        assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced), "index={index}");
-    }
-}
-
-#[test]
-fn every_end_of_a_migration_fences_an_active_writer_after_whom_the_other_gateway_wrote() {
-    let commands: [fn(&mut VolumeRecord); 4] = [
-        |record| record.set_migration_permit(Vec::new()).unwrap(),
-        |record| record.set_migration_permit(["local", "third"].map(parse_name).into()).unwrap(),
-        |record| record.reserve_for_gateway(&parse_name("local"), false),
-        VolumeRecord::remove_revocable_access,
-    ];
-    for (index, end_permit) in commands.into_iter().enumerate() {
-        for (writing_gateways, expected) in [
-            (&[][..], Ok(Access::ReadWrite)),
-            (&["other"], Err(Refusal::Fenced)),
-            (&["other", "local"], Ok(Access::ReadWrite)),
-        ] {
-            let mut record = build_record(None);
-            admit_process(&mut record, "local", 1).unwrap();
-            record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
-            admit_process(&mut record, "other", 2).unwrap();
-            writing_gateways.iter().for_each(|it| record.note_writing_gateway(&parse_name(it)));
-            record.attachments.remove_entries(|entry| entry.gateway.as_str() == "other");
-            end_permit(&mut record);
-            let access = admit_process(&mut record, "local", 1);
-            assert_eq!(access, expected, "index={index} writing_gateways={writing_gateways:?}");
-        }
-    }
-}
-
 /// Known issue: `other` is registered, and restores its clients only at its next read.
 #[test]
 #[should_panic(expected = "a new client preceded the restoration")]
@@ -497,66 +440,4 @@ fn rebuilt_volume_admits_no_new_client_before_a_registered_gateway_has_read_it()
     let applicant = build_applicant(&gateway, &client, AttachmentId(1));
     let result = admit_client(&mut record, &applicant, &[(parse_name("other"), Incarnation(1))]);
     assert!(result.is_err(), "a new client preceded the restoration");
-}
-
-/// Returns a record that gateway `owner` owns, with a migration permit for `local` and `other`.
-fn build_migrating_record(owner: &str) -> VolumeRecord {
-    let mut record = build_record(None);
-    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
-    VolumeRecord { owner: build_record(Some((OwnerKind::Gateway, owner, 1))).owner, ..record }
-}
-
-/// Known issue: the move replaces the source's entry, and drops `has_later_writer`.
-#[test]
-#[should_panic(expected = "the source can overwrite the destination's write")]
-fn end_of_a_migration_fences_a_source_that_moved_to_the_destinations_gateway() {
-    let admit_source =
-        |record: &mut _, gateway| admit_through_gateway(record, gateway, 1, Some("source"), false);
-    let mut record = build_migrating_record("other");
-    admit_source(&mut record, "local").unwrap();
-    record.note_writing_gateway(&parse_name("local"));
-    admit_through_gateway(&mut record, "other", 2, Some("destination"), false).unwrap();
-    record.note_writing_gateway(&parse_name("other"));
-    record.attachments.suspend_entries(|_| true);
-    // A refusal of the move is correct too.
-    let _ = admit_source(&mut record, "other");
-    record.set_migration_permit(Vec::new()).unwrap();
-    let access = admit_source(&mut record, "other");
-    assert_ne!(access, Ok(Access::ReadWrite), "the source can overwrite the destination's write");
-}
-
-/// Known issue: `check_sole_writer` counts the suspended destination.
-#[test]
-#[should_panic(expected = "the only running guest is fenced")]
-fn end_of_a_migration_does_not_fence_the_resumed_source_of_a_killed_destination() {
-    let mut record = build_migrating_record("local");
-    admit_process(&mut record, "local", 1).unwrap();
-    record.note_writing_gateway(&parse_name("local"));
-    admit_through_gateway(&mut record, "other", 2, Some("destination"), false).unwrap();
-    record.note_writing_gateway(&parse_name("other"));
-    record.attachments.suspend_entries(|entry| entry.client.is_tcp());
-    // A refusal of the command is correct too.
-    let _ = record.set_migration_permit(Vec::new());
-    let access = admit_process(&mut record, "local", 1);
-    assert_eq!(access, Ok(Access::ReadWrite), "the only running guest is fenced");
-}
-
-/// Known issue: `note_writing_gateway` does not clear `has_later_writer` of a suspended entry.
-#[test]
-#[should_panic(expected = "the last writer is fenced")]
-fn end_of_a_migration_keeps_a_resumed_shared_writer_that_wrote_last() {
-    let mut record = build_migrating_record("local");
-    record.set_shared(true);
-    admit_process(&mut record, "local", 1).unwrap();
-    admit_tcp_client(&mut record, 1, Some("second")).unwrap();
-    record.note_writing_gateway(&parse_name("local"));
-    admit_process(&mut record, "other", 2).unwrap();
-    record.note_writing_gateway(&parse_name("other"));
-    record.attachments.suspend_entries(|entry| entry.client.is_tcp());
-    record.note_writing_gateway(&parse_name("local"));
-    assert_eq!(admit_tcp_client(&mut record, 1, Some("second")), Ok(Access::ReadWrite));
-    record.note_writing_gateway(&parse_name("local"));
-    record.set_migration_permit(Vec::new()).unwrap();
-    let access = admit_tcp_client(&mut record, 1, Some("second"));
-    assert_eq!(access, Ok(Access::ReadWrite), "the last writer is fenced");
 }

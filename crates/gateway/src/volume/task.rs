@@ -333,6 +333,7 @@ impl VolumeTask {
                 observation.certificate_serials = (self.connections.values())
                     .filter_map(|(it, _)| Some((it.client.clone(), it.certificate_serial.clone()?)))
                     .collect();
+                observation.write_evidence = self.handle.clients.list_write_evidence();
                 self.manager.handle_read(Ok((volume, observation)), self.get_time());
             }
         }
@@ -360,12 +361,10 @@ impl VolumeTask {
     fn perform_actions(&mut self) -> Option<Instant> {
         let (expiry_time, now) = (self.handle.clients.expire_requests(), self.get_time());
         self.manager.set_requests_waiting(expiry_time.is_some(), now);
-        self.manager.set_write_waiting(self.handle.clients.has_waiting_write(), now);
         self.handle.record.send_replace(self.manager.get_record().cloned());
         while let Some(action) = self.manager.poll_action(now) {
             self.perform_action(action);
         }
-        self.handle.clients.unblock_requests(self.manager.can_write());
         self.sockets
             .retain_sockets(|id| self.manager.iter_attachments().any(|entry| entry.id == id));
         if self.ownership.is_some() {
@@ -431,9 +430,9 @@ impl VolumeTask {
                 status.mark_changed();
                 self.ownership = Some((volume, status));
             }
-            Action::StartForwarding => handle
-                .clients
-                .start_forwarding(volume.expect("it is owned"), self.manager.can_write()),
+            Action::StartForwarding => {
+                handle.clients.start_forwarding(volume.expect("it is owned"))
+            }
             Action::Release => volume.expect("it is owned").release(),
             Action::SaveWriterChanges(changes) => {
                 gateway.socket_directory.get_writer_file(name).save_value(&changes);

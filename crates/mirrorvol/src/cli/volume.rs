@@ -111,6 +111,9 @@ pub enum VolumeCommand {
         /// Revoke the permit
         #[arg(long, group = "permit")]
         revoke: bool,
+        /// With --revoke, the attachment of the guest that continues. The other guest is fenced
+        #[arg(long, conflicts_with = "gateways", value_name = "ID")]
+        keep: Option<String>,
     },
     /// Show or change a volume's I/O limits
     Limits {
@@ -227,8 +230,8 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
                 format!("Fenced any former owner of {name}. Only {gateway} can attach it next.")
             })
         }
-        VolumeCommand::Migration { name, gateways, revoke: _ } => {
-            let request = MigrationPermit { gateways };
+        VolumeCommand::Migration { name, gateways, revoke: _, keep } => {
+            let request = MigrationPermit { gateways, kept_attachment: keep };
             let status = api.call_route(routes::SET_MIGRATION, &[&name], &request).await?;
             context.print_result(&status, |status| match status.migration_gateways.as_slice() {
                 [] => format!("Revoked the migration permit of {name}."),

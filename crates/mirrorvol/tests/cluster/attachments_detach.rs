@@ -100,7 +100,6 @@ fn detach_of_a_reader_fails_rather_than_stop_a_writer_whose_gateway_cannot_reach
 }
 
 #[test]
-#[should_panic(expected = "the reader's detach stopped the writer")]
 fn detach_of_a_stopped_gateways_reader_does_not_stop_a_writer_whose_gateway_cannot_reach_etcd() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let (id, _) = cluster.create_attachment("vm", "gateway-1", &["--read-only"]);

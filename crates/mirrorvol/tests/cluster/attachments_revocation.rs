@@ -1,33 +1,34 @@
 //! Which writers keep a volume after a revocation, if a connection, `state_dir` or etcd fails too.
 
-use std::{fs, process::Command, thread, time::Duration};
+use std::{fs, process::Command};
 
 use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::{
+    attachments_migration::{assert_ambiguous, revoke_keeping},
     attachments_rebuild::{format_tcp_uri, get_state_directory, start_tcp_cluster},
     harness::{Guest, TestCluster, VolumeState, scenario::VOLUME, wait_until},
     metadata_loss::rebuild_metadata,
     raw_nbd::RawClient,
 };
 
-const PERMIT_MIGRATION: [&str; 5] = ["volume", "migration", VOLUME, "--gateway", "gateway-1"];
-const REVOKE_MIGRATION: [&str; 4] = ["volume", "migration", VOLUME, "--revoke"];
+pub const PERMIT_MIGRATION: [&str; 5] = ["volume", "migration", VOLUME, "--gateway", "gateway-1"];
+pub const REVOKE_MIGRATION: [&str; 4] = ["volume", "migration", VOLUME, "--revoke"];
 
 /// Returns a TCP guest that has written `byte`. Dropping it suspends its attachment.
-fn start_writer(cluster: &TestCluster, gateway: &str, export: &str, byte: u8) -> Guest {
+pub fn start_writer(cluster: &TestCluster, gateway: &str, export: &str, byte: u8) -> Guest {
     let uri = format_tcp_uri(cluster, gateway, export);
     let guest = wait_until("the writer starts", || Guest::try_start(&uri, |it| it));
     guest.write_block(byte);
     guest
 }
 
-fn can_open_writable(cluster: &TestCluster, gateway: &str, export: &str) -> bool {
+pub fn can_open_writable(cluster: &TestCluster, gateway: &str, export: &str) -> bool {
     Guest::try_start(&format_tcp_uri(cluster, gateway, export), |it| it).is_ok()
 }
 
-fn wait_for_release(cluster: &TestCluster) {
+pub fn wait_for_release(cluster: &TestCluster) {
     cluster.wait_for_status(VOLUME, "is released", |status| {
         status.owner.is_none() && status.attachments.is_empty()
     });
@@ -73,12 +74,16 @@ fn check_revoked_permit(permit_command: &[&str], successor_gateway: &str) {
     wait_for_release(&cluster);
     wait_for_saved_epoch(&cluster);
     cluster.stop(&["gateway-0"]);
-    cluster.run(&[&permit_command[..3], &["--revoke"]].concat());
+    if permit_command == PERMIT_MIGRATION {
+        assert_ambiguous(&cluster);
+    } else {
+        cluster.run(&["volume", "share", VOLUME, "--revoke"]);
+    }
     check_fence_after_rebuild(&cluster);
 }
 
 #[test]
-fn rebuild_does_not_revert_the_end_of_a_migration() {
+fn rebuild_fences_the_suspended_source_of_a_stopped_gateway() {
     check_revoked_permit(&PERMIT_MIGRATION, "gateway-1");
 }
 
@@ -109,7 +114,7 @@ fn rebuild_does_not_restore_the_active_source_of_a_stopped_gateway() {
     destination.verify_block(1);
     wait_for_saved_epoch(&cluster);
     cluster.stop(&["gateway-0"]);
-    cluster.run(&REVOKE_MIGRATION);
+    revoke_keeping(&cluster, &destination.describe_client());
     destination.write_block(3);
     destination.disconnect();
     wait_for_release(&cluster);
@@ -206,6 +211,8 @@ fn end_of_a_migration_fences_the_source_of_a_crashed_gateway() {
     drop(source);
     start_writer(&cluster, "gateway-1", "vm/destination", 3).disconnect();
     cluster.wait_for_status(VOLUME, "has no owner", |status| status.owner.is_none());
+    assert_ambiguous(&cluster);
+    cluster.run(&["volume", "detach", VOLUME]);
     cluster.run(&REVOKE_MIGRATION);
     cluster.start_processes(&["gateway-0"]);
     let is_writable = can_open_writable(&cluster, "gateway-0", "vm/source");
@@ -222,7 +229,7 @@ fn end_of_a_migration_keeps_a_suspended_destination() {
     destination.write_block(3);
     drop(destination);
     wait_for_release(&cluster);
-    cluster.run(&REVOKE_MIGRATION);
+    revoke_keeping(&cluster, "destination");
     let is_writable = can_open_writable(&cluster, "gateway-1", "vm/destination");
     assert!(is_writable, "the only writer cannot resume");
 }
@@ -236,7 +243,7 @@ fn end_of_a_migration_keeps_a_suspended_source_whose_destination_has_only_read()
     destination.verify_block(1);
     drop((source, destination));
     wait_for_release(&cluster);
-    cluster.run(&REVOKE_MIGRATION);
+    revoke_keeping(&cluster, "source");
     assert!(!can_open_writable(&cluster, "gateway-1", "vm/destination"));
     assert!(can_open_writable(&cluster, "gateway-0", "vm/source"), "the source cannot resume");
 }
@@ -250,7 +257,7 @@ fn end_of_a_migration_fences_a_source_that_has_read_after_the_destinations_write
     destination.verify_block(1);
     destination.write_block(2);
     source.verify_block(2);
-    cluster.run(&REVOKE_MIGRATION);
+    revoke_keeping(&cluster, "destination");
     let status = cluster.wait_for_status(VOLUME, "has one client", |it| it.attachments.len() == 1);
     assert!(status.attachments[0].client.contains("destination"), "the source was kept");
     destination.write_block(3);
@@ -377,7 +384,6 @@ fn sole_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
 }
 
 #[test]
-#[should_panic(expected = "the destination's first write needs etcd")]
 fn second_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
     let cluster = start_tcp_cluster();
     let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
@@ -389,12 +395,8 @@ fn second_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.kill(&["etcd-0"]);
     destination.start_write(3);
-    // Polls for 5 s, since EIO arrives only after `io_timeout`.
-    let result = (0..100).find_map(|_| {
-        thread::sleep(Duration::from_millis(50));
-        destination.poll_request()
-    });
-    assert_eq!(result, Some(true), "the destination's first write needs etcd");
+    let is_written = wait_until("the write ends", || destination.poll_request().ok_or(()));
+    assert!(is_written, "the destination's first write needs etcd");
 }
 
 #[test]
@@ -405,7 +407,7 @@ fn end_of_a_failed_migration_is_refused_until_the_resumed_source_has_written() {
     start_writer(&cluster, "gateway-1", "vm/destination", 2).disconnect();
     cluster.wait_for_status(VOLUME, "has one client", |status| status.attachments.len() == 1);
     source.verify_block(2);
-    cluster.assert_refused(&REVOKE_MIGRATION, "after that guest has written");
+    cluster.assert_refused(&REVOKE_MIGRATION, "--keep ID");
     source.write_block(3);
     cluster.run(&REVOKE_MIGRATION);
     source.write_block(4);

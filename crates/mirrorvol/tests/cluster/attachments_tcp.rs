@@ -420,7 +420,11 @@ fn writer_resumes_beside_a_permitted_writer_until_that_permit_ends() {
         guest = Guest::start(&uri);
         guest.write_block(1);
         suspend_guest(guest);
-        cluster.run(&["volume", command[1], "vm", "--revoke"]);
+        if command == migration {
+            crate::attachments_migration::revoke_keeping(&cluster, "other");
+        } else {
+            cluster.run(&["volume", "share", "vm", "--revoke"]);
+        }
         other.write_block(2);
         other.disconnect();
         cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());

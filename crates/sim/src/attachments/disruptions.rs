@@ -240,12 +240,16 @@ impl Run {
             Disruption::ToggleMigration => {
                 world.has_had_migration = true;
                 self.run_command(|record| {
-                    let is_revoked = !record.migration_gateways.is_empty();
-                    record.set_migration_permit(if is_revoked {
-                        vec![]
-                    } else {
-                        vec![name, next_name]
-                    })
+                    if record.migration_gateways.is_empty() {
+                        return record.set_migration_permit(vec![name, next_name]);
+                    }
+                    match record.set_migration_permit(Vec::new()) {
+                        Err(CommandError::AmbiguousMigration(candidates)) => {
+                            let kept = candidates.iter().find(|entry| entry.gateway == name);
+                            record.revoke_migration_keeping(kept.unwrap_or(&candidates[0]).id)
+                        }
+                        result => result,
+                    }
                 });
                 self.controller.start_enforcement(None, None, Promise::None, &self.world);
             }

@@ -296,6 +296,7 @@ impl GatewayProcess {
             boot_id: String::new(),
             is_registered: true,
             certificate_serials: Vec::new(),
+            write_evidence: self.requests.list_write_evidence(),
             live_gateways: competitors
                 .into_iter()
                 .flatten()
@@ -313,12 +314,9 @@ impl GatewayProcess {
         self.requests.expire_requests(IO_TIMEOUT, world.now);
         self.manager
             .set_requests_waiting(self.requests.find_first_waiting_time().is_some(), world.now);
-        self.manager.set_write_waiting(self.requests.has_waiting_write(), world.now);
         while let Some(action) = self.manager.poll_action(world.now) {
             self.perform_action(action, world)?;
         }
-        let can_write = self.manager.can_write();
-        self.edit_requests(|table, sink| table.unblock_requests(can_write, sink, world.now));
         Ok(())
     }
 
@@ -341,10 +339,7 @@ impl GatewayProcess {
                 for socket in self.sockets.values().filter(|socket| socket.is_writable()) {
                     self.check_exclusive_writer(socket, world)?;
                 }
-                let can_write = self.manager.can_write();
-                self.edit_requests(|table, sink| {
-                    table.start_forwarding(can_write, sink, world.now)
-                });
+                self.edit_requests(|table, sink| table.start_forwarding(sink, world.now));
             }
             Action::Release => {
                 self.requests.stop_forwarding();

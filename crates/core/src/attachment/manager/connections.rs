@@ -12,6 +12,7 @@ use super::{
 use crate::{
     attachment::{
         Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, Refusal,
+        WriteEvidence,
         table::{MAX_ATTACHMENT_COUNT, Preemption},
     },
     id::{AttachmentId, Name, VolumeId},
@@ -171,6 +172,42 @@ impl Connections {
             self.has_writable_connection(entry.id, &WriterScope::Process(process.clone()))
         };
         processes.filter(|process| !is_connected(process)).collect()
+    }
+
+    /// Requires that attachment `id` has no connection.
+    pub fn may_have_written(&self, id: AttachmentId) -> bool {
+        !self.ids_without_writes.contains(&id)
+    }
+
+    /// Returns the answer of `gateway` to a probe, from the `evidence` of its open connections.
+    pub fn merge_evidence(
+        &self,
+        attachments: &Attachments,
+        gateway: &Name,
+        evidence: &BTreeMap<ConnectionId, WriteEvidence>,
+    ) -> WriteEvidence {
+        let mut answer = WriteEvidence::NoWrites;
+        for entry in attachments.iter_unfenced_writers().filter(|it| it.gateway == *gateway) {
+            let is_writable = |(_, it): &(_, &AcceptedConnection)| {
+                it.attachment_id == entry.id && it.access == Access::ReadWrite
+            };
+            let writable: Vec<_> = self.accepted.iter().filter(is_writable).collect();
+            let has_unconnected_writer = match entry.is_explicit() {
+                true => !self.list_unconnected_writers(entry, attachments.is_shared()).is_empty(),
+                false => writable.is_empty(),
+            };
+            if has_unconnected_writer {
+                answer = WriteEvidence::Unknown;
+            }
+            for (connection, accepted) in writable {
+                match (evidence.get(connection), accepted.inherited_cause) {
+                    (Some(WriteEvidence::LastWriter), _) => return WriteEvidence::LastWriter,
+                    (Some(WriteEvidence::NoWrites), CloseCause::Client) => {}
+                    _ => answer = WriteEvidence::Unknown,
+                }
+            }
+        }
+        answer
     }
 
     /// Returns the writable TCP connections that the client of `opening` may have lost.

@@ -1,8 +1,12 @@
 //! The attachment manager's inputs and outputs.
 
+use std::collections::BTreeMap;
+
 pub use super::{saved_clients::SavedClients, writers::WriterChange};
 use crate::{
-    attachment::{Access, Attachments, ClientIdentity, ProcessIdentity, Refusal, SocketState},
+    attachment::{
+        Access, Attachments, ClientIdentity, ProcessIdentity, Refusal, SocketState, WriteEvidence,
+    },
     id::{AttachmentId, Incarnation, Name},
     record::{StoredRecord, VolumeRecord},
 };
@@ -78,6 +82,8 @@ pub struct Observation {
     pub sockets: Vec<(AttachmentId, SocketState)>,
     /// The certificate of each connection that uses TLS.
     pub certificate_serials: Vec<(ClientIdentity, String)>,
+    /// The result of `RequestTable::list_write_evidence`.
+    pub write_evidence: BTreeMap<ConnectionId, WriteEvidence>,
     /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
     pub rebuilt_at_ms: Option<u64>,
 }

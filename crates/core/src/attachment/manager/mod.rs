@@ -75,7 +75,6 @@ pub struct AttachmentManager {
     /// When the next read is due.
     read_time: Option<Duration>,
     has_waiting_requests: bool,
-    has_waiting_write: bool,
     /// Until when the gateway for which the volume was released gets to acquire it.
     handover_deadline: Option<Duration>,
     actions: VecDeque<Action>,
@@ -102,7 +101,6 @@ impl AttachmentManager {
             was_writable: false,
             call: Call::None,
             has_waiting_requests: false,
-            has_waiting_write: false,
             handover_deadline: None,
             actions: VecDeque::new(),
         }
@@ -162,20 +160,6 @@ impl AttachmentManager {
         self.has_waiting_requests = has_waiting_requests;
     }
 
-    /// Tells whether a write is among the waiting requests.
-    pub fn set_write_waiting(&mut self, has_waiting_write: bool, now: Duration) {
-        if has_waiting_write && !self.has_waiting_write && !self.can_write() {
-            self.schedule_read(now);
-        }
-        self.has_waiting_write = has_waiting_write;
-    }
-
-    /// Returns whether an owner may be given writes. It is valid at `Action::StartForwarding`, and
-    /// after `poll_action` has returned `None`.
-    pub fn can_write(&self) -> bool {
-        self.cache.get_record().is_none_or(|record| record.can_forward_writes(&self.gateway))
-    }
-
     /// Reports that the caller has finished, or failed, the last `Action::SaveClients`. `has_saved_fence`
     /// tells whether its files have the fence of an entry. Returns whether `poll_action` is due.
     pub fn handle_finished_save(
@@ -224,7 +208,6 @@ impl AttachmentManager {
             && self.cache.get_record().is_some_and(|known| is_older(known, &record))
         {
             if self.has_unbound_socket(&record)
-                || record.is_next_writing_gateway(&self.gateway)
                 || record.attachments.has_revocation_for(&self.gateway)
             {
                 self.schedule_read(now);
@@ -238,7 +221,7 @@ impl AttachmentManager {
             Ownership::Acquiring if availability != Availability::Starting => {
                 self.ownership = Ownership::Serving { start_time: now, availability };
                 self.actions.push_back(Action::StartForwarding);
-                if self.connections.is_empty() || (self.has_waiting_write && !self.can_write()) {
+                if self.connections.is_empty() {
                     self.schedule_read(now);
                 }
             }

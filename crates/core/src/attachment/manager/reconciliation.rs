@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     attachment::{
-        Attachments, Refusal,
+        Attachments, Refusal, WriteEvidence,
         admission::{Applicant, TakeoverDecision, admit_client, check_selection, decide_takeover},
         table::Preemption,
     },
@@ -252,7 +252,6 @@ impl AttachmentManager {
                 self.connections.forget_recorded_changes(&stored.record.attachments);
             }
             self.connections.writer_changes.apply_changes(attachments);
-            attachments.reset_unused_sockets(&self.gateway);
             attachments.confirm_revocations(&self.gateway);
             attachments.unsaved_revocations.retain(|it| !self.saved_revocations.contains(it));
             for (id, state) in &observation.sockets {
@@ -265,6 +264,17 @@ impl AttachmentManager {
         }
         self.admit_openings(&mut record, &plan, &observation, now);
         record.attachments.note_certificates(&self.gateway, &observation.certificate_serials);
+        let may_have_written = |id| self.connections.may_have_written(id);
+        record.note_departed_writers(&stored.record.attachments, may_have_written);
+        if observation.is_registered && record.attachments.is_probe_pending(&self.gateway) {
+            let (attachments, gateway) = (&mut record.attachments, &self.gateway);
+            let evidence = &observation.write_evidence;
+            let answer = match self.connections.merge_evidence(attachments, gateway, evidence) {
+                WriteEvidence::LastWriter if plan != Plan::KeepOwnership => WriteEvidence::Unknown,
+                answer => answer,
+            };
+            attachments.answer_probe(gateway, answer);
+        }
         self.execute_plan(plan, stored, record, observation, now);
     }
 
@@ -363,12 +373,6 @@ impl AttachmentManager {
         }
         if is_blocked && is_needed && plan == (Plan::Follow { can_request_handover: true }) {
             record.handover_request = Some(self.gateway.clone());
-        }
-        if (self.has_waiting_write || record.is_next_writing_gateway(&self.gateway))
-            && is_needed
-            && matches!(plan, Plan::Acquire | Plan::KeepOwnership)
-        {
-            record.note_writing_gateway(&self.gateway);
         }
 
         if plan == Plan::Acquire && is_needed {

@@ -25,6 +25,9 @@ pub struct SavedClients {
     /// Sharing or a migration was permitted, so another client may have written after a suspended one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_writer_permit: bool,
+    /// See `VolumeRecord::has_competing_writers`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_competing_writers: bool,
     /// `volume takeover` had reserved the volume for another gateway.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_reserved_elsewhere: bool,
@@ -44,7 +47,14 @@ impl SavedClients {
             .is_some_and(|it| it.attachments.is_shared() || !it.migration_gateways.is_empty());
         let is_reserved_elsewhere =
             record.and_then(|it| it.reserved_gateway.as_ref()).is_some_and(|it| it != gateway);
-        Self { rebuilt_at_ms, volume, attachments, has_writer_permit, is_reserved_elsewhere }
+        Self {
+            rebuilt_at_ms,
+            volume,
+            attachments,
+            has_writer_permit,
+            has_competing_writers: record.is_some_and(|it| it.has_competing_writers()),
+            is_reserved_elsewhere,
+        }
     }
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &ClientIdentity> {
@@ -94,8 +104,8 @@ impl SavedClients {
             merged.fence_entries(|entry| self.is_reserved_elsewhere && !entry.is_active());
             if self.has_writer_permit {
                 merged.fence_suspended_writers();
-                merged.fence_earlier_writers();
             }
+            merged.fence_entries(|it| self.has_competing_writers && it.access == Access::ReadWrite);
             if !merged.is_shared() {
                 merged.fence_surplus_writers();
             }

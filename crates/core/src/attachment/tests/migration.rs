@@ -1,0 +1,141 @@
+//! Which writers outlast a permit.
+
+use super::{
+    WriteEvidence::{LastWriter, NoWrites, Unknown},
+    *,
+};
+
+/// Returns a record with a permit, the source 1 on `local` and the destination 2 on `other`.
+fn build_migrating_record() -> VolumeRecord {
+    // `admit_process` derives the attachment ids from `version`.
+    let mut record = VolumeRecord { version: 0, ..build_record(None) };
+    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+    admit_process(&mut record, "local", 1).unwrap();
+    admit_process(&mut record, "other", 2).unwrap();
+    record
+}
+
+fn remove_destination(record: &mut VolumeRecord, has_written: bool) {
+    let previous = record.attachments.clone();
+    record.attachments.remove_entries(|entry| entry.id == AttachmentId(2));
+    record.note_departed_writers(&previous, |_| has_written);
+}
+
+fn list_unfenced_ids(record: &VolumeRecord) -> Vec<u64> {
+    record.attachments.iter_unfenced().map(|entry| entry.id.0).collect()
+}
+
+/// Returns the attachments that outlast the permit, or `None` if the command fails.
+fn replace_permit(record: &VolumeRecord, gateways: &[&str]) -> Option<Vec<u64>> {
+    let mut changed = record.clone();
+    let result = changed.set_migration_permit(gateways.iter().copied().map(parse_name).collect());
+    assert!(result.is_ok() || changed == *record, "the failed command changed the record");
+    result.ok().map(|()| list_unfenced_ids(&changed))
+}
+
+#[test]
+fn only_the_last_writer_outlasts_a_rival() {
+    for (answers, expected) in [
+        (&[][..], None),
+        (&[("local", Unknown), ("other", NoWrites)], None),
+        (&[("local", NoWrites), ("other", NoWrites)], None),
+        (&[("local", LastWriter), ("other", NoWrites)], Some(vec![1])),
+        (&[("other", LastWriter)], Some(vec![2])),
+        (&[("local", LastWriter), ("other", LastWriter)], Some(vec![2])),
+    ] {
+        let mut record = build_migrating_record();
+        record.attachments.answer_probe(&parse_name("local"), LastWriter);
+        record.attachments.start_probes();
+        for (gateway, answer) in answers {
+            record.attachments.answer_probe(&parse_name(gateway), *answer);
+        }
+        for permit in [&[][..], &["local", "third"]] {
+            assert_eq!(replace_permit(&record, permit), expected, "{answers:?} {permit:?}");
+        }
+    }
+}
+
+#[test]
+fn sole_writer_needs_evidence_only_if_its_departed_rival_has_written() {
+    for (has_written, answer, is_kept) in [
+        (false, Unknown, true),
+        (true, Unknown, false),
+        (true, NoWrites, true),
+        (true, LastWriter, true),
+    ] {
+        let (mut record, local) = (build_migrating_record(), parse_name("local"));
+        remove_destination(&mut record, has_written);
+        record.attachments.answer_probe(&local, answer);
+        let expected = is_kept.then(|| vec![1]);
+        assert_eq!(replace_permit(&record, &[]), expected, "{has_written} {answer:?}");
+        assert_eq!(record.check_kept_writers(&local).is_ok(), is_kept, "{has_written} {answer:?}");
+    }
+}
+
+#[test]
+fn detach_selects_the_writer_that_outlasts_the_permit() {
+    let mut record = build_migrating_record();
+    record.attachments.suspend_entries(|_| true);
+    record.detach_clients(Some(AttachmentId(2))).unwrap();
+    assert_eq!(replace_permit(&record, &[]), Some(vec![1]));
+}
+
+#[test]
+fn named_attachment_outlasts_every_writer_that_does_not_share_with_it() {
+    for (is_shared, id, expected) in
+        [(false, 1, &[1, 3][..]), (false, 2, &[2]), (false, 3, &[3]), (true, 3, &[1, 3])]
+    {
+        let mut record = build_migrating_record();
+        record.set_shared(is_shared);
+        admit_process(&mut record, "local", 3).unwrap();
+        record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1));
+        for _ in 0..2 {
+            record.revoke_migration_keeping(AttachmentId(id)).unwrap();
+            assert_eq!(list_unfenced_ids(&record), expected, "is_shared={is_shared} id={id}");
+        }
+        let fenced_id = AttachmentId(if id == 2 { 1 } else { 2 });
+        let result = record.revoke_migration_keeping(fenced_id);
+        assert_eq!(result, Err(CommandError::UnknownAttachment(fenced_id)));
+    }
+}
+
+#[test]
+fn takeover_back_resumes_no_competing_writer() {
+    let mut record = build_migrating_record();
+    for gateway in ["third", "local"].map(parse_name) {
+        record.check_kept_writers(&gateway).unwrap();
+        record.reserve_for_gateway(&gateway, false);
+    }
+    assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced));
+}
+
+#[test]
+fn rebuild_fences_a_suspended_writer_and_one_whose_rival_has_written() {
+    for (is_suspended, has_written, expected) in [
+        (false, false, Ok(Access::ReadWrite)),
+        (false, true, Err(Refusal::Fenced)),
+        (true, false, Err(Refusal::Fenced)),
+    ] {
+        let mut record = build_migrating_record();
+        remove_destination(&mut record, has_written);
+        record.attachments.suspend_entries(|_| is_suspended);
+        record.remove_revocable_access();
+        assert_eq!(
+            admit_process(&mut record, "local", 1),
+            expected,
+            "{is_suspended} {has_written}"
+        );
+    }
+}
+
+#[test]
+fn end_of_sharing_fences_a_suspended_writer_whose_successor_has_left() {
+    let mut record = build_record(None);
+    record.set_shared(true);
+    admit_process(&mut record, "local", 1).unwrap();
+    record.attachments.suspend_entries(|_| true);
+    admit_process(&mut record, "local", 2).unwrap();
+    record.attachments.remove_entries(Attachment::is_active);
+    record.set_shared(false);
+    assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced));
+}
