@@ -257,7 +257,7 @@ impl fmt::Display for Attachment {
 pub struct Attachments {
     /// Oldest first. Each pair of a gateway and a client occurs once at most.
     entries: Vec<Attachment>,
-    /// Anonymous readers that may reconnect. They block nothing, but a later volume of this name
+    /// TCP readers that may reconnect. They block nothing, but a later volume of this name
     /// inherits them as fences.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     interrupted_readers: Vec<Attachment>,

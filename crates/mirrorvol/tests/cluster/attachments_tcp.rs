@@ -320,7 +320,6 @@ fn anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_volume() {
 }
 
 #[test]
-#[should_panic(expected = "the interrupted reader reached a later volume")]
 fn interrupted_named_reader_does_not_reach_a_later_volume_after_another_has_disconnected() {
     let (cluster, [uri, _]) = start_cluster(&[]);
     let wait_for_release =
@@ -362,7 +361,6 @@ fn interrupted_anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_vo
 }
 
 #[test]
-#[should_panic(expected = "the refused reader reached a later volume")]
 fn named_reader_whose_reconnect_was_refused_does_not_reach_a_later_volume() {
     let (cluster, uris) = start_cluster(&[]);
     let source = Guest::start(&uris[1]);

@@ -274,16 +274,12 @@ impl Connections {
     ) -> bool {
         let Opening { client, scope, new_id, is_moving, is_preemptible, .. } =
             self.openings.remove(&connection).expect("it is opening");
-        // Neither a write nor an exit could end its suspension.
-        let is_named_tcp_reader =
-            client.is_tcp() && !client.is_anonymous() && entry.access == Access::ReadOnly;
         let departure = self.departures.get(&entry.id).copied().filter(|_| !entry.is_explicit());
         let mut inherited_cause =
             (self.iter_siblings(entry.id, &scope).map(|it| it.inherited_cause))
                 .chain(departure)
                 .chain(is_preemptible.then_some(CloseCause::HangupWithoutWrites))
                 .chain((entry.id == new_id && !is_moving).then_some(CloseCause::Client))
-                .chain(is_named_tcp_reader.then_some(CloseCause::Client))
                 .fold(CloseCause::Hangup, CloseCause::min);
         if access == entry.access {
             self.departures.remove(&entry.id);
@@ -361,6 +357,10 @@ impl Connections {
             self.ids_without_writes.remove(&id);
         }
         let cause = match cause {
+            // Neither a write nor an exit could end the suspension of a TCP reader.
+            CloseCause::ClientWithoutWrites if client.is_tcp() && access == Access::ReadOnly => {
+                inherited_cause.min(CloseCause::ClientAfterInterruption)
+            }
             CloseCause::Refused | CloseCause::ClientWithoutWrites => inherited_cause,
             CloseCause::HangupWithoutWrites if access == Access::ReadOnly => CloseCause::Hangup,
             CloseCause::HangupWithoutWrites => cause.max(inherited_cause),
@@ -489,9 +489,9 @@ impl Connections {
                 {
                     attachments.revert_displacement(entry.id);
                 }
-            } else if entry.client.is_anonymous()
-                && entry.access == Access::ReadOnly
-                && has_left(&entry, CloseCause::Hangup)
+            } else if entry.access == Access::ReadOnly
+                && (has_left(&entry, CloseCause::ClientAfterInterruption)
+                    || (entry.client.is_anonymous() && has_left(&entry, CloseCause::Hangup)))
             {
                 attachments.remove_interrupted_reader(entry);
             } else if entry.is_active_writer() && has_left(&entry, CloseCause::HangupWithoutWrites)

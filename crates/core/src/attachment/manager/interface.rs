@@ -38,6 +38,9 @@ pub enum CloseCause {
     ClientWithoutWrites,
     /// The client is finished with the volume, and its attachment ends.
     Client,
+    /// What the manager derives from `ClientWithoutWrites` for a TCP reader that was interrupted. A second
+    /// program with its identity may still reconnect. So its attachment ends, but a deletion fences it.
+    ClientAfterInterruption,
     /// Like `Hangup`, on a connection that has carried no write. It enables `Preemption` if no other
     /// connection of the client has left one to resend.
     HangupWithoutWrites,
