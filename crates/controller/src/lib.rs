@@ -6,6 +6,7 @@
 
 mod actor;
 mod allocation;
+mod awaited_gateways;
 mod certificates;
 mod config;
 mod context;

@@ -395,6 +395,8 @@ pub enum AdminRequest {
     },
     /// Lists every node that this one has seen in the metadata store, also before a loss of that.
     ListKnownNodes,
+    /// The same for gateways. Its reply is `KnownGateways`.
+    ListKnownGateways,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -425,6 +427,7 @@ pub enum AdminReply {
     /// The read waits for the node's scheduler, and another reply follows.
     Deferred,
     KnownNodes(Vec<Name>),
+    KnownGateways(Vec<Name>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

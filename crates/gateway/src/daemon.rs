@@ -28,11 +28,12 @@ use crate::{
     connection::Transport,
     export::ExportScope,
     listener::{Acceptor, TlsPolicy},
+    restoration::{Restoration, report_restoration},
     snapshot_clients::{SnapshotBindings, maintain_bindings},
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
     state_directory::StateDirectory,
-    volume::{Volumes, follow_index},
+    volume::{Volumes, follow_index, start_saved_volumes},
 };
 
 /// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
@@ -81,6 +82,7 @@ pub struct Gateway {
     pub socket_directory: SocketDirectory,
     pub state_directory: StateDirectory,
     pub snapshot_bindings: SnapshotBindings,
+    pub restoration: Restoration,
     /// Closed and empty once the sockets of the attachments that existed at the start are listening,
     /// and the first attempt to publish the saved floors has ended.
     pub initial_reads: TaskTracker,
@@ -124,7 +126,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
     services.spawn(maintain_bindings(gateway.clone()));
+    start_saved_volumes(&gateway);
     services.spawn(follow_index(gateway.clone()));
+    services.spawn(report_restoration(gateway.clone()));
     services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {
         services.spawn(acceptor.clone().accept_unix(socket, scope.clone()));
@@ -211,6 +215,7 @@ impl Gateway {
             shards,
             volumes,
             snapshot_bindings: SnapshotBindings::load_bindings(&state_directory, &tasks),
+            restoration: Restoration::load_marker(&state_directory, &tasks),
             state_directory,
             socket_directory,
             initial_reads,

@@ -13,6 +13,7 @@ mod loopback_peer;
 mod process;
 mod quota;
 mod refusal;
+mod restoration;
 mod snapshot_clients;
 mod snapshot_export;
 mod snapshot_sockets;

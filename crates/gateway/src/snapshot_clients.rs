@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
-    attachment::ClientIdentity,
+    attachment::{ClientIdentity, PendingRestoration},
     id::{Name, SnapshotId},
     snapshot::{NameReused, SnapshotBinding, SnapshotName},
 };
@@ -15,19 +15,23 @@ use mirrorvol_nbd::Refusal;
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
     sync::{Notify, mpsc},
-    time::sleep,
+    time::{Instant, sleep},
 };
 use tokio_util::task::TaskTracker;
 
 use crate::{
     daemon::Gateway,
     process::list_exited,
+    restoration::find_pending_restoration,
     state_directory::{StateDirectory, StateFile, StateValue, UNSAVED_CLIENT},
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_LISTING_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds a new client's wait for the running gateways after a rebuild.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(10);
+const RESTORATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// By connection id: its entry without connections, and the last rebuild before etcd stored it.
 type KnownConnections = BTreeMap<u64, (SnapshotClient, u64)>;
@@ -80,7 +84,7 @@ impl SnapshotBindings {
     }
 
     /// Stores the connections that preceded the last rebuild, and returns that rebuild.
-    async fn restore_connections(&self, metadata: &Client) -> Result<u64, Error> {
+    pub async fn restore_connections(&self, metadata: &Client) -> Result<u64, Error> {
         let rebuilt_at_ms = metadata.read_last_rebuild().await?;
         let mut lost = self.connections.get_value();
         lost.retain(|_, (_, stored_rebuild)| *stored_rebuild != rebuilt_at_ms);
@@ -136,6 +140,15 @@ impl BoundConnection {
         let id = u64::from_le_bytes(generate_random_bytes());
         let binding = SnapshotBinding::new(snapshot);
         let entry = SnapshotClient::new(name.clone(), client, gateway.name.clone(), binding);
+        let refuse_client = |reason: String| {
+            tracing::warn!(snapshot = %name, client = %entry.client, "refused a client: {reason}");
+            Refusal::Denied(format!("cannot open snapshot {name}: {reason}"))
+        };
+        match wait_for_restoration(gateway, &entry).await {
+            Ok(None) => {}
+            Ok(Some(cause)) => return Err(refuse_client(cause.to_string())),
+            Err(cause) => return Err(refuse_client(cause.to_string())),
+        }
         let reason =
             match gateway.snapshot_bindings.store_connection(&gateway.metadata, &entry, id).await {
                 Ok(Ok(())) => {
@@ -151,8 +164,7 @@ impl BoundConnection {
                 Ok(Err(cause)) => format!("{cause}; {next_step}"),
                 Err(cause) => cause.to_string(),
             };
-        tracing::warn!(snapshot = %name, client = %entry.client, "refused a client: {reason}");
-        Err(Refusal::Denied(format!("cannot open snapshot {name}: {reason}")))
+        Err(refuse_client(reason))
     }
 
     /// `is_finished` means that the client sent `NBD_CMD_DISC`.
@@ -182,6 +194,29 @@ impl BoundConnection {
         }
         Ok(())
     }
+}
+
+/// Returns a gateway that may have a binding for the client of `entry` which etcd has lost.
+async fn wait_for_restoration(
+    gateway: &Gateway,
+    entry: &SnapshotClient,
+) -> Result<Option<PendingRestoration>, Error> {
+    let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
+    let deadline = Instant::now() + RESTORATION_TIMEOUT;
+    while entry.client.is_tcp() {
+        let rebuilt_at_ms = bindings.restore_connections(metadata).await?;
+        let pending = find_pending_restoration(gateway, None, rebuilt_at_ms).await?;
+        if pending.is_none()
+            || metadata.get_entry::<SnapshotClient>(entry.get_name()).await?.is_some()
+        {
+            break;
+        }
+        if !matches!(pending, Some(PendingRestoration::Running(_))) || deadline <= Instant::now() {
+            return Ok(pending);
+        }
+        sleep(RESTORATION_POLL_INTERVAL).await;
+    }
+    Ok(None)
 }
 
 /// `initial` has no connections. A conflict implies another connection's progress, so this ends.

@@ -130,8 +130,13 @@ impl RequestSource {
                             None
                         }
                         Request::Admin { id, body: AdminRequest::ListKnownNodes } => {
-                            let names = self.known_nodes.borrow().iter().cloned().collect();
+                            let names = self.known_nodes.nodes.borrow().iter().cloned().collect();
                             let result = Ok(AdminReply::KnownNodes(names));
+                            Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
+                        }
+                        Request::Admin { id, body: AdminRequest::ListKnownGateways } => {
+                            let names = Vec::from_iter(self.known_nodes.gateways.borrow().clone());
+                            let result = Ok(AdminReply::KnownGateways(names));
                             Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
                         }
                         request => Some(self.prepare_request(connection, request)),

@@ -163,7 +163,9 @@ fn derive_record(
 }
 
 fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildStep> {
-    let record = &stored.record;
+    let mut record = stored.record.clone();
+    record.attachments.mark_backup_entries();
+    let record = &record;
     let is_marked = is_marked_outdated(record);
     if !survey.is_outdated && !is_marked {
         return None;

@@ -27,6 +27,7 @@ use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
 use crate::{
+    awaited_gateways::update_awaited_gateways,
     context::Context,
     failure::Failure,
     inventory::Tombstone,
@@ -141,6 +142,9 @@ async fn attempt_rebuild(
         return Ok(None);
     }
     let node_count = survey.answered_nodes.len();
+    let absent_gateways =
+        update_awaited_gateways(context, request, &survey.answered_nodes, survey.is_outdated)
+            .await?;
     if !request.is_dry_run {
         let is_selected =
             |name: &Name| survey.is_outdated || rebuilt.iter().any(|it| it.volume == *name);
@@ -158,7 +162,14 @@ async fn attempt_rebuild(
         });
     }
     let (rebuilt, absent_nodes) = (std::mem::take(rebuilt), Vec::from_iter(survey.absent_nodes));
-    Ok(Some(RebuildReport { node_count, absent_nodes, unchanged_volume_count, rebuilt, refused }))
+    Ok(Some(RebuildReport {
+        node_count,
+        absent_nodes,
+        absent_gateways,
+        unchanged_volume_count,
+        rebuilt,
+        refused,
+    }))
 }
 
 /// Reads the records first: if one changes during the queries, the write that replaces it fails.

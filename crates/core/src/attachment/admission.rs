@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use super::table::{
-    Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT,
-    MAX_INACTIVE_TCP_CLIENT_COUNT, Preemption,
+use super::{
+    PendingRestoration,
+    table::{
+        Access, Attachment, AttachmentState, ClientIdentity, MAX_ATTACHMENT_COUNT,
+        MAX_INACTIVE_TCP_CLIENT_COUNT, Preemption,
+    },
 };
 use crate::{
     coordinator::CloseReason,
@@ -34,6 +37,8 @@ pub enum Refusal {
     InUse(Name),
     #[error("it is attached through gateway {0}, which may be restarting")]
     GatewayRestarting(Name),
+    #[error(transparent)]
+    Restoration(PendingRestoration),
     #[error("it is reserved for gateway {0}")]
     Reserved(Name),
     #[error("an earlier connection of this client neither answers nor has timed out")]

@@ -20,6 +20,7 @@ mod durability;
 mod manager;
 mod migration;
 mod requests;
+mod restoration;
 mod revocation;
 mod table;
 #[cfg(test)]
@@ -33,6 +34,7 @@ pub use manager::{
 };
 pub use migration::WriteEvidence;
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
+pub use restoration::PendingRestoration;
 pub use revocation::{Enforcement, Revocation};
 pub use table::{
     Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, SocketState,

@@ -176,6 +176,9 @@ pub struct Attachment {
     /// could write since. It is suspended again if that attachment ends without a write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub displaced_by: Option<AttachmentId>,
+    /// `cluster rebuild` found this entry unfenced in a backup, and its client may have left since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_from_backup: bool,
     /// The certificates of the client's latest connections, with which it may reconnect.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub certificate_serials: BTreeSet<String>,
@@ -197,6 +200,7 @@ impl Attachment {
             is_superseded,
             preemption: Preemption::Disabled,
             displaced_by: None,
+            is_from_backup: false,
             certificate_serials: BTreeSet::new(),
         }
     }
@@ -296,8 +300,15 @@ pub struct Attachments {
 }
 
 impl Attachments {
-    pub(super) fn from_entries<'a>(entries: impl Iterator<Item = &'a Attachment>) -> Self {
-        Self { entries: entries.cloned().collect(), ..Self::default() }
+    /// Returns what `gateway` needs to restore its clients.
+    pub(super) fn select_restorable(&self, gateway: &Name) -> Self {
+        let readers = self.interrupted_readers.iter().filter(|it| it.gateway == *gateway);
+        let entries = self.iter_restorable(gateway).cloned().collect();
+        Self { entries, interrupted_readers: readers.cloned().collect(), ..Self::default() }
+    }
+
+    pub(super) fn has_tcp_client(&self) -> bool {
+        self.entries.iter().chain(&self.interrupted_readers).any(|entry| entry.client.is_tcp())
     }
 
     /// Includes suspended and fenced attachments.
@@ -366,7 +377,7 @@ impl Attachments {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.is_empty() && self.interrupted_readers.is_empty()
     }
 
     pub fn is_shared(&self) -> bool {
@@ -440,6 +451,25 @@ impl Attachments {
         self.entries.iter_mut().for_each(|entry| entry.displaced_by = None);
     }
 
+    /// Precedes the rebuild of a stored record.
+    pub fn mark_backup_entries(&mut self) {
+        for entry in self.entries.iter_mut().filter(|it| it.state != AttachmentState::Fenced) {
+            entry.is_from_backup = !entry.is_explicit();
+        }
+    }
+
+    /// Removes each entry of `gateway` that is from a backup and `has_ended`, and confirms the others.
+    pub(super) fn verify_backup_entries(
+        &mut self,
+        gateway: &Name,
+        has_ended: impl Fn(AttachmentId) -> bool,
+    ) {
+        self.entries.retain_mut(|entry| {
+            entry.gateway != *gateway
+                || !(std::mem::take(&mut entry.is_from_backup) && has_ended(entry.id))
+        });
+    }
+
     /// Follows `note_rebuild`. With `has_given_up_writes` it fences the clients, which may have seen
     /// those writes. Only a gateway whose last head is in `complete_heads` may then restore them.
     pub fn note_rebuilt_history(
@@ -476,13 +506,21 @@ impl Attachments {
         gateway: &Name,
         get_state: impl Fn(&Attachment) -> AttachmentState,
     ) -> bool {
-        let previous_count = self.entries.len();
+        let previous_counts = (self.entries.len(), self.interrupted_readers.len());
+        for reader in known.interrupted_readers.iter().filter(|it| it.gateway == *gateway) {
+            let mut readers = self.interrupted_readers.iter();
+            if !readers.any(|it| it.gateway == *gateway && it.client == reader.client) {
+                self.interrupted_readers.push(reader.clone());
+            }
+        }
         for entry in known.iter_restorable(gateway) {
             if self.find_by_client(&entry.gateway, &entry.client).is_none() {
                 self.entries.push(Attachment { state: get_state(entry), ..entry.clone() });
+            } else if let Some(present) = self.edit_entry(entry.id) {
+                present.is_from_backup &= entry.is_from_backup;
             }
         }
-        self.entries.len() > previous_count
+        (self.entries.len(), self.interrupted_readers.len()) != previous_counts
     }
 
     /// Adds the fences that a deleted volume of this name has left.

@@ -427,17 +427,3 @@ fn inactive_tcp_clients_refuse_only_new_tcp_clients_until_an_unfence() {
     record.remove_client_fences();
     assert_eq!(admit_tcp_client(&mut record, 1, Some("next")), Ok(Access::ReadOnly));
 }
-
-/// Known issue: `other` is registered, and restores its clients only at its next read.
-#[test]
-#[should_panic(expected = "a new client preceded the restoration")]
-fn rebuilt_volume_admits_no_new_client_before_a_registered_gateway_has_read_it() {
-    let mut record = build_record(None);
-    record.attachments.note_rebuild(Epoch(4), Epoch(1000));
-    let (gateway, process) =
-        (parse_name("local"), ProcessIdentity { boot_id: "b".into(), pid: 1, start_ticks: 1 });
-    let client = ClientIdentity::Process(process);
-    let applicant = build_applicant(&gateway, &client, AttachmentId(1));
-    let result = admit_client(&mut record, &applicant, &[(parse_name("other"), Incarnation(1))]);
-    assert!(result.is_err(), "a new client preceded the restoration");
-}

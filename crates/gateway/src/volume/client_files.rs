@@ -30,7 +30,7 @@ struct VersionedClients {
 
 impl StateValue for VersionedClients {
     fn has_tcp_client(&self) -> bool {
-        self.clients.iter_clients().any(|client| client.is_tcp())
+        self.clients.has_tcp_client()
     }
 }
 

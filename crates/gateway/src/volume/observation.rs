@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use crate::{
     daemon::Gateway,
     process::{get_boot_id, list_exited},
+    restoration::find_pending_restoration,
 };
 
 /// Just after a start, the registration completes sooner than the manager would read again.
@@ -24,17 +25,21 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(250);
 pub type ReadResult = Result<(StoredVolume, Observation), MetadataFailure>;
 
 /// `owner` is this gateway's present ownership of the volume, if it has one. `known` are the
-/// processes that its manager knows, and `known_id` is from its cached record.
+/// processes that its manager knows, and `known_id` is from its cached record. `has_opening` tells
+/// whether a new connection waits.
 pub async fn observe_volume(
     gateway: Arc<Gateway>,
     name: Name,
     owner: Option<Owner>,
     known: Vec<ProcessIdentity>,
     known_id: Option<VolumeId>,
+    has_opening: bool,
 ) -> ReadResult {
-    read_volume(&gateway, &name, owner, known, known_id).await.map_err(|error| MetadataFailure {
-        is_transient: matches!(error, Error::Unavailable(_)),
-        message: error.to_string(),
+    read_volume(&gateway, &name, owner, known, known_id, has_opening).await.map_err(|error| {
+        MetadataFailure {
+            is_transient: matches!(error, Error::Unavailable(_)),
+            message: error.to_string(),
+        }
     })
 }
 
@@ -44,6 +49,7 @@ async fn read_volume(
     owner: Option<Owner>,
     known: Vec<ProcessIdentity>,
     known_id: Option<VolumeId>,
+    has_opening: bool,
 ) -> Result<(StoredVolume, Observation), Error> {
     let Gateway { metadata, registration, .. } = gateway;
     timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
@@ -68,12 +74,17 @@ async fn read_volume(
             observation,
         ));
     };
+    if let Some(rebuilt_at_ms) = rebuilt_at_ms.filter(|_| has_opening) {
+        observation.pending_restoration =
+            find_pending_restoration(gateway, Some(name), rebuilt_at_ms).await?;
+    }
     for competitor in list_competitors(&stored.record, &gateway.name) {
         let entry = metadata.get_entry::<GatewayRegistration>(competitor).await?;
         observation.live_gateways.extend(entry.map(|it| (it.value.name, it.value.incarnation)));
     }
     observation.exited_processes =
         list_own_exited(gateway, &stored.record.attachments, known).await;
+    observation.has_complete_state = gateway.restoration.has_complete_state();
     observation.is_registered = registration.is_registered();
     Ok((StoredVolume::Present(stored.into()), observation))
 }

@@ -112,6 +112,8 @@ impl VolumeTask {
             waiting_requests: Default::default(),
             record: Default::default(),
             limiter: Default::default(),
+            restored_rebuild_ms: Default::default(),
+            announced_rebuild_ms: Default::default(),
         });
         let writer_changes = gateway.socket_directory.get_writer_file(name).load_value();
         let client_files = ClientFiles::load_files(gateway, name);
@@ -152,6 +154,7 @@ impl VolumeTask {
             let is_stopped = self.gateway.shutdown.is_cancelled() && self.manager.is_released();
             // The volume's next task loads the file.
             if (is_finished || is_stopped) && !is_writing && self.remove_handle() {
+                self.gateway.restoration.progress.notify_one();
                 if let Some(IndexKey { revision, .. }) = self.index_key.filter(|_| is_finished) {
                     // After a failure, the gateway's next start deletes the key.
                     let key = Stored { revision, value: self.name };
@@ -250,6 +253,7 @@ impl VolumeTask {
                 self.report_exits().await;
             }
             Message::Close(id) => self.remove_connection(id),
+            Message::Rebuilt => self.manager.schedule_read(self.get_time()),
             Message::Indexed(revision, startup_token) => {
                 let (is_read_started, is_read_finished) = (false, false);
                 let startup_token = startup_token.filter(|_| self.ownership.is_none());
@@ -365,6 +369,11 @@ impl VolumeTask {
         while let Some(action) = self.manager.poll_action(now) {
             self.perform_action(action);
         }
+        let rebuild_ms = self.manager.get_restored_rebuild();
+        if std::mem::replace(&mut *self.handle.restored_rebuild_ms.lock(), rebuild_ms) != rebuild_ms
+        {
+            self.gateway.restoration.progress.notify_one();
+        }
         self.sockets
             .retain_sockets(|id| self.manager.iter_attachments().any(|entry| entry.id == id));
         if self.ownership.is_some() {
@@ -413,7 +422,15 @@ impl VolumeTask {
                 let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
                 let known = self.manager.list_known_processes();
                 let known_id = self.manager.get_record().map(|record| record.volume.id);
-                let read = observe_volume(gateway.clone(), name.clone(), owner, known, known_id);
+                let has_opening = self.connections.values().any(|(_, reply)| reply.is_some());
+                let read = observe_volume(
+                    gateway.clone(),
+                    name.clone(),
+                    owner,
+                    known,
+                    known_id,
+                    has_opening,
+                );
                 self.call = Some(Box::pin(async { CallResult::Read(read.await.map(Box::new)) }));
             }
             Action::SwapRecord { stored, record } => {

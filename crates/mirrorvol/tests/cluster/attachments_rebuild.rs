@@ -90,6 +90,11 @@ pub fn start_tcp_cluster() -> TestCluster {
     let topology = Topology { gateways: 2, ..Topology::default() };
     let cluster = TestCluster::start_with_options(topology, &[LOOPBACK_TCP_OPTION]);
     cluster.create_volume(VOLUME, 16 * MIB);
+    let path = cluster.get_process(NODE_A).get_data_dir().join("known-gateways");
+    wait_until("a node has saved both gateways' names", || {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        (text.lines().count() == 2).then_some(()).ok_or(text)
+    });
     cluster
 }
 
@@ -103,7 +108,7 @@ pub fn get_state_directory(cluster: &TestCluster, gateway: &str) -> PathBuf {
 }
 
 /// Removes the files that a restart of the gateway's host removes.
-fn remove_runtime_files(cluster: &TestCluster, gateway: &str) {
+pub fn remove_runtime_files(cluster: &TestCluster, gateway: &str) {
     let socket = cluster.get_process(gateway).nbd_socket.as_ref().unwrap();
     fs::remove_dir_all(socket.with_added_extension("d")).unwrap();
 }
@@ -131,7 +136,11 @@ fn check_displaced_tcp_guest(blank_gateways: &[&str]) {
         cluster.start_processes(&[gateway]);
         let result = Guest::try_start(&format_tcp_uri(&cluster, gateway, "vm/former"), |it| it);
         let output = result.err().expect("the displaced TCP guest got a writable export");
-        assert!(output.contains("this client is fenced"), "{output}");
+        let expected = match blank_gateways {
+            [_, _] => "--lost-gateway",
+            _ => "this client is fenced",
+        };
+        assert!(output.contains(expected), "{output}");
     }
 }
 
@@ -142,7 +151,6 @@ fn tcp_fence_survives_a_loss_of_etcd_and_of_either_gateways_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the displaced TCP guest got a writable export")]
 fn tcp_fence_survives_a_loss_of_etcd_and_of_both_gateways_disks() {
     check_displaced_tcp_guest(&["gateway-0", "gateway-1"]);
 }

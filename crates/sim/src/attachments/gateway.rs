@@ -293,6 +293,8 @@ impl GatewayProcess {
         let socket = SocketState::Listening { path: String::new() };
         Observation {
             rebuilt_at_ms: Some(0),
+            pending_restoration: None,
+            has_complete_state: true,
             boot_id: String::new(),
             is_registered: true,
             certificate_serials: Vec::new(),

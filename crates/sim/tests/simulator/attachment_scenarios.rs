@@ -5,7 +5,8 @@ use std::time::Duration;
 use mirrorvol_core::{
     attachment::{
         Access, Action, Attachment, AttachmentManager, AttachmentState, ClientIdentity, CloseCause,
-        ConnectionId, Observation, ProcessIdentity, SocketState, StoredVolume, WriterScope,
+        ConnectionId, Observation, PendingRestoration, ProcessIdentity, SocketState, StoredVolume,
+        WriterScope,
     },
     block::ChecksumKey,
     coordinator::CloseReason,
@@ -284,4 +285,70 @@ fn client_whose_former_attachment_ends_during_its_admission_is_a_new_client() {
     let action = answer_read(&mut manager, &record, now);
     let Some(Action::SwapRecord { record, .. }) = action else { panic!("{action:?}") };
     assert!(record.attachments.is_empty(), "the client stays suspended");
+}
+
+/// Returns `record` as a rebuild after a loss of the metadata store writes it.
+fn build_rebuilt_record(record: &VolumeRecord, found_epoch: Epoch) -> VolumeRecord {
+    let mut rebuilt = VolumeRecord::new(record.name.clone(), record.volume, 2, []);
+    rebuilt.epoch = Epoch(1000);
+    rebuilt.attachments.note_rebuild(found_epoch, rebuilt.epoch);
+    rebuilt
+}
+
+#[test]
+fn rebuilt_volume_admits_no_new_client_before_a_registered_gateway_has_read_it() {
+    let (_, record, tcp_client) = accept_tcp_client(Some("guest"));
+    let record = build_rebuilt_record(&record, record.epoch);
+    let process =
+        ClientIdentity::Process(ProcessIdentity { boot_id: String::new(), pid: 1, start_ticks: 1 });
+    let name: Name = "gateway".parse().unwrap();
+    for (client, pending, expected_seconds) in [
+        (&process, None, Some(0)),
+        (&process, Some(PendingRestoration::Running(name.clone())), None),
+        (&process, Some(PendingRestoration::Stopped(name.clone())), Some(3)),
+        (&process, Some(PendingRestoration::StateLost(name.clone())), Some(0)),
+        (&tcp_client, None, Some(0)),
+        (&tcp_client, Some(PendingRestoration::Running(name.clone())), None),
+        (&tcp_client, Some(PendingRestoration::Stopped(name.clone())), None),
+        (&tcp_client, Some(PendingRestoration::StateLost(name)), None),
+    ] {
+        let mut manager =
+            AttachmentManager::new("other".parse().unwrap(), Vec::new(), Default::default());
+        let (scope, id) = (WriterScope::Attachment, AttachmentId(2));
+        manager.open_connection(ConnectionId(1), client.clone(), scope, id, None, Duration::ZERO);
+        let admission_seconds = (0..10).find(|&seconds| {
+            let now = Duration::from_secs(seconds);
+            if let Some(Action::ReadVolume) = poll_action(&mut manager, now) {
+                let stored = StoredRecord { revision: 1, record: record.clone() };
+                let pending_restoration = pending.clone();
+                let observation = Observation {
+                    is_registered: true,
+                    pending_restoration,
+                    ..Observation::default()
+                };
+                manager.handle_read(Ok((StoredVolume::Present(stored.into()), observation)), now);
+            }
+            matches!(poll_action(&mut manager, now), Some(Action::Acquire { .. }))
+        });
+        assert_eq!(admission_seconds, expected_seconds, "client={client} pending={pending:?}");
+    }
+}
+
+#[test]
+fn gateway_that_missed_an_owner_fences_only_interrupted_clients_after_a_rebuild() {
+    for (cause, expected_fence_count) in [(CloseCause::Hangup, 1), (CloseCause::Client, 0)] {
+        let ((mut manager, record, _), now) = (accept_tcp_client(Some("guest")), Duration::ZERO);
+        manager.close_connection(ConnectionId(1), cause, now);
+        manager.handle_owner_close(CloseReason::Fenced, false, now);
+        let rebuilt = build_rebuilt_record(&record, record.epoch.get_next());
+        let fence_count = match answer_read(&mut manager, &rebuilt, now) {
+            Some(Action::SwapRecord { record, .. }) => record
+                .attachments
+                .iter_all()
+                .filter(|it| it.state == AttachmentState::Fenced)
+                .count(),
+            _ => 0,
+        };
+        assert_eq!(fence_count, expected_fence_count, "cause={cause:?}");
+    }
 }

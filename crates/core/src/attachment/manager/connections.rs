@@ -11,8 +11,8 @@ use super::{
 };
 use crate::{
     attachment::{
-        Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, Refusal,
-        WriteEvidence,
+        Access, Attachment, AttachmentState, Attachments, ClientIdentity, PendingRestoration,
+        ProcessIdentity, Refusal, WriteEvidence,
         table::{MAX_ATTACHMENT_COUNT, Preemption},
     },
     id::{AttachmentId, Name, VolumeId},
@@ -90,14 +90,21 @@ impl Opening {
     /// Sets `deadline` by how long the cause of a refusal may take to end.
     pub fn note_decision(&mut self, decision: Result<(), Refusal>, now: Duration) {
         let timeout = match &decision {
-            Err(Refusal::GatewayRestarting(_)) => {
+            // A running gateway may not have registered again yet.
+            Err(
+                Refusal::GatewayRestarting(_)
+                | Refusal::Restoration(PendingRestoration::Stopped(_)),
+            ) if !self.has_awaited_restart(now) => {
                 self.restart_deadline.get_or_insert(now + RESTART_GRACE_PERIOD);
                 OPEN_TIMEOUT
             }
             Ok(())
-            | Err(Refusal::NotRegistered | Refusal::HandoverPending | Refusal::EarlierConnection) => {
-                OPEN_TIMEOUT
-            }
+            | Err(
+                Refusal::NotRegistered
+                | Refusal::HandoverPending
+                | Refusal::EarlierConnection
+                | Refusal::Restoration(PendingRestoration::Running(_)),
+            ) => OPEN_TIMEOUT,
             Err(Refusal::InUse(_) | Refusal::ClientNameInUse(_)) => RELEASE_GRACE_PERIOD,
             Err(_) => Duration::ZERO,
         };
@@ -463,6 +470,14 @@ impl Connections {
         self.writer_changes.forget_recorded(attachments);
     }
 
+    /// Returns whether the client of `entry` has ended its last connection with `NBD_CMD_DISC`.
+    pub fn has_disconnected(&self, entry: &Attachment) -> bool {
+        entry.state != AttachmentState::Fenced
+            && entry.preemption.is_disabled()
+            && self.departures.get(&entry.id) == Some(&CloseCause::Client)
+            && self.accepted.values().all(|accepted| accepted.attachment_id != entry.id)
+    }
+
     /// Ends the attachments of clients that have left, and drops the fences of exited clients. As in
     /// `note_writer_exits`, a connection outweighs an exit.
     pub fn apply_departures(
@@ -480,9 +495,7 @@ impl Connections {
         let idle_entries: Vec<_> =
             attachments.iter_all().filter(|it| is_idle(it)).cloned().collect();
         for entry in idle_entries {
-            if entry.has_exited(exited_processes)
-                || (has_left(&entry, CloseCause::Client) && entry.preemption.is_disabled())
-            {
+            if entry.has_exited(exited_processes) || self.has_disconnected(&entry) {
                 attachments.remove_entries(|other| other.id == entry.id);
                 if entry.state != AttachmentState::Fenced
                     && self.ids_without_writes.contains(&entry.id)

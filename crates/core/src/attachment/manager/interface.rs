@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 pub use super::{saved_clients::SavedClients, writers::WriterChange};
 use crate::{
     attachment::{
-        Access, Attachments, ClientIdentity, ProcessIdentity, Refusal, SocketState, WriteEvidence,
+        Access, Attachments, ClientIdentity, PendingRestoration, ProcessIdentity, Refusal,
+        SocketState, WriteEvidence,
     },
     id::{AttachmentId, Incarnation, Name},
     record::{StoredRecord, VolumeRecord},
@@ -89,6 +90,10 @@ pub struct Observation {
     pub write_evidence: BTreeMap<ConnectionId, WriteEvidence>,
     /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
     pub rebuilt_at_ms: Option<u64>,
+    /// Required only if a connection was opening at the start of the read.
+    pub pending_restoration: Option<PendingRestoration>,
+    /// This gateway has not lost its `SavedClients` since the metadata store was last trusted.
+    pub has_complete_state: bool,
 }
 
 #[derive(Clone, Debug)]

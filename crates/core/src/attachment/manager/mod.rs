@@ -63,6 +63,8 @@ pub struct AttachmentManager {
     cache: RecordCache,
     /// The last rebuild after which the metadata store was seen to have the fences of `cache`.
     rebuilt_at_ms: u64,
+    /// See `get_restored_rebuild`.
+    restored_rebuild_ms: Option<u64>,
     /// What the caller has stored.
     saved_clients: SavedClients,
     /// The unsaved revocations of the cached record that the caller's files have.
@@ -93,6 +95,7 @@ impl AttachmentManager {
             gateway,
             cache: RecordCache::default(),
             rebuilt_at_ms: saved_clients.rebuilt_at_ms,
+            restored_rebuild_ms: None,
             read_time: (!saved_clients.attachments.is_empty()).then_some(Duration::ZERO),
             saved_clients,
             saved_revocations: Vec::new(),
@@ -257,6 +260,11 @@ impl AttachmentManager {
 
     pub fn get_record(&self) -> Option<&Arc<VolumeRecord>> {
         self.cache.get_record()
+    }
+
+    /// Returns the last rebuild after which the metadata store was seen to have all this gateway's clients.
+    pub fn get_restored_rebuild(&self) -> Option<u64> {
+        self.restored_rebuild_ms
     }
 
     /// Returns this gateway's attachments and fences.

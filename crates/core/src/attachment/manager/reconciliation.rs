@@ -4,17 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     Action, AttachmentManager, Call, MetadataFailure, Observation, Ownership, POLL_INTERVAL,
-    StoredVolume, cache::is_older, connections::Stage,
+    StoredVolume,
+    cache::is_older,
+    connections::{Connections, Stage},
 };
 use crate::{
     attachment::{
-        Attachments, Refusal, WriteEvidence,
+        Attachments, PendingRestoration, Refusal, WriteEvidence,
         admission::{Applicant, TakeoverDecision, admit_client, check_selection, decide_takeover},
         table::Preemption,
     },
     coordinator::CloseReason,
     counter::Epoch,
-    id::Name,
+    id::{Name, VolumeId},
     record::{Availability, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
@@ -40,14 +42,19 @@ fn recover_attachments(
     record: &VolumeRecord,
     known: &VolumeRecord,
     gateway: &Name,
+    connections: &Connections,
 ) -> Option<VolumeRecord> {
+    let add_fences = || {
+        let (mut fenced, mut clients) = (record.clone(), known.attachments.clone());
+        clients.remove_entries(|entry| connections.has_disconnected(entry));
+        fenced.attachments.fence_missing_clients(&clients, gateway);
+        fenced
+    };
     let is_same_volume = record.volume.id == known.volume.id;
     let is_rebuilt_successor =
         is_same_volume && record.can_restore_clients(known.epoch, known.get_head_id());
     if is_older(record, known) && record.attachments.has_given_up_writes() {
-        let mut record = record.clone();
-        record.attachments.fence_missing_clients(&known.attachments, gateway);
-        Some(record)
+        Some(add_fences())
     } else if is_rebuilt_successor || is_older(record, known) {
         Some(VolumeRecord {
             attachments: known.attachments.clone(),
@@ -58,8 +65,7 @@ fn recover_attachments(
     } else if is_same_volume && record.attachments.last_rebuild_epoch > known.epoch {
         // The volume has had another owner or client, which may have displaced those of `gateway`.
         // Without a fence they would attach as new clients, and resend their old writes.
-        let mut record = record.clone();
-        record.attachments.fence_missing_clients(&known.attachments, gateway).then_some(record)
+        Some(add_fences()).filter(|fenced| fenced != record)
     } else {
         None
     }
@@ -82,47 +88,67 @@ impl AttachmentManager {
             Ok(answer) => answer,
             Err(failure) => return self.handle_failure(failure, now),
         };
-        let mut recovered_fences = None;
-        if let StoredVolume::Present(stored) = &volume {
-            // The record of a refused volume would replace the clients that a later rebuild needs.
-            let has_trusted_clients = match self.cache.get_record() {
-                Some(record) => !is_marked_outdated(record),
-                None => !self.cache.is_filled() && self.saved_clients.get_volume_id().is_some(),
-            };
-            if is_marked_outdated(&stored.record) && has_trusted_clients {
-                return self.handle_outdated_record(now);
-            }
-            if !self.cache.is_filled() {
-                recovered_fences = self.saved_clients.merge_into(&stored.record, &self.gateway);
-            }
-        }
-        let recovered_fences =
-            recovered_fences.or_else(|| self.recover_inherited_fences(&volume, &observation));
-        match (volume, recovered_fences) {
-            (StoredVolume::Missing(fences), recovered) => {
-                self.handle_missing_volume(recovered.unwrap_or(*fences), now)
-            }
-            (StoredVolume::Present(stored), Some(attachments)) => {
-                let record = VolumeRecord { attachments, ..stored.record.clone() };
-                self.restore_attachments(stored, record, Epoch::ZERO, observation, now);
-            }
-            (StoredVolume::Present(stored), None) => {
-                if let Some(known) = known
-                    && let Some(record) = recover_attachments(&stored.record, &known, &self.gateway)
-                {
-                    self.restore_attachments(stored, record, known.epoch, observation, now);
-                } else {
-                    self.reconcile_record(stored, observation, now);
+        match volume {
+            StoredVolume::Present(stored) => self.handle_record(stored, known, observation, now),
+            StoredVolume::Missing(fences) => {
+                let recovered = self.recover_inherited_fences(&fences, None, &observation);
+                if recovered.is_none() {
+                    self.restored_rebuild_ms = observation.rebuilt_at_ms;
                 }
+                self.handle_missing_volume(recovered.unwrap_or(*fences), now);
             }
         }
     }
 
-    /// Returns the entries of `volume` with the fences of a deleted volume of its name, if a rebuild
+    /// Restores what `stored` has lost, and then reconciles it. See `Call::Read` for `known`.
+    fn handle_record(
+        &mut self,
+        stored: Box<StoredRecord>,
+        known: Option<Arc<VolumeRecord>>,
+        observation: Observation,
+        now: Duration,
+    ) {
+        // The record of a refused volume would replace the clients that a later rebuild needs.
+        let has_trusted_clients = match self.cache.get_record() {
+            Some(record) => !is_marked_outdated(record),
+            None => !self.cache.is_filled() && self.saved_clients.get_volume_id().is_some(),
+        };
+        if is_marked_outdated(&stored.record) && has_trusted_clients {
+            return self.handle_outdated_record(now);
+        }
+        let mut record = stored.record.clone();
+        record.attachments.verify_backup_entries(&self.gateway, |id| {
+            match self.get_known_attachments().find_by_id(id) {
+                Some(entry) => self.connections.has_disconnected(entry),
+                None => observation.has_complete_state,
+            }
+        });
+        let saved = (!self.cache.is_filled())
+            .then(|| self.saved_clients.merge_into(&record, &self.gateway));
+        let volume_id = Some(record.volume.id);
+        if let Some(attachments) = (saved.flatten())
+            .or_else(|| self.recover_inherited_fences(&record.attachments, volume_id, &observation))
+        {
+            let record = VolumeRecord { attachments, ..record };
+            self.restore_attachments(stored, record, Epoch::ZERO, observation, now);
+        } else if let Some(known) = known
+            && let Some(record) =
+                recover_attachments(&record, &known, &self.gateway, &self.connections)
+        {
+            self.restore_attachments(stored, record, known.epoch, observation, now);
+        } else if record != stored.record {
+            self.swap_record(stored, record, observation);
+        } else {
+            self.reconcile_record(stored, observation, now);
+        }
+    }
+
+    /// Returns the `stored` entries of `volume_id` with the fences of a deleted volume of its name, if a rebuild
     /// lost those. They stay in the cache until a new volume's record can hold them.
     fn recover_inherited_fences(
         &mut self,
-        volume: &StoredVolume,
+        stored: &Attachments,
+        volume_id: Option<VolumeId>,
         observation: &Observation,
     ) -> Option<Attachments> {
         let rebuilt_at_ms = observation.rebuilt_at_ms.filter(|&it| it != self.rebuilt_at_ms)?;
@@ -130,15 +156,15 @@ impl AttachmentManager {
             true => self.cache.get_record().map(|record| record.volume.id),
             false => self.saved_clients.get_volume_id(),
         };
-        let (mut attachments, is_deleted) = match volume {
-            StoredVolume::Missing(fences) => (Attachments::clone(fences), true),
-            StoredVolume::Present(stored) => {
-                (stored.record.attachments.clone(), known_id != Some(stored.record.volume.id))
-            }
-        };
-        let mut known = self.get_known_attachments().clone();
-        known.remove_entries(|entry| entry.has_exited(&observation.exited_processes));
-        if is_deleted && attachments.fence_missing_clients(&known, &self.gateway) {
+        let is_deleted = volume_id.is_none() || volume_id != known_id;
+        let (mut attachments, mut known) = (stored.clone(), self.get_known_attachments().clone());
+        known.remove_entries(|entry| {
+            entry.has_exited(&observation.exited_processes)
+                || self.connections.has_disconnected(entry)
+        });
+        if is_deleted
+            && attachments.fence_missing_clients(&known.build_inherited_fences(), &self.gateway)
+        {
             return Some(attachments);
         }
         self.rebuilt_at_ms = rebuilt_at_ms;
@@ -231,6 +257,7 @@ impl AttachmentManager {
             known.is_some_and(|known| get_epoch(known) == get_epoch(&stored.record));
         self.handover_deadline.take_if(|_| !is_same_epoch);
         self.adopt_record(Arc::new(stored.record.clone()));
+        self.restored_rebuild_ms = observation.rebuilt_at_ms;
         let plan = match self.ownership {
             Ownership::None => self.plan_takeover(&stored.record, &observation, now),
             Ownership::Serving { .. } if is_same_epoch => Plan::KeepOwnership,
@@ -320,7 +347,17 @@ impl AttachmentManager {
             let is_new =
                 record.attachments.find_by_client(&self.gateway, &opening.client).is_none();
             let selection = check_selection(record, opening.expected_volume);
-            let precondition = if is_new { rival_check.clone().map(drop) } else { Ok(()) };
+            let has_awaited_restart = opening.has_awaited_restart(now);
+            let restoration = observation.pending_restoration.as_ref().filter(|_| is_new);
+            let restoration_check = restoration.map_or(Ok(()), |it| {
+                it.check_new_client(&opening.client, &record.attachments, has_awaited_restart)
+            });
+            let precondition = match restoration {
+                // That gateway may remove a fence that would refuse this client.
+                Some(PendingRestoration::Running(_)) => restoration_check.clone(),
+                _ if is_new => rival_check.clone().map(drop),
+                _ => Ok(()),
+            };
             if let Err(refusal) = selection.and(precondition) {
                 opening.note_decision(Err(refusal), now);
                 continue;
@@ -335,13 +372,13 @@ impl AttachmentManager {
                 boot_id: &observation.boot_id,
                 client: &opening.client,
                 new_id: opening.new_id,
-                has_awaited_restart: opening.has_awaited_restart(now),
+                has_awaited_restart,
                 has_connected_rival: rival_check != Ok(false),
             };
             let admit = |record| admit_client(record, &applicant, &observation.live_gateways);
             let mut discarded_record;
-            let decision = match plan {
-                Plan::Wait(refusal) => {
+            let decision = match (&restoration_check, plan) {
+                (Err(refusal), _) | (_, Plan::Wait(refusal)) => {
                     discarded_record = record.clone();
                     admit(&mut discarded_record).and(Err(refusal.clone()))
                 }

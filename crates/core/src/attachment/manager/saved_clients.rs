@@ -36,8 +36,7 @@ pub struct SavedClients {
 impl SavedClients {
     /// Returns the default value if `gateway` has no client to save.
     pub(super) fn from_cache(cache: &RecordCache, gateway: &Name, rebuilt_at_ms: u64) -> Self {
-        let attachments =
-            Attachments::from_entries(cache.get_attachments().iter_restorable(gateway));
+        let attachments = cache.get_attachments().select_restorable(gateway);
         if attachments.is_empty() {
             return Self::default();
         }
@@ -55,6 +54,10 @@ impl SavedClients {
             has_competing_writers: record.is_some_and(|it| it.has_competing_writers()),
             is_reserved_elsewhere,
         }
+    }
+
+    pub fn has_tcp_client(&self) -> bool {
+        self.attachments.has_tcp_client()
     }
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &ClientIdentity> {

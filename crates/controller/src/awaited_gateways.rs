@@ -1,0 +1,91 @@
+//! Lists the gateways that must restore their clients and fences after `cluster rebuild`.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use mirrorvol_api::{ErrorCode, RebuildCluster};
+use mirrorvol_core::{
+    id::Name,
+    message::{AdminReply, AdminRequest},
+};
+use mirrorvol_metadata::{
+    AwaitedGateway, Client, Error, GatewayRegistration, KnownGateway, WriteOutcome,
+};
+
+use crate::{
+    context::Context,
+    failure::Failure,
+    reconciler::MAX_CONCURRENT_WRITES,
+    replicas::{MAX_CONCURRENT_NODES, call_node},
+};
+
+/// Ends the wait for `request.lost_gateways`. With `is_outdated`, it awaits every other gateway that etcd
+/// or one of `nodes` knows. Returns the awaited gateways that need an operator.
+pub async fn update_awaited_gateways(
+    context: &Context,
+    request: &RebuildCluster,
+    nodes: &BTreeSet<Name>,
+    is_outdated: bool,
+) -> Result<Vec<Name>, Failure> {
+    let metadata = &context.metadata.create_idempotent_client();
+    let lost = BTreeSet::from_iter(request.lost_gateways.clone());
+    for name in lost.iter().filter(|_| !request.is_dry_run) {
+        while let Some(stored) = metadata.get_entry::<AwaitedGateway>(name).await? {
+            metadata.delete_entry::<AwaitedGateway>(name, stored.revision).await?;
+        }
+        context.publish_event(
+            None,
+            None,
+            format!("an operator gave up the fences of gateway {name}"),
+        );
+    }
+    let live = metadata.list_names::<GatewayRegistration>().await?;
+    if !is_outdated {
+        let needs_operator = |it: &AwaitedGateway| {
+            !live.contains(&it.name) || (it.is_state_missing && it.pending_volumes.is_some())
+        };
+        let entries = metadata.list_entries::<AwaitedGateway>().await?.into_iter();
+        let names = entries.map(|it| it.value).filter(needs_operator).map(|it| it.name);
+        return Ok(names.filter(|name| !lost.contains(name)).collect());
+    }
+    let known = &list_known_gateways(context, nodes).await? - &lost;
+    if !request.is_dry_run {
+        let writes = stream::iter(&known | &live).map(|name| {
+            let is_state_missing = known.contains(&name);
+            write_entry(metadata, AwaitedGateway { name, is_state_missing, pending_volumes: None })
+        });
+        writes.buffer_unordered(MAX_CONCURRENT_WRITES).try_collect::<()>().await?;
+    }
+    Ok(Vec::from_iter(&known - &live))
+}
+
+async fn list_known_gateways(
+    context: &Context,
+    nodes: &BTreeSet<Name>,
+) -> Result<BTreeSet<Name>, Failure> {
+    let queries = stream::iter(nodes.clone()).map(|node| async move {
+        match call_node(context, &node, AdminRequest::ListKnownGateways).await {
+            Ok(AdminReply::KnownGateways(names)) => Ok(names),
+            _ => {
+                let message = format!("node {node} did not list the known gateways; rebuild again");
+                Err(Failure::new(ErrorCode::Conflict, message))
+            }
+        }
+    });
+    let mut known = context.metadata.list_names::<KnownGateway>().await?;
+    known.extend(queries.buffer_unordered(MAX_CONCURRENT_NODES).try_concat().await?);
+    Ok(known)
+}
+
+async fn write_entry(metadata: &Client, entry: AwaitedGateway) -> Result<(), Error> {
+    let mut outcome = WriteOutcome::Conflict(None);
+    loop {
+        outcome = match outcome {
+            WriteOutcome::Written { .. } => return Ok(()),
+            WriteOutcome::Conflict(None) => metadata.create_entry(&entry).await?,
+            WriteOutcome::Conflict(Some(stored)) => {
+                metadata.swap_entry(stored.revision, &entry).await?
+            }
+        };
+    }
+}

@@ -1,0 +1,149 @@
+//! Reports which clients this gateway has restored after a rebuild, and reads the other gateways' reports.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use mirrorvol_core::{attachment::PendingRestoration, id::Name};
+use mirrorvol_metadata::{AwaitedGateway, Error, GatewayRegistration, Stored};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Notify, time::sleep};
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    daemon::Gateway,
+    state_directory::{StateDirectory, StateFile, StateValue},
+};
+
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Applies while no client waits for this gateway's report.
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct StateMarker {
+    /// The gateway has read its clients from a trusted etcd with this `state_dir`. A new or replaced
+    /// directory lacks the marker, so its missing files prove nothing.
+    is_complete: bool,
+}
+
+impl StateValue for StateMarker {
+    fn has_tcp_client(&self) -> bool {
+        self.is_complete
+    }
+}
+
+pub struct Restoration {
+    marker: StateFile<StateMarker>,
+    /// The last rebuild after which no gateway was awaited any more.
+    finished_rebuild_ms: AtomicU64,
+    /// Notified when a volume's task has restored its clients, or has ended.
+    pub progress: Notify,
+}
+
+impl Restoration {
+    pub fn load_marker(directory: &StateDirectory, tasks: &TaskTracker) -> Self {
+        let (finished_rebuild_ms, progress) = Default::default();
+        Self { marker: directory.load_file("state.marker", tasks), finished_rebuild_ms, progress }
+    }
+
+    pub fn has_complete_state(&self) -> bool {
+        self.marker.get_value().is_complete
+    }
+}
+
+/// Returns a gateway that may know a client of `volume`, or with `None` of a snapshot, which etcd lacks.
+/// The caller restores this gateway's own clients.
+pub async fn find_pending_restoration(
+    gateway: &Gateway,
+    volume: Option<&Name>,
+    rebuilt_at_ms: u64,
+) -> Result<Option<PendingRestoration>, Error> {
+    let Gateway { metadata, restoration, .. } = gateway;
+    if restoration.finished_rebuild_ms.load(Ordering::SeqCst) == rebuilt_at_ms {
+        return Ok(None);
+    }
+    let entries = metadata.list_entries::<AwaitedGateway>().await?;
+    if entries.is_empty() {
+        restoration.finished_rebuild_ms.store(rebuilt_at_ms, Ordering::SeqCst);
+        return Ok(None);
+    }
+    let live_gateways = metadata.list_names::<GatewayRegistration>().await?;
+    let classify_entry = |AwaitedGateway { name, is_state_missing, pending_volumes }| {
+        let is_own = name == gateway.name;
+        let is_pending = !is_own
+            && pending_volumes.is_none_or(|names| volume.is_some_and(|it| names.contains(it)));
+        match is_pending {
+            true if live_gateways.contains(&name) => Some(PendingRestoration::Running(name)),
+            true => Some(PendingRestoration::Stopped(name)),
+            false if is_own && restoration.has_complete_state() => None,
+            false => is_state_missing.then_some(PendingRestoration::StateLost(name)),
+        }
+    };
+    Ok(entries.into_iter().filter_map(|stored| classify_entry(stored.value)).min())
+}
+
+/// Requires that the tasks of the saved volumes have started. It never returns.
+pub async fn report_restoration(gateway: Arc<Gateway>) {
+    tokio::join!(follow_own_entry(&gateway), gateway.restoration.marker.retry_failed_writes());
+}
+
+async fn follow_own_entry(gateway: &Gateway) {
+    let mut watch = gateway.metadata.watch_entry::<AwaitedGateway>(&gateway.name);
+    let (mut is_awaited, mut has_failed) = (false, false);
+    loop {
+        tokio::select! {
+            entry = watch.recv() => {
+                let Some(entry) = entry else { return };
+                is_awaited = entry.is_some();
+            }
+            () = gateway.restoration.progress.notified(), if is_awaited => {}
+            () = sleep(if is_awaited { Duration::ZERO } else { RETRY_DELAY }), if has_failed => {}
+        }
+        has_failed = update_own_entry(gateway).await.is_err();
+        sleep(MIN_REPORT_INTERVAL).await;
+    }
+}
+
+/// After a conflict, the watch causes another call.
+async fn update_own_entry(gateway: &Gateway) -> Result<(), Error> {
+    let Gateway { name, restoration, .. } = gateway;
+    let metadata = gateway.metadata.create_idempotent_client();
+    let (rebuilt_at_ms, stored) = loop {
+        let rebuilt_at_ms = gateway.snapshot_bindings.restore_connections(&metadata).await?;
+        let stored = metadata.get_entry::<AwaitedGateway>(name).await?;
+        if metadata.read_last_rebuild().await? == rebuilt_at_ms {
+            break (rebuilt_at_ms, stored);
+        }
+    };
+    if stored.as_ref().is_none_or(|stored| !stored.value.is_state_missing) {
+        if !restoration.has_complete_state() {
+            gateway.initial_reads.wait().await;
+            restoration.marker.edit_value(|marker| marker.is_complete = true);
+        }
+        metadata.add_known_gateway(name.clone()).await?;
+    }
+    let Some(Stored { revision, value }) = stored else { return Ok(()) };
+    let pending_volumes: BTreeSet<_> = (gateway.volumes.lock().iter())
+        .filter(|(volume, _)| value.pending_volumes.as_ref().is_none_or(|it| it.contains(volume)))
+        .filter(|(_, handle)| !handle.poll_restoration(rebuilt_at_ms))
+        .map(|(volume, _)| volume.clone())
+        .collect();
+    let is_state_missing = value.is_state_missing && !restoration.has_complete_state();
+    if pending_volumes.is_empty() && !is_state_missing {
+        return metadata.delete_entry::<AwaitedGateway>(name, revision).await.map(drop);
+    }
+    let entry = AwaitedGateway {
+        name: name.clone(),
+        is_state_missing,
+        pending_volumes: Some(pending_volumes),
+    };
+    if entry != value {
+        metadata.swap_entry(revision, &entry).await?;
+    }
+    Ok(())
+}

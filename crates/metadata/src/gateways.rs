@@ -1,0 +1,41 @@
+//! The gateways that may hold clients and fences, and those that have yet to restore them after a rebuild.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_core::id::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::Entry;
+
+/// A gateway that has run in this cluster. Every node saves its name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownGateway {
+    pub name: Name,
+}
+
+impl Entry for KnownGateway {
+    const TABLE: &str = "known-gateways";
+
+    fn get_name(&self) -> &Name {
+        &self.name
+    }
+}
+
+/// `cluster rebuild` writes it before it declares etcd trustworthy. The gateway narrows and deletes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AwaitedGateway {
+    pub name: Name,
+    /// The gateway has run before the rebuild, and has not shown that it still has its `state_dir`.
+    pub is_state_missing: bool,
+    /// The volumes whose clients it has not restored. `None`, until its first report, stands for all
+    /// volumes and snapshots.
+    pub pending_volumes: Option<BTreeSet<Name>>,
+}
+
+impl Entry for AwaitedGateway {
+    const TABLE: &str = "awaited-gateways";
+
+    fn get_name(&self) -> &Name {
+        &self.name
+    }
+}

@@ -1,0 +1,165 @@
+//! New clients wait until the gateways have restored their own after a rebuild.
+
+use std::fs;
+
+use mirrorvol_bench::client::NbdUri;
+use mirrorvol_metadata::AwaitedGateway;
+
+use crate::{
+    attachments_rebuild::{
+        format_tcp_uri, get_state_directory, remove_runtime_files, start_tcp_cluster,
+    },
+    harness::{
+        Disk, Guest, MIB, TestCluster,
+        scenario::{VOLUME, assert_contains},
+        wait_until,
+    },
+    metadata_loss::{REBUILD, back_up_etcd, rebuild_metadata},
+};
+
+const REBUILD_WITHOUT_GATEWAY: [&str; 5] =
+    ["cluster", "rebuild", "--yes", "--lost-gateway", "gateway-0"];
+
+fn wait_for_release(cluster: &TestCluster) {
+    cluster.wait_for_status(VOLUME, "is released", |it| {
+        it.owner.is_none() && it.attachments.is_empty()
+    });
+}
+
+fn wait_for_restoration(cluster: &TestCluster) {
+    let client = cluster.connect_etcd();
+    wait_until("no gateway is awaited", || {
+        match Disk::block_on(client.list_entries::<AwaitedGateway>()) {
+            Ok(entries) if entries.is_empty() => Ok(()),
+            result => Err(result),
+        }
+    });
+}
+
+fn try_start_reader(uri: &NbdUri) -> Result<Guest, String> {
+    Guest::try_start(uri, |command| command.arg("--read-only"))
+}
+
+fn write_and_disconnect(cluster: &TestCluster, gateway: &str, export: &str) {
+    let guest = Guest::start(&format_tcp_uri(cluster, gateway, export));
+    guest.write_block(2);
+    guest.disconnect();
+    wait_for_release(cluster);
+}
+
+#[test]
+fn new_client_does_not_displace_a_guest_whose_gateway_has_not_read_the_rebuild() {
+    let cluster = start_tcp_cluster();
+    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    guest.write_block(1);
+    cluster.pause_all_threads("gateway-0");
+    rebuild_metadata(&cluster, None);
+    Guest::assert_refused(&format_tcp_uri(&cluster, "gateway-1", "vm/other"), "gateway-0");
+    cluster.resume(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    guest.write_block(2);
+}
+
+#[test]
+fn fence_of_a_stopped_gateway_holds_on_another_after_a_loss_of_etcd() {
+    let cluster = start_tcp_cluster();
+    Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/former")).write_block(1);
+    wait_for_release(&cluster);
+    write_and_disconnect(&cluster, "gateway-0", "vm/successor");
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, None);
+    let uri = format_tcp_uri(&cluster, "gateway-1", "vm/former");
+    Guest::assert_refused(&uri, &REBUILD_WITHOUT_GATEWAY.join(" "));
+    assert_contains(&cluster.run(&REBUILD), "without the fences of gateway-0.");
+    Guest::start(&cluster.get_uri("gateway-1", VOLUME)).verify_block(2);
+
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    wait_for_release(&cluster);
+    Guest::assert_refused(&uri, "this client is fenced");
+    write_and_disconnect(&cluster, "gateway-1", "vm/successor");
+}
+
+#[test]
+fn snapshot_binding_of_a_stopped_gateway_holds_on_another_until_that_gateway_is_given_up() {
+    let cluster = start_tcp_cluster();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", "vm@daily/backup")).verify_block(0);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    rebuild_metadata(&cluster, None);
+    wait_until("a Unix reader starts", || {
+        try_start_reader(&cluster.get_uri("gateway-1", "vm@daily"))
+    });
+    let uri = format_tcp_uri(&cluster, "gateway-1", "vm@daily/backup");
+    let output = try_start_reader(&uri).err().expect("the reader reached a later snapshot");
+    assert_contains(&output, &REBUILD_WITHOUT_GATEWAY.join(" "));
+    cluster.run(&REBUILD_WITHOUT_GATEWAY);
+    Guest::start_reader(&uri).verify_block(0);
+}
+
+#[test]
+fn restored_attachment_of_a_client_that_has_disconnected_leaves_no_fence() {
+    for is_gateway_restarted in [false, true] {
+        let cluster = start_tcp_cluster();
+        let guest = Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/guest"));
+        guest.write_block(1);
+        let backup = back_up_etcd(&cluster, "etcd-0");
+        guest.write_block(1);
+        guest.disconnect();
+        wait_for_release(&cluster);
+        write_and_disconnect(&cluster, "gateway-1", "vm/guest");
+        if is_gateway_restarted {
+            cluster.stop(&["gateway-0"]);
+        }
+        rebuild_metadata(&cluster, Some(&backup));
+        if is_gateway_restarted {
+            cluster.start_processes(&["gateway-0"]);
+        }
+        wait_for_restoration(&cluster);
+        cluster.wait_for_status(VOLUME, "has no fence", |status| status.fenced_clients.is_empty());
+        write_and_disconnect(&cluster, "gateway-1", "vm/guest");
+    }
+}
+
+#[test]
+fn restored_attachment_stays_fenced_if_its_gateway_has_lost_its_state_directory() {
+    let cluster = start_tcp_cluster();
+    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
+    Guest::start(&format_uri("vm/former")).write_block(1);
+    wait_for_release(&cluster);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    write_and_disconnect(&cluster, "gateway-0", "vm/successor");
+    cluster.stop(&["gateway-0"]);
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    remove_runtime_files(&cluster, "gateway-0");
+    rebuild_metadata(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway-0"]);
+    Guest::assert_refused(&format_uri("vm/successor"), "have both lost its fences");
+    cluster.run(&REBUILD_WITHOUT_GATEWAY);
+    write_and_disconnect(&cluster, "gateway-0", "vm/successor");
+    Guest::assert_refused(&format_uri("vm/former"), "this client is fenced");
+}
+
+#[test]
+fn interrupted_anonymous_reader_does_not_reach_a_later_volume_after_a_loss_of_etcd() {
+    for is_gateway_restarted in [false, true] {
+        let cluster = start_tcp_cluster();
+        write_and_disconnect(&cluster, "gateway-0", "vm/guest");
+        Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", VOLUME)).verify_block(2);
+        wait_for_release(&cluster);
+        if is_gateway_restarted {
+            cluster.stop(&["gateway-0"]);
+        }
+        rebuild_metadata(&cluster, None);
+        if is_gateway_restarted {
+            cluster.start_processes(&["gateway-0"]);
+        }
+        wait_for_restoration(&cluster);
+        cluster.run(&["volume", "delete", VOLUME, "--yes", "--force"]);
+        cluster.create_volume(VOLUME, MIB);
+        let result = try_start_reader(&format_tcp_uri(&cluster, "gateway-0", VOLUME));
+        assert_contains(&result.err().expect("the reader reached a later volume"), "is fenced");
+    }
+}
