@@ -228,6 +228,8 @@ pub enum OwnerReply {
         id: u64,
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
+        /// The disk has failed a read, so `corrupt_blocks` may be intact.
+        has_read_error: bool,
     },
     Confirmed {
         round: u64,

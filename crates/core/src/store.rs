@@ -35,7 +35,8 @@ pub enum StoreHealth {
 pub enum ReadResult {
     /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` they have
     /// the image's bytes, if readable. Every checksum but `Checksum::LOST` is verified.
-    Blocks { blocks: Blocks, corrupt_blocks: Vec<u64> },
+    /// With `has_read_error`, the disk has failed a read, so `corrupt_blocks` may be intact.
+    Blocks { blocks: Blocks, corrupt_blocks: Vec<u64>, has_read_error: bool },
     /// An entry that the digest tree cannot verify is `Checksum::LOST`.
     Checksums(Checksums),
     /// The first block that may not be zero, or the replica's block count.

@@ -84,6 +84,9 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if record.snapshots.is_pool_unreadable {
         explain_unreadable_pool(status);
     }
+    if let Some(node) = &record.snapshots.read_error_node {
+        explain_read_errors(node, status);
+    }
     status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.assignments.len() < REPLICA_COUNT
         || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
@@ -308,6 +311,18 @@ fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
              or give it up with `mirrorvol node remove {node} --former-disk`."
         )
     }));
+}
+
+fn explain_read_errors(node: &Name, status: &mut VolumeStatus) {
+    let (reason, volume) = (status.reason.take().unwrap_or_default(), &status.name);
+    status.reason = Some(format!(
+        "{reason}; writes wait, because the disk of {node} fails to read a block that a snapshot needs"
+    ));
+    status.options.push(format!(
+        "No other member can read that block either, and those writes continue once one can. If \
+         the errors persist, give that copy up with `mirrorvol node remove {node}`, or run \
+         `mirrorvol snapshot delete {volume}@SNAPSHOT` for all snapshots concurrently."
+    ));
 }
 
 fn explain_unreadable_pool(status: &mut VolumeStatus) {
@@ -707,6 +722,15 @@ mod tests {
             "{options}"
         );
         assert!(!options.contains("without a copy"), "{options}");
+    }
+
+    #[test]
+    fn node_whose_read_errors_delay_writes_is_named() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.edit_record().lost_blocks.block_count = 1;
+        fleet.edit_record().snapshots.read_error_node = Some("node-2-0".parse().unwrap());
+        let options = join_options(&fleet);
+        assert!(options.contains("`mirrorvol node remove node-2-0`"), "{options}");
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub struct StorageConfig {
     /// The memory for checksums that are not yet in their table files. The more there are, the
     /// more of them share each write of a table page.
     pub table_backlog_bytes: u64,
+    /// Merges can be postponed until the backlog exceeds `table_backlog_bytes` by this much.
+    pub max_excess_backlog_bytes: u64,
     /// The memory for verified pages of checksums and digests.
     pub table_cache_bytes: u64,
     /// The most that the caller appends after one call of `has_capacity`. The default covers a
@@ -57,6 +59,7 @@ impl Default for StorageConfig {
             log_bytes: 512 << 20,
             overlay_bytes: 192 << 20,
             table_backlog_bytes: 96 << 20,
+            max_excess_backlog_bytes: 32 << 20,
             table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
@@ -78,6 +81,7 @@ impl StorageConfig {
             log_bytes: 512 << 10,
             overlay_bytes: 64 << 10,
             table_backlog_bytes: 128,
+            max_excess_backlog_bytes: 32 << 20,
             table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,

@@ -23,6 +23,7 @@ struct Exchange {
     /// Each with its key in `results`.
     unsubmitted: Vec<(usize, Operation)>,
     results: Slab<Option<OperationResult>>,
+    has_error: bool,
 }
 
 /// A job's access to the disk.
@@ -44,6 +45,11 @@ impl JobDisk {
             results.remove(key);
             Poll::Ready(result)
         })
+    }
+
+    /// Returns whether an operation on an existing file has failed, and so may succeed later.
+    pub fn has_error(&self) -> bool {
+        self.0.lock().has_error
     }
 
     /// Lets the thread serve requests in the middle of a long computation.
@@ -82,7 +88,9 @@ impl<T> Job<T> {
     }
 
     pub fn complete_operation(&mut self, key: usize, result: OperationResult) {
-        self.disk.0.lock().results[key] = Some(result);
+        let mut exchange = self.disk.0.lock();
+        exchange.has_error |= result.as_ref().is_err_and(|error| *error != DiskError::NotFound);
+        exchange.results[key] = Some(result);
         self.running_count -= 1;
     }
 }

@@ -3,7 +3,10 @@
 //! Both are stable under a read. The running checkpoint changes only blocks that the read took from
 //! its overlay, and the next checkpoint waits for the read.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use bytes::{Buf, Bytes};
 use mirrorvol_core::{
@@ -37,15 +40,22 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
     Job::new(view.access.disk.clone(), async move {
         let (table, disk) = (&view.access.table, &view.access.disk);
         let file = FileId::Image(table.volume);
-        let mut reads = Vec::new();
-        for run in list_runs(&slots, |slot| slot.data.is_none()) {
+        let submit_read = |run: Extent| {
             let range = locate_blocks(file, run.to_range());
-            reads.push((run, disk.submit_operation(Operation::Read { file, range })));
-        }
+            (run, disk.submit_operation(Operation::Read { file, range }))
+        };
+        let runs = list_runs(&slots, |slot| slot.data.is_none());
+        let mut reads = VecDeque::from_iter(runs.into_iter().map(submit_read));
         // Scattered extents come from a resync, which reads each page once.
         let checksums = read_missing_checksums(&view, &slots, uses_cache && reads.len() == 1).await;
-        for (run, read) in reads {
-            let Ok(mut data) = read.await else { continue };
+        while let Some((run, read)) = reads.pop_front() {
+            let Ok(mut data) = read.await else {
+                // One bad sector must not make the adjacent blocks unreadable.
+                if run.block_count > 1 {
+                    reads.extend(run.to_range().map(Extent::from_block).map(submit_read));
+                }
+                continue;
+            };
             let index = slots.partition_point(|slot| slot.block < run.first_block);
             for slot in &mut slots[index..][..run.block_count as usize] {
                 slot.data = Some(data.split_to(BLOCK_BYTES));
@@ -66,7 +76,8 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
         }
         // A copy, so that a slow peer's replies reference no chunk of the overlay.
         let data = stored.concat().into();
-        ReadResult::Blocks { blocks: Blocks { checksums, data }, corrupt_blocks }
+        let has_read_error = !corrupt_blocks.is_empty() && disk.has_error();
+        ReadResult::Blocks { blocks: Blocks { checksums, data }, corrupt_blocks, has_read_error }
     })
 }
 

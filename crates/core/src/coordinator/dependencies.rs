@@ -55,8 +55,8 @@ impl Dependencies {
             )),
             Self::OnlyCopy(id) => Some(format!(
                 "it has the only copy of a snapshot's blocks ({}); its resync waits until the \
-                 other replicas can store them, which needs a writable volume and free space, or \
-                 until that snapshot is deleted",
+                 other replicas can store them, which needs a writable volume, free space and \
+                 disks without read errors, or until that snapshot is deleted",
                 format_name(id)
             )),
         }

@@ -115,6 +115,9 @@ pub enum IoError {
     NoSpace,
     #[error("block {block} has no valid copy on any current replica")]
     Corrupt { block: u64 },
+    /// Only the owner's own reads distinguish this from `Corrupt`.
+    #[error("block {block} has no valid copy, and the disk of {node} fails to read it")]
+    ReadFailed { block: u64, node: Name },
 }
 
 #[derive(Clone, Debug, Hash)]

@@ -358,13 +358,14 @@ impl Coordinator {
             {
                 self.io.handle_batch_reply(self.volume.sessions[index].id, id, &reply);
             }
-            OwnerReply::Read { id, blocks, corrupt_blocks } => {
+            OwnerReply::Read { id, blocks, corrupt_blocks, has_read_error } => {
                 self.io.handle_read_reply(
                     &mut VolumeAccess::new(&mut self.volume),
                     index,
                     id,
                     blocks,
                     corrupt_blocks,
+                    has_read_error,
                 )?;
             }
             OwnerReply::Inspected { id, checksums, corrupt_blocks, hole_block_count } => {

@@ -175,7 +175,7 @@ impl ReadJob {
     /// Returns whether the requester scans the volume, and `result` may be the start of a hole.
     pub fn should_find_data(&self, result: &ReadResult) -> bool {
         match (&self.requester, result) {
-            (Requester::Inspection { .. }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
+            (Requester::Inspection { .. }, ReadResult::Blocks { blocks, corrupt_blocks, .. }) => {
                 corrupt_blocks.is_empty() && blocks.checksums.is_all_zero()
             }
             (
@@ -238,13 +238,16 @@ pub fn answer_job(
         Reply::Peer { volume, id, sequence, body: PeerReply::Compared(regions) }
     };
     let reply = match (job.requester, result) {
-        (Requester::OwnerRead { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
+        (
+            Requester::OwnerRead { id },
+            ReadResult::Blocks { blocks, corrupt_blocks, has_read_error },
+        ) => {
             context.statistics.read_bytes += job.extents[0].block_count * BLOCK_BYTES as u64;
-            build_owner_reply(OwnerReply::Read { id, blocks, corrupt_blocks })
+            build_owner_reply(OwnerReply::Read { id, blocks, corrupt_blocks, has_read_error })
         }
         (Requester::Inspection { id, .. }, result) => {
             let (checksums, corrupt_blocks, hole_block_count) = match result {
-                ReadResult::Blocks { blocks, corrupt_blocks } => {
+                ReadResult::Blocks { blocks, corrupt_blocks, .. } => {
                     (blocks.checksums, corrupt_blocks, 0)
                 }
                 ReadResult::Checksums(checksums) => (checksums, Vec::new(), 0),
@@ -261,13 +264,13 @@ pub fn answer_job(
         (Requester::DigestComparison { id, indexes, digests, .. }, ReadResult::Checksums(own)) => {
             compare_checksums(id, &[Extent::from_range(indexes)], &digests, &own)
         }
-        (Requester::Pull { id }, ReadResult::Blocks { blocks, corrupt_blocks }) => {
+        (Requester::Pull { id }, ReadResult::Blocks { blocks, corrupt_blocks, .. }) => {
             context.scheduler.refund_zero_blocks(&blocks);
             Reply::Peer { volume, id, sequence, body: PeerReply::Pulled { blocks, corrupt_blocks } }
         }
         (Requester::Admin { id, head_epoch, .. }, result) => {
             let mut body = match result {
-                ReadResult::Blocks { blocks, corrupt_blocks } => {
+                ReadResult::Blocks { blocks, corrupt_blocks, .. } => {
                     AdminReply::Blocks { blocks, corrupt_blocks }
                 }
                 ReadResult::Checksums(checksums) => AdminReply::Checksums(checksums),

@@ -68,6 +68,10 @@ pub struct SnapshotList {
     /// Writes wait to save a block, because each searched block of the pool is used or unreadable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_pool_unreadable: bool,
+    /// Writes wait for a block that the snapshots need. This node's disk fails to read it, and no other
+    /// member has a valid copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_error_node: Option<Name>,
     /// An owner has yet to update `lost_ranges`.
     #[serde(default)]
     pub is_loss_scan_pending: bool,

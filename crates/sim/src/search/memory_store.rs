@@ -170,7 +170,10 @@ impl Store for MemoryStore {
 
     fn read_blocks(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
         let blocks = self.load_blocks(extents);
-        self.reads.push_back((token, ReadResult::Blocks { blocks, corrupt_blocks: Vec::new() }));
+        self.reads.push_back((
+            token,
+            ReadResult::Blocks { blocks, corrupt_blocks: Vec::new(), has_read_error: false },
+        ));
     }
 
     fn read_checksums(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {

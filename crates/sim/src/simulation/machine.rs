@@ -168,7 +168,7 @@ fn read_blocks(
         disk.complete_all_operations();
     }
     match engine.poll_read()? {
-        (_, ReadResult::Blocks { blocks, corrupt_blocks }) => Some((blocks, corrupt_blocks)),
+        (_, ReadResult::Blocks { blocks, corrupt_blocks, .. }) => Some((blocks, corrupt_blocks)),
         _ => None,
     }
 }

@@ -39,6 +39,7 @@ mod seeded_runs;
 mod silent_member_scenarios;
 mod slow_node_scenarios;
 mod snapshot_loss_scenarios;
+mod snapshot_read_error_scenarios;
 mod snapshot_reader_scenarios;
 mod snapshot_record_scenarios;
 mod snapshot_restoration_scenarios;

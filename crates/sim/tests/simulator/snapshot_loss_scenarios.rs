@@ -88,7 +88,7 @@ impl Script {
     }
 
     /// Crashes the writer, and replaces the record with one that only the replicas determine.
-    fn rebuild_lost_record(&mut self) {
+    pub fn rebuild_lost_record(&mut self) {
         self.crash_writer();
         self.update_record(|record| record.snapshots = Default::default());
         self.update_record(|record| record.snapshots.note_rebuild());
@@ -406,9 +406,7 @@ fn writes_continue_without_the_directory_and_its_copy() {
     script.assert_deletion_recovers();
 }
 
-/// Known issue: journal/transient-read-errors-damage-snapshots.md.
 #[test]
-#[should_panic(expected = "the snapshot is unreadable after the read errors ended")]
 fn snapshot_survives_transient_read_errors_on_all_members() {
     let mut script = Script::start_with_snapshot();
     // Applies the logs and restarts the nodes, so that reads reach the disks.

@@ -20,7 +20,7 @@ use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_
 
 impl Script {
     /// Leaves C stopped, as the only replica that holds block 1 of the snapshot.
-    fn start_with_lost_entry() -> Self {
+    pub fn start_with_lost_entry() -> Self {
         let mut script = Self::start_with_snapshot();
         script.inject_fault(Fault::ShutDownNode(C));
         script.wait_until_in_sync(&[A, B]);
@@ -64,7 +64,7 @@ impl Script {
         self.cut_power(&[A, B]);
     }
 
-    fn assert_snapshots_are_whole(&mut self) {
+    pub fn assert_snapshots_are_whole(&mut self) {
         self.wait_until_in_sync(&[A, B, C]);
         self.wait_until("no block is lost", |script| {
             let record = script.get_record();
@@ -91,7 +91,7 @@ impl Script {
     }
 
     /// Leaves every process stopped. C lacks the second snapshot, and A and B have no directory.
-    fn start_with_lost_directory() -> Self {
+    pub fn start_with_lost_directory() -> Self {
         let mut script = Self::start_with_outdated_replica();
         script.request_snapshot("second");
         script.wait_for_snapshot_count(2);

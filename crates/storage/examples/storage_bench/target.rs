@@ -175,7 +175,7 @@ impl Target for EngineTarget {
                     None => disk.wait_for_completion(),
                 }
             };
-            if !matches!(result, ReadResult::Blocks { blocks, corrupt_blocks }
+            if !matches!(result, ReadResult::Blocks { blocks, corrupt_blocks, .. }
                 if corrupt_blocks.is_empty() && blocks.data == expected)
             {
                 return Err(format!("wrong data in block {block} of volume {volume}").into());

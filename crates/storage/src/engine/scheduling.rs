@@ -38,8 +38,6 @@ const DELETION_LOG_DIVISOR: u64 = 32;
 
 /// A clean stop merges a backlog of up to this size into the table files.
 const MAX_SHUTDOWN_BACKLOG_BYTES: u64 = 512 << 10;
-/// Merges can be postponed until the backlog exceeds `table_backlog_bytes` by this much.
-const MAX_EXCESS_BACKLOG_BYTES: u64 = 32 << 20;
 
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
@@ -291,7 +289,7 @@ impl Engine {
         MergeQuota {
             backlog_bytes,
             excess_bytes,
-            is_forced: backlog_bytes > limit_bytes + MAX_EXCESS_BACKLOG_BYTES,
+            is_forced: backlog_bytes > limit_bytes + self.config.max_excess_backlog_bytes,
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Faults {
     /// The next sync loses a part of the unsynced data and fails.
     pub fail_next_sync: bool,
     pub read_error_percent: u8,
+    /// Each read that includes this offset of this file fails.
+    pub bad_sector: Option<(FileId, u64)>,
     /// The search for data finds no holes, as on a file system without `SEEK_DATA`.
     pub reports_no_holes: bool,
     /// Every operation after this many more fails without effect. It interrupts recovery.
@@ -349,6 +351,14 @@ impl Disk for SimulatedDisk {
         match operation {
             Operation::Read { .. } | Operation::ReadUncached { .. }
                 if self.random.u8(0..100) < self.faults.read_error_percent =>
+            {
+                return Err(DiskError::Device);
+            }
+            Operation::Read { file, range } | Operation::ReadUncached { file, range }
+                if self
+                    .faults
+                    .bad_sector
+                    .is_some_and(|it| it.0 == file && range.contains(&it.1)) =>
             {
                 return Err(DiskError::Device);
             }

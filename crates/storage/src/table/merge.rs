@@ -20,7 +20,8 @@ use crate::{
 
 impl TableAccess {
     /// A page that cannot be verified may be readable later, so the group keeps its backlog. With
-    /// `is_forced`, which bounds memory, that page is overwritten with lost entries instead.
+    /// `is_forced`, which bounds memory, that page is overwritten with lost entries instead. After a
+    /// read error it may be intact, so the forced merge fails, and with it the disk.
     pub(super) async fn merge_group(&self, index: u64, is_forced: bool) -> Result<(), DiskError> {
         let (table, group) = (&self.table, self.table.get_group(index));
         if group.digest == Checksum::ZERO {
@@ -38,16 +39,24 @@ impl TableAccess {
             return Ok(());
         }
         let reader = self.build_reader(index, &group);
-        let is_usable = |loaded: &LoadedPage| is_forced || loaded.source != PageSource::Lost;
+        let are_usable = |pages: &[LoadedPage]| {
+            if pages.iter().all(|loaded| loaded.source != PageSource::Lost) {
+                Ok(true)
+            } else if is_forced && self.disk.has_error() {
+                Err(DiskError::Device)
+            } else {
+                Ok(is_forced)
+            }
+        };
         let merged = reader.load_merged_digests().await;
-        if !is_usable(&merged) {
+        if !are_usable(std::slice::from_ref(&merged))? {
             return Ok(());
         }
         let mut digests = Box::new(Page::clone(&merged.page));
         let regions: Vec<_> = group.regions.iter().map(|region| region.region).collect();
         for batch in regions.chunks(MAX_BATCH_PAGES) {
             let pages = reader.load_pages(&merged.page, batch, false).await;
-            if !pages.iter().all(is_usable) {
+            if !are_usable(&pages)? {
                 return Ok(());
             }
             for (&region, loaded) in batch.iter().zip(&pages) {

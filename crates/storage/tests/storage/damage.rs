@@ -150,7 +150,7 @@ fn no_set_of_files_from_during_a_checkpoint_gives_a_wrong_block() {
 }
 
 fn has_no_wrong_block(store: &mut TestStore, model: &ModelReplica) -> bool {
-    let ReadResult::Blocks { blocks, corrupt_blocks } =
+    let ReadResult::Blocks { blocks, corrupt_blocks, .. } =
         store.read_blocks(VOLUMES[0], model.get_whole_extent())
     else {
         panic!("a read of blocks returned checksums");
@@ -425,6 +425,13 @@ fn read_reports_corrupt_and_unreadable_blocks() {
     store.disk.faults.read_error_percent = 100;
     assert_eq!(read_corrupt_blocks(&mut store), [2, 3, 4, 5]);
     assert_eq!(*store.engine.get_health(), StoreHealth::Ready);
+}
+
+#[test]
+fn bad_sector_makes_only_its_own_block_corrupt() {
+    let mut store = build_store();
+    store.disk.faults.bad_sector = Some((FileId::Image(VOLUMES[0]), BLOCK_BYTES as u64));
+    assert_eq!(store.list_corrupt_blocks(VOLUMES[0], &[Extent::from_range(0..6)]), [1]);
 }
 
 #[test]

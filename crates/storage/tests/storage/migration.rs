@@ -60,7 +60,7 @@ fn open_and_verify(disk: SimulatedDisk, seed: u64) -> TestStore {
     let mut reader = TestStore::open(store.disk.clone(), build_small_config(), seed);
     for (volume, written, _) in CONTENT {
         let extent = Extent::from_range(written.start.saturating_sub(2)..written.end + 2);
-        let ReadResult::Blocks { blocks, corrupt_blocks } =
+        let ReadResult::Blocks { blocks, corrupt_blocks, .. } =
             reader.read_blocks(VolumeId(volume), extent)
         else {
             panic!("a read of blocks returned checksums");

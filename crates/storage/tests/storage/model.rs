@@ -144,7 +144,7 @@ impl ModelReplica {
                 })
         };
         match result {
-            ReadResult::Blocks { blocks, corrupt_blocks } => {
+            ReadResult::Blocks { blocks, corrupt_blocks, .. } => {
                 are_expected(&blocks.checksums)
                     && (may_lose_blocks || corrupt_blocks.is_empty())
                     && iterate_blocks(extents).zip(blocks.iter()).all(|(block, (_, data))| {

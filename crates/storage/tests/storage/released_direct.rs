@@ -47,7 +47,9 @@ fn verify_directory(disk: SimulatedDisk, writes: &[(u64, u64)], min_count: usize
     for (region, index) in (0..6).flat_map(|region| [(region, 0), (region, 1)]) {
         let last = writes.iter().rposition(|write| write.0 == region && index < write.1);
         let result = store.read_blocks(VOLUME, Extent::from_block(region * REGION_BLOCKS + index));
-        let ReadResult::Blocks { blocks, corrupt_blocks } = result else { panic!("{result:?}") };
+        let ReadResult::Blocks { blocks, corrupt_blocks, .. } = result else {
+            panic!("{result:?}")
+        };
         let expected = [last.map_or(0, |index| index as u8 + 1); BLOCK_BYTES];
         let is_expected = blocks.iter().all(|(_, data)| data == expected);
         assert!(is_expected && corrupt_blocks.is_empty(), "block {index} of region {region}");

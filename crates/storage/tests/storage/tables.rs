@@ -265,6 +265,33 @@ fn read_errors_during_a_checkpoint_lose_no_checksum() {
 }
 
 #[test]
+fn read_errors_during_a_forced_merge_lose_no_checksum() {
+    let (store, _) = write_twice();
+    let config = StorageConfig {
+        table_backlog_bytes: 0,
+        max_excess_backlog_bytes: 0,
+        ..store.config.clone()
+    };
+    let mut store = TestStore::recover(store.disk.clone(), config, 1, &[store.get_state().clone()]);
+    store.disk.faults.read_error_percent = 100;
+    store.write_blocks(VOLUME, 7..8);
+    store.run_checkpoint();
+    store.write_blocks(VOLUME, 8..9);
+    store.complete_operations();
+    store.now += store.config.idle_timeout;
+    store.drive();
+    while store.disk.complete_random_operation() {
+        store.drive();
+    }
+    store.disk.faults.read_error_percent = 0;
+    let mut recovered = TestStore::open(store.crash_copy(), store.config.clone(), 2);
+    let lost_count = recovered.list_lost_checksums(VOLUME, Extent::from_range(0..1024)).len();
+    assert_eq!(lost_count, 0, "checksums stay lost after the read errors ended");
+    assert!(recovered.matches_state(&store.get_state().clone()));
+    assert!(matches!(store.engine.get_health(), StoreHealth::Failed(_)));
+}
+
+#[test]
 fn replaced_checksum_leaves_the_bytes_of_its_block() {
     let (mut store, _) = write_twice();
     let (model, extents) = (store.get_state()[&VOLUME].clone(), vec![Extent::from_block(1)]);

@@ -37,7 +37,12 @@ fn build_reply(body: OwnerReply) -> Reply {
 }
 
 fn build_read_reply(id: u64) -> Reply {
-    build_reply(OwnerReply::Read { id, blocks: build_blocks(64), corrupt_blocks: Vec::new() })
+    build_reply(OwnerReply::Read {
+        id,
+        blocks: build_blocks(64),
+        corrupt_blocks: Vec::new(),
+        has_read_error: false,
+    })
 }
 
 async fn connect_raw(

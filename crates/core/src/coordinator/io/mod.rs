@@ -238,7 +238,11 @@ impl Io {
         id: u64,
         blocks: Blocks,
         corrupt_blocks: Vec<u64>,
+        has_read_error: bool,
     ) -> Result<(), SessionFailure> {
+        if has_read_error {
+            self.reads.record_read_error(id, volume.get_replica(index).get_node());
+        }
         let conflicts = self.losses.get_conflicting_blocks();
         let findings =
             self.reads.handle_read_reply(volume, index, id, blocks, corrupt_blocks, conflicts)?;
@@ -362,8 +366,8 @@ impl Io {
                 |block| self.writes.has_partial_write(block),
             ) {
                 None => {}
-                Some(UnreadableBlock::Client { serial, block }) => {
-                    self.fail_request(volume, serial, IoError::Corrupt { block });
+                Some(UnreadableBlock::Client { serial, error }) => {
+                    self.fail_request(volume, serial, error);
                 }
                 Some(UnreadableBlock::Fetch { block }) => {
                     self.losses.mark_lost(Extent::from_block(block));

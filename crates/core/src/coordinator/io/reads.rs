@@ -21,7 +21,7 @@ use crate::{
     block::{Blocks, Extent},
     coordinator::{
         failure_detector::TRAILING_TIMEOUT,
-        interface::{IoReply, SessionFailure},
+        interface::{IoError, IoReply, SessionFailure},
         replica_view::ReplicaView,
         volume_access::VolumeAccess,
         window::Serial,
@@ -62,6 +62,8 @@ struct Read {
     sent_time: Duration,
     /// The nodes that have no valid copy of the missing blocks.
     excluded_nodes: Vec<Name>,
+    /// The first by name of the `excluded_nodes` whose disks have failed the read.
+    read_error_node: Option<Name>,
     assembly: ReadAssembly,
     /// Every member has failed once, and is being asked again.
     is_last_pass: bool,
@@ -73,7 +75,7 @@ struct Read {
 
 /// A block of which no member has a valid copy, and what needed it.
 pub enum UnreadableBlock {
-    Client { serial: Serial, block: u64 },
+    Client { serial: Serial, error: IoError },
     Fetch { block: u64 },
 }
 
@@ -145,6 +147,7 @@ impl Reads {
             attempts: Vec::new(),
             sent_time: Duration::MAX,
             excluded_nodes: excluded_nodes.to_vec(),
+            read_error_node: None,
             assembly: ReadAssembly::default(),
             is_last_pass: false,
             exhaustion_time: None,
@@ -320,6 +323,7 @@ impl Reads {
                 read.is_last_pass = !is_repair_ready;
                 if read.is_last_pass {
                     read.excluded_nodes.clear();
+                    read.read_error_node = None;
                     volume.get_context().request_io();
                 }
                 self.unsent.push_front(id);
@@ -341,7 +345,13 @@ impl Reads {
         let read = self.remove_read(id).expect("the read is pending");
         volume.get_context().request_io();
         Some(match read.purpose {
-            Purpose::Client { serial, .. } => UnreadableBlock::Client { serial, block },
+            Purpose::Client { serial, .. } => {
+                let error = match read.read_error_node.filter(|_| requests.is_own(serial)) {
+                    Some(node) => IoError::ReadFailed { block, node },
+                    None => IoError::Corrupt { block },
+                };
+                UnreadableBlock::Client { serial, error }
+            }
             Purpose::Fetch => UnreadableBlock::Fetch { block },
         })
     }
@@ -359,6 +369,12 @@ impl Reads {
             if is_needed {
                 volume.request_confirmation(index, self.round);
             }
+        }
+    }
+
+    pub fn record_read_error(&mut self, id: u64, node: &Name) {
+        if let Some(read) = self.pending.get_mut(&id) {
+            read.read_error_node = read.read_error_node.iter().chain([node]).min().cloned();
         }
     }
 

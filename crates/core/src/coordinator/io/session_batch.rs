@@ -29,6 +29,7 @@ pub struct SessionBatch {
     min_durable_sequence: Sequence,
     /// The id of each request, the blocks that it names, and its reply.
     requests: Vec<(u64, Extent, Option<OwnerReply>)>,
+    has_read_error: bool,
 }
 
 impl SessionBatch {
@@ -51,11 +52,23 @@ impl SessionBatch {
         }));
         volume.get_context().request_io();
         let (session, start_time) = (volume.get_replica(index).get_session_id(), volume.get_time());
-        Self { session, start_time, reply_timeout, min_durable_sequence: Sequence::ZERO, requests }
+        Self {
+            session,
+            start_time,
+            reply_timeout,
+            min_durable_sequence: Sequence::ZERO,
+            requests,
+            has_read_error: false,
+        }
     }
 
     pub fn get_session(&self) -> SessionId {
         self.session
+    }
+
+    /// Returns whether a `None` in the result of `poll_contents` may stand for an intact block.
+    pub fn has_read_error(&self) -> bool {
+        self.has_read_error
     }
 
     /// Delays the result until the writes that preceded the requests to `replica` are durable.
@@ -78,7 +91,10 @@ impl SessionBatch {
     /// Ignores the reply to another batch.
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
         let request = self.requests.iter_mut().find(|it| it.0 == id && session == self.session);
-        request.into_iter().for_each(|it| it.2 = Some(reply.clone()));
+        if let Some(request) = request {
+            self.has_read_error |= matches!(reply, OwnerReply::Read { has_read_error: true, .. });
+            request.2 = Some(reply.clone());
+        }
     }
 
     /// Returns `parse_reply`'s result for each request. Its `None` ends the session, as a timeout does.

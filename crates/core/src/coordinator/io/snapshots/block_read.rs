@@ -6,10 +6,19 @@ use super::operations::SnapshotIo;
 use crate::{
     block::{BLOCK_BYTES, Extent},
     coordinator::{interface::IoError, window::Serial},
+    id::Name,
 };
 
 /// The content of each requested block, or `None` if no member has a valid copy of it.
 pub type Contents = Vec<Option<Bytes>>;
+
+/// No member has supplied `block`, but the disk of `node` has failed its read. That may be transient,
+/// so nothing may replace the block or record its loss.
+#[derive(Clone, PartialEq, Hash)]
+pub struct ReadError {
+    pub block: u64,
+    pub node: Name,
+}
 
 #[derive(Clone, Hash)]
 pub enum BlockRead {
@@ -21,6 +30,7 @@ pub enum BlockRead {
     Separate {
         serials: Vec<Serial>,
         results: Vec<Result<Option<Bytes>, IoError>>,
+        read_error: Option<ReadError>,
     },
 }
 
@@ -30,24 +40,40 @@ impl BlockRead {
         Self::Combined { serial: io.start_read(Extent::merge_blocks(blocks.clone())), blocks }
     }
 
-    /// The error is never `IoError::Corrupt`.
+    /// Returns `Some` if a `None` in the result of `poll_contents` may stand for an intact block.
+    pub fn get_read_error(&self) -> Option<&ReadError> {
+        match self {
+            Self::Combined { .. } => None,
+            Self::Separate { read_error, .. } => read_error.as_ref(),
+        }
+    }
+
+    /// The error is never `IoError::Corrupt` or `IoError::ReadFailed`.
     pub fn poll_contents(&mut self, io: &mut SnapshotIo) -> Option<Result<Contents, IoError>> {
         match self {
             Self::Combined { serial, blocks } => match io.poll_read(*serial)? {
                 Ok(mut data) => {
                     Some(Ok(blocks.iter().map(|_| Some(data.split_to(BLOCK_BYTES))).collect()))
                 }
-                Err(IoError::Corrupt { .. }) => {
+                Err(IoError::Corrupt { .. } | IoError::ReadFailed { .. }) => {
                     let serials = blocks.iter().map(|&it| io.start_read([Extent::from_block(it)]));
-                    *self = Self::Separate { serials: serials.collect(), results: Vec::new() };
+                    *self = Self::Separate {
+                        serials: serials.collect(),
+                        results: Vec::new(),
+                        read_error: None,
+                    };
                     None
                 }
                 Err(error) => Some(Err(error)),
             },
-            Self::Separate { serials, results } => {
+            Self::Separate { serials, results, read_error } => {
                 while let Some(&serial) = serials.get(results.len()) {
                     results.push(match io.poll_read(serial)? {
                         Err(IoError::Corrupt { .. }) => Ok(None),
+                        Err(IoError::ReadFailed { block, node }) => {
+                            *read_error = Some(ReadError { block, node });
+                            Ok(None)
+                        }
                         result => result.map(Some),
                     });
                 }

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    block_read::{BlockRead, Contents},
+    block_read::{BlockRead, Contents, ReadError},
     held_writes::HeldWrites,
     operations::{SnapshotIo, build_trim, build_write},
     pool::{Exhaustion, MIN_FREE_BLOCKS, Pool},
@@ -22,7 +22,7 @@ use crate::{
     bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
     coordinator::{interface::IoError, window::Serial},
-    id::SnapshotId,
+    id::{Name, SnapshotId},
     snapshot::{DirectoryEntry, LayerPages, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
 };
 
@@ -236,6 +236,8 @@ pub struct Copier {
     blocking_snapshots: BTreeSet<SnapshotId>,
     /// See `SnapshotList::is_pool_unreadable`.
     is_pool_unreadable: bool,
+    /// The last one for which a write has waited, while its block is suspect.
+    read_error: Option<ReadError>,
     /// The held writes that need `DirectoryEntry::has_loss_intent`.
     losing_writes: BTreeSet<Serial>,
     /// The map blocks that were written since the last `take_written_pages`, or may have been.
@@ -271,6 +273,17 @@ impl Copier {
         }
     }
 
+    pub fn get_read_error_node(&self) -> Option<&Name> {
+        self.read_error.as_ref().map(|error| &error.node)
+    }
+
+    fn set_read_error(&mut self, io: &mut SnapshotIo, read_error: Option<ReadError>) {
+        if self.read_error != read_error {
+            self.read_error = read_error;
+            io.volume.get_context().request_control();
+        }
+    }
+
     /// Returns whether a held write is about to give up a block or a page.
     pub fn poll_loss_intent(&mut self, held: &mut HeldWrites) -> bool {
         self.losing_writes.retain(|&serial| held.find_write(serial).is_some());
@@ -280,7 +293,7 @@ impl Copier {
     /// Forgets what it has learned about the former layers.
     pub fn reset_layers(&mut self) {
         self.blocking_snapshots.clear();
-        self.is_pool_unreadable = false;
+        (self.is_pool_unreadable, self.read_error) = (false, None);
         self.forget_saved_blocks();
     }
 
@@ -320,6 +333,12 @@ impl Copier {
         if !self.blocking_snapshots.is_empty() && !io.has_unread_replica() {
             self.blocking_snapshots.clear();
             io.volume.get_context().request_control();
+        }
+        if self.read_error.as_ref().is_some_and(|ReadError { block, node }| {
+            !io.losses.has_suspect_block(*block..block + 1)
+                || io.volume.get_record().find_assignment(node).is_none()
+        }) {
+            self.set_read_error(io, None);
         }
         let mut has_long_write_advanced = self.finish_queries(io, held);
         for (page_index, mut copy) in std::mem::take(&mut self.copies) {
@@ -384,10 +403,15 @@ impl Copier {
                     };
                     let mut contents =
                         earlier_pages.split_off(earlier_layers.as_ref().map_or(0, Vec::len));
-                    if *is_partial || io.has_unread_replica() {
+                    let is_partial = *is_partial || io.has_unread_replica();
+                    if is_partial || read.get_read_error().is_some() {
                         let losses = defer_losses(io, held, layers.len(), claims, &mut contents);
                         losses.iter().for_each(|(serial, _)| _ = self.losing_writes.remove(serial));
-                        if let Some(earlier_layers) = earlier_layers {
+                        if !losses.is_empty() {
+                            self.set_read_error(io, read.get_read_error().cloned());
+                        }
+                        if let Some(earlier_layers) = earlier_layers.as_ref().filter(|_| is_partial)
+                        {
                             self.add_blocking_snapshots(
                                 io,
                                 layers[0].id,
@@ -404,15 +428,16 @@ impl Copier {
                 }
                 Stage::Restoring { read, map_blocks, known_pages, contents } => {
                     match read.poll_contents(io)? {
-                        Ok(pages) => rewrite_lost_pages(io, map_blocks, &pages, known_pages)
-                            .unwrap_or_else(|| {
-                                plan_restoration(
-                                    io,
-                                    map_blocks,
-                                    LayerPages::from_blocks(&pages),
-                                    contents,
-                                )
-                            }),
+                        Ok(pages) => {
+                            match rewrite_lost_pages(io, map_blocks, &pages, known_pages) {
+                                Some(stage) => stage,
+                                None if read.get_read_error().is_some() => return Some(Ok(())),
+                                None => {
+                                    let pages = LayerPages::from_blocks(&pages);
+                                    plan_restoration(io, map_blocks, pages, contents)
+                                }
+                            }
+                        }
                         Err(error) => return Some(Err(error)),
                     }
                 }

@@ -66,14 +66,16 @@ fn list_loss_intents(directory: Option<&Directory>) -> impl Iterator<Item = Snap
 }
 
 /// Returns a snapshot that is intact in the replica's `directory`, and that its resync would damage.
+/// `directory` is `None` after a read error, and may then have any snapshot.
 fn find_blocking_snapshot(
     io: &SnapshotIo,
-    directory: &Directory,
+    directory: Option<&Directory>,
     source_directory: Option<&Directory>,
 ) -> Option<SnapshotId> {
     let list = &io.volume.get_record().snapshots;
-    directory.0.iter().map(|entry| entry.id).find(|&id| {
-        directory.find_layers(id).is_some()
+    let stored_ids = directory.into_iter().flat_map(|it| &it.0).map(|entry| entry.id);
+    stored_ids.chain(list.published.iter().map(|it| it.id)).find(|&id| {
+        directory.is_none_or(|it| it.find_layers(id).is_some())
             && (list.is_unconfirmed || list.published.iter().any(|it| it.id == id))
             && is_kept(io, id)
             && may_lose_snapshot(source_directory, |it| it == id)
@@ -143,16 +145,18 @@ impl DirectoryCheck {
                         self.step = pause;
                         continue;
                     };
-                    let directory = Directory::from_copies(&area, &contents).unwrap_or_default();
+                    let directory = Directory::from_copies(&area, &contents)
+                        .or_else(|| (!batch.has_read_error()).then(Directory::default));
+                    let directory = directory.as_ref();
                     self.endangered_snapshots = list_loss_intents(source_directory.as_ref())
-                        .filter(|&id| directory.find_layers(id).is_some())
+                        .filter(|&id| directory.is_none_or(|it| it.find_layers(id).is_some()))
                         .collect();
                     self.blocking_snapshot =
-                        find_blocking_snapshot(io, &directory, source_directory.as_ref());
-                    match (self.blocking_snapshot, source_directory) {
-                        (None, _) => return Some(()),
-                        (Some(_), Some(_)) => pause,
-                        (Some(_), None) => {
+                        find_blocking_snapshot(io, directory, source_directory.as_ref());
+                    match (self.blocking_snapshot, source_directory, directory) {
+                        (None, ..) => return Some(()),
+                        (Some(_), Some(_), _) | (Some(_), _, None) => pause,
+                        (Some(_), None, Some(directory)) => {
                             let candidates = blocks.map(|block| (block, directory.to_block()));
                             let candidates = BlockMap::from(candidates);
                             Step::RepairingSource(SourceRepair::start(

@@ -1,9 +1,10 @@
 //! Loads the catalog from the directory, its copy, the headers and the record, whichever are readable.
 
 use super::{
-    block_read::{BlockRead, Contents},
+    block_read::{BlockRead, Contents, ReadError},
     catalog::{Catalog, Source},
     operations::SnapshotIo,
+    restorer::is_kept,
 };
 use crate::{
     block::ZERO_BLOCK,
@@ -52,6 +53,22 @@ impl Loader {
         self.is_outdated = true;
     }
 
+    /// Returns whether the catalog would lose a snapshot or its name without the blocks that the last
+    /// read's `contents` lack, and no operator has accepted that by deleting every snapshot.
+    fn needs_missing_block(&self, io: &SnapshotIo, contents: &Contents) -> bool {
+        let published = &io.volume.get_record().snapshots.published;
+        if !published.is_empty() && published.iter().all(|it| !is_kept(io, it.id)) {
+            return false;
+        }
+        let Some(blocks) = &self.directory_blocks else {
+            return Directory::from_copies(&io.area, contents).is_none()
+                && contents.iter().flatten().all(|it| it[..] != DAMAGE_MARKER);
+        };
+        let entries = Directory::from_copies(&io.area, blocks).unwrap_or_default().0;
+        (entries.iter().filter(|entry| !entry.is_deleted).zip(contents))
+            .any(|(entry, header)| header.is_none() && published.iter().all(|it| it.id != entry.id))
+    }
+
     pub fn poll_catalog(&mut self, io: &mut SnapshotIo) -> Option<Result<Catalog, IoError>> {
         let area = io.area;
         let contents = match self.read.poll_contents(io)? {
@@ -65,6 +82,11 @@ impl Loader {
         {
             *self = Self::start(io);
             return None;
+        }
+        if let Some(ReadError { block, node }) = self.read.get_read_error().cloned()
+            && self.needs_missing_block(io, &contents)
+        {
+            return Some(Err(IoError::ReadFailed { block, node }));
         }
         let Some(blocks) = self.directory_blocks.take() else {
             let slots = list_slots(&area, Directory::from_copies(&area, &contents).as_ref());

@@ -6,6 +6,7 @@
 //!   or being written. So each of them is ordered entirely before or after a change of the directory.
 //! - If a write's old content cannot be saved, the write waits until every replica was asked for it.
 //!   The snapshots' loss is then sequenced before the write, so no later recovery gives wrong data.
+//! - A block that a disk has failed to read is not lost: only a successful read shows a loss.
 //! - A slot is freed only after each write to its map was merged.
 
 mod block_read;
@@ -43,11 +44,14 @@ use crate::{
     bitmap::BlockSet,
     block::Extent,
     coordinator::{
-        dependencies::Dependencies, interface::IoRequest, replica_view::ReplicaView,
-        volume_access::VolumeAccess, window::Serial,
+        dependencies::Dependencies,
+        interface::{IoError, IoRequest},
+        replica_view::ReplicaView,
+        volume_access::VolumeAccess,
+        window::Serial,
     },
     counter::Epoch,
-    id::SnapshotId,
+    id::{Name, SnapshotId},
     message::{OwnerReply, SessionId},
     snapshot::SnapshotList,
 };
@@ -92,6 +96,8 @@ pub struct Snapshots {
     next_change_time: Duration,
     /// The last read or write of the directory failed.
     has_failed: bool,
+    /// A node whose read errors keep the directory from being loaded.
+    read_error_node: Option<Name>,
     /// `State::Writing` replaces a lost directory, which damages every snapshot.
     is_replacing_directory: bool,
 }
@@ -143,6 +149,8 @@ impl Snapshots {
     }
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
+        list.read_error_node =
+            self.read_error_node.as_ref().or(self.copier.get_read_error_node()).cloned();
         match &self.state {
             State::Provisional(catalog) => {
                 catalog.publish_snapshots(list);
@@ -335,10 +343,15 @@ impl Snapshots {
             State::Loading { loader, is_final } => match loader.poll_catalog(io)? {
                 Ok(catalog) if *is_final => self.adopt_catalog(io, catalog),
                 Ok(catalog) => {
+                    self.read_error_node = None;
                     io.volume.get_context().request_control();
                     State::Provisional(catalog)
                 }
-                Err(_) => {
+                Err(error) => {
+                    if let IoError::ReadFailed { node, .. } = error {
+                        self.read_error_node = Some(node);
+                        io.volume.get_context().request_control();
+                    }
                     self.has_failed = true;
                     State::Unknown { retry_time: now + RETRY_DELAY }
                 }
@@ -373,6 +386,7 @@ impl Snapshots {
             self.loss_scan.request_scan();
         }
         self.has_failed = io.volume.get_time() < self.next_change_time;
+        self.read_error_node = None;
         self.held.restart_writes();
         self.copier.reset_layers();
         self.reclaimer = Reclaimer::new(&io.area, &catalog.directory);

@@ -164,6 +164,12 @@ impl Reclaimer {
                 return Some(Stage::Paused { resume_time: Duration::ZERO });
             }
             Stage::Reading { ref mut read, page_index } => match read.poll_contents(io)? {
+                Ok(_)
+                    if read.get_read_error().is_some()
+                        && matches!(self.goal, Goal::Merge { predecessor: Some(_), .. }) =>
+                {
+                    self.has_failed = true
+                }
                 // No client waits for a merge, so it gives up no page that an absent replica may have.
                 Ok(pages)
                     if (self.list_pages(&io.area, page_index).into_iter().zip(&pages)).all(

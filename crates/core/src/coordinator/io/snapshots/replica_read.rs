@@ -33,6 +33,7 @@ pub struct ReplicaRead {
     contents: BlockMap,
     stage: Stage,
     batch: SessionBatch,
+    has_read_error: bool,
 }
 
 impl ReplicaRead {
@@ -44,11 +45,23 @@ impl ReplicaRead {
         blocks: Vec<u64>,
     ) -> Self {
         let batch = SessionBatch::start_read(io.volume, index, &io.area.get_directory_blocks());
-        Self { snapshot, blocks, contents: BlockMap::new(), stage: Stage::Directory, batch }
+        Self {
+            snapshot,
+            blocks,
+            contents: BlockMap::new(),
+            stage: Stage::Directory,
+            batch,
+            has_read_error: false,
+        }
     }
 
     pub fn get_session(&self) -> SessionId {
         self.batch.get_session()
+    }
+
+    /// Returns whether the replica may have blocks that `poll_blocks` has not returned.
+    pub fn has_read_error(&self) -> bool {
+        self.has_read_error
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
@@ -61,6 +74,7 @@ impl ReplicaRead {
             Ok(contents) => contents,
             Err(error) => return Some(Err(error)),
         };
+        self.has_read_error |= self.batch.has_read_error();
         let mut addresses = Vec::new();
         match self.stage {
             Stage::Directory => {

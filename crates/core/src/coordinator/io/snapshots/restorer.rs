@@ -93,6 +93,8 @@ pub struct Restorer {
     /// The resync would not keep the replica's directory, so the `DirectoryCheck` decides on its loss.
     is_directory_changed: bool,
     replica_directory: Option<Directory>,
+    /// `replica_directory` is empty because of a read error, so the replica may hold any snapshot.
+    is_replica_directory_unknown: bool,
     /// The present plan uses `replica_directory`, because no source can read its own.
     is_source_directory_corrupt: bool,
     /// The blocks of the present page that the replica cannot read, or that another one can.
@@ -154,6 +156,7 @@ impl Restorer {
             first_page_index: 0,
             is_directory_changed,
             replica_directory: None,
+            is_replica_directory_unknown: false,
             is_source_directory_corrupt: false,
             skipped_blocks: BTreeMap::new(),
             other_holders: Vec::new(),
@@ -243,6 +246,7 @@ impl Restorer {
             Step::ReadingReplicaDirectory(batch) => {
                 let Ok(contents) = batch.poll_contents(io.volume)? else { return Some(pause) };
                 let directory = Directory::from_copies(&area, &contents);
+                self.is_replica_directory_unknown = directory.is_none() && batch.has_read_error();
                 self.replica_directory = Some(directory.unwrap_or_default());
                 RESUME
             }
@@ -302,14 +306,22 @@ impl Restorer {
             }
             Step::ReadingReplica(plan, read) => {
                 let Ok(restored) = read.poll_blocks(io)? else { return Some(pause) };
-                let plan = plan.clone();
+                let mut plan = plan.clone();
+                // The replica may have the blocks that its disk has failed to read, so none is skipped.
+                let has_read_error = read.has_read_error();
+                if has_read_error && !restored.is_empty() {
+                    plan.blocks.retain(|block, _| restored.contains_key(block));
+                }
                 let unreadable = plan.blocks.keys().filter(|it| !restored.contains_key(it));
-                if self.skip_blocks(plan.snapshot, unreadable.copied()) {
+                if !has_read_error && self.skip_blocks(plan.snapshot, unreadable.copied()) {
                     return Some(RESUME);
                 }
                 let previous = self.last_attempt.take().filter(|it| it.0 == plan);
                 self.last_attempt = Some((plan.clone(), previous.map_or(0, |it| it.1) + 1));
-                Step::Writing(plan, restored)
+                match restored.is_empty() {
+                    true => self.read_other_replica(io, index, 0, plan),
+                    false => Step::Writing(plan, restored),
+                }
             }
             Step::Writing(plan, _) if !is_kept(io, plan.snapshot) => RESUME,
             Step::Writing(plan, restored) => {
@@ -419,7 +431,9 @@ impl Restorer {
                 io.losses.has_suspect_block(it..it + 1)
             });
             let is_needed = directory.find_layers(entry.id).is_some() && is_kept(io, entry.id);
-            if !is_needed || self.replica_directory.as_ref()?.find_layers(entry.id).is_none() {
+            let may_be_held = self.is_replica_directory_unknown
+                || self.replica_directory.as_ref()?.find_layers(entry.id).is_some();
+            if !is_needed || !may_be_held {
                 continue;
             }
             let is_available = |&block: &u64| {

@@ -73,7 +73,7 @@ impl Scan {
             context.scheduler.return_permit(permit);
         }
         match result {
-            ReadResult::Blocks { blocks, corrupt_blocks } => {
+            ReadResult::Blocks { blocks, corrupt_blocks, .. } => {
                 corrupt_blocks.into_iter().for_each(|block| _ = pulls.queue_block(block));
                 if blocks.checksums.is_all_zero() && self.can_start() {
                     let token = context.allocate_read_token();
