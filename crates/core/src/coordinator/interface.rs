@@ -118,6 +118,11 @@ pub enum IoError {
     /// Only the owner's own reads distinguish this from `Corrupt`.
     #[error("block {block} has no valid copy, and the disk of {node} fails to read it")]
     ReadFailed { block: u64, node: Name },
+    #[error(
+        "a snapshot needs block {block}, which only the former disk of {node} may hold; restart the \
+         node on that disk, or run `mirrorvol node remove {node} --former-disk`"
+    )]
+    FormerDiskNeeded { block: u64, node: Name },
 }
 
 #[derive(Clone, Debug, Hash)]

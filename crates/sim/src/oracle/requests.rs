@@ -150,6 +150,12 @@ impl Oracle {
                 let is_needed = start < sectors.end && sectors.start < end && !is_overwritten;
                 is_needed && self.may_be_lost(block)
             }
+            IoError::FormerDiskNeeded { block, .. } => {
+                let blocks = sectors.start / BLOCK_SECTORS..sectors.end.div_ceil(BLOCK_SECTORS);
+                is_write
+                    && blocks.contains(&block)
+                    && (self.may_be_lost(block) || self.may_have_lost_page(block))
+            }
             _ => false,
         };
         ensure!(is_explained, UnexpectedError, "{:?} failed: {error}", request.operation);

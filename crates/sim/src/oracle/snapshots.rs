@@ -333,7 +333,7 @@ impl Oracle {
         })
     }
 
-    fn may_have_lost_page(&self, block: u64) -> bool {
+    pub(super) fn may_have_lost_page(&self, block: u64) -> bool {
         let area = self.find_area();
         let mut slots = 0..area.slot_count;
         slots.any(|slot| self.may_be_lost(area.get_map_block(slot, block / PAGE_BLOCKS)))

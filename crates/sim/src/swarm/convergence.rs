@@ -536,7 +536,7 @@ impl Run {
             let mut result = self.simulation.execute_operation(host, operation.clone())?;
             if matches!(
                 (&operation.kind, &result),
-                (OperationKind::Write, Some(Err(IoError::Timeout)))
+                (OperationKind::Write, Some(Err(IoError::FormerDiskNeeded { .. })))
             ) && self.remove_blocking_disks(volume)?
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;

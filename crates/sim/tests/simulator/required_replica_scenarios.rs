@@ -80,7 +80,7 @@ fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
     assert!(script.are_in_sync(&[A, B, C]), "after the wipe of A, the volume is {availability:?}");
 }
 
-/// Known issue: C's former disk may have the block that the snapshot needs.
+/// Known issue: the write is refused, since C's former disk may have the block that the snapshot needs.
 #[test]
 #[should_panic(expected = "the write waits for the former disk")]
 fn final_write_needs_no_former_disk() {

@@ -10,7 +10,7 @@ use mirrorvol_core::{
     rebuild::{RebuildInput, rebuild_record},
     record::{Availability, ReplicaState},
     replica::ReplicaRecord,
-    snapshot::SnapshotReadError,
+    snapshot::{SnapshotArea, SnapshotReadError, request_creation},
     store::Store,
 };
 use mirrorvol_sim::{
@@ -655,6 +655,55 @@ fn write_waits_if_no_block_of_the_pool_is_known_to_be_free() {
     script.wait_for_snapshot_count(0);
     assert!(!script.get_record().snapshots.is_pool_unreadable);
     script.assert_next_snapshot_is_whole();
+}
+
+/// The pool has four blocks, which are lost on all replicas. One has held block 0.
+/// With `is_page_lost`, the map page that shows this is corrupt too.
+fn start_with_lost_pool(is_page_lost: bool) -> Script {
+    let mut script = Script::start(1);
+    (0..5).for_each(|block| _ = script.write_block(block));
+    // The pool then shares no region with the directory or a used map.
+    let area = SnapshotArea { first_block: 1024, end_block: 1286, slot_count: 128 };
+    assert_eq!(area.get_pool().count(), 4);
+    script.update_record(|it| request_creation(it, "first".parse().unwrap(), 0, area).unwrap());
+    script.wait_for_snapshot_count(1);
+    script.write_block(0);
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    let copies = [A, B, C].map(|node| (node, script.get_first_saved_block()));
+    script.corrupt_copies(&copies, Corruption::ChecksumSector);
+    let page = is_page_lost.then(|| area.get_map_block(0, 0));
+    for (node, block) in copies {
+        for block in page.into_iter().chain([block]) {
+            let corruption = Corruption::DataBit;
+            script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        }
+    }
+    script.attach_writer();
+    script.scrub_volume();
+    assert!(area.get_pool().all(|it| script.get_record().lost_blocks.contains_block(it)));
+    script
+}
+
+#[test]
+fn write_saves_its_block_in_a_lost_pool_block_that_no_map_names() {
+    let mut script = start_with_lost_pool(false);
+    for block in 1..4 {
+        let id = script.submit_write(block);
+        assert!(script.wait_for_acknowledgement(id), "the write to block {block} finds no pool");
+    }
+    let id = script.submit_write(4);
+    assert!(!script.wait_for_acknowledgement(id), "two entries name one block of the pool");
+    assert_eq!(script.list_readable_blocks(0), [false, true, true]);
+    assert_eq!(script.list_readable_blocks(1), [true; 3]);
+}
+
+#[test]
+fn lost_pool_block_is_not_reused_while_a_map_page_is_unreadable() {
+    let mut script = start_with_lost_pool(true);
+    let id = script.submit_write(1);
+    assert!(!script.wait_for_acknowledgement(id), "the unreadable page may name the block");
+    assert!(script.get_record().snapshots.is_pool_unreadable);
 }
 
 /// An allocation query that needs every member takes a second of simulated time.

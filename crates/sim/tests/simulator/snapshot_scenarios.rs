@@ -375,7 +375,7 @@ fn creation_at_the_maximum_count_does_not_wait_for_the_merge_of_a_deleted_snapsh
 }
 
 #[test]
-fn overwrite_of_a_lost_block_waits_for_an_unmounted_disk_until_its_return_or_removal() {
+fn overwrite_of_a_lost_block_is_refused_until_an_unmounted_disk_returns_or_is_removed() {
     for is_removed in [false, true] {
         let mut script = Script::start(1);
         (0..3).for_each(|block| _ = script.write_block(block));
@@ -388,8 +388,11 @@ fn overwrite_of_a_lost_block_waits_for_an_unmounted_disk_until_its_return_or_rem
         script.request_snapshot("first");
         script.wait_for_snapshot_count(1);
         script.wait_until_in_sync(&[A, B, C]);
-        let id = script.submit_write(1);
-        script.run_for(2 * SECOND);
+        let (id, start_time) = (script.submit_write(1), script.simulation.get_time());
+        let error = IoError::FormerDiskNeeded { block: 1, node: get_node_name(C) };
+        assert!(error.to_string().contains("`mirrorvol node remove c --former-disk`"));
+        assert_eq!(script.simulation.wait_for_reply(id).unwrap(), Some(Err(error)));
+        assert!(script.simulation.get_time() - start_time < SECOND);
         let expected = [script.get_snapshot(0).id];
         assert_eq!(script.get_record().snapshots.blocking_snapshots, expected);
         if is_removed {
@@ -400,7 +403,7 @@ fn overwrite_of_a_lost_block_waits_for_an_unmounted_disk_until_its_return_or_rem
             script.inject_fault(Fault::RestoreDisk(C));
             script.start_nodes(&[C]);
         }
-        assert!(script.wait_for_acknowledgement(id));
+        script.write_block(1);
         assert_eq!(script.read_first_snapshot(None).is_ok(), !is_removed);
     }
 }

@@ -17,6 +17,7 @@ use super::{
     held_writes::HeldWrites,
     operations::{SnapshotIo, build_trim, build_write},
     pool::{Exhaustion, MIN_FREE_BLOCKS, Pool},
+    restorer::is_kept,
 };
 use crate::{
     bitmap::BlockSet,
@@ -45,10 +46,16 @@ type Claims = Vec<(Serial, Range<u64>)>;
 
 #[derive(Clone, Hash)]
 enum Stage {
-    /// It reads the page of each layer, and then the claimed blocks. `is_partial` is
-    /// `SnapshotIo::has_unread_replica` as of its start. For a retried write, the pages of
-    /// `earlier_layers` come first. They show which other snapshots need its blocks.
-    Reading { read: BlockRead, is_partial: bool, earlier_layers: Option<Vec<DirectoryEntry>> },
+    /// It reads the page of each layer, and then the claimed blocks. `is_partial` and
+    /// `former_disk_node` are `has_unread_replica` and `find_former_disk_node` as of its start. For a
+    /// retried write, the pages of `earlier_layers` come first. They show which other snapshots need
+    /// its blocks.
+    Reading {
+        read: BlockRead,
+        is_partial: bool,
+        former_disk_node: Option<Name>,
+        earlier_layers: Option<Vec<DirectoryEntry>>,
+    },
     /// It reads `map_blocks`, which are the pages of a snapshot that has `contents`.
     /// `known_pages` has the present content of some of them.
     Restoring {
@@ -263,6 +270,10 @@ impl Copier {
         self.blocking_snapshots.iter().copied().collect()
     }
 
+    pub fn get_pool_mut(&mut self) -> &mut Pool {
+        &mut self.pool
+    }
+
     pub fn is_pool_unreadable(&self) -> bool {
         self.is_pool_unreadable
     }
@@ -396,7 +407,7 @@ impl Copier {
     ) -> Option<Result<(), IoError>> {
         loop {
             *stage = match stage {
-                Stage::Reading { read, is_partial, earlier_layers } => {
+                Stage::Reading { read, is_partial, former_disk_node, earlier_layers } => {
                     let mut earlier_pages = match read.poll_contents(io)? {
                         Ok(contents) => contents,
                         Err(error) => return Some(Err(error)),
@@ -419,6 +430,12 @@ impl Copier {
                                 &earlier_pages,
                                 &losses,
                             );
+                        }
+                        if let Some(node) = former_disk_node
+                            && earlier_layers.is_some()
+                            && read.get_read_error().is_none()
+                        {
+                            self.refuse_writes(io, held, node, &losses);
                         }
                     } else if !layers[0].has_loss_intent {
                         let losses = defer_losses(io, held, layers.len(), claims, &mut contents);
@@ -485,6 +502,30 @@ impl Copier {
                 Stage::Reverting { serial, error } => {
                     return io.poll_writes(*serial).map(|_| Err(error.clone()));
                 }
+            }
+        }
+    }
+
+    /// Fails the writes of `losses` if only an operator can end their wait for the former disk of
+    /// `node`, once the record shows the cause.
+    fn refuse_writes(
+        &self,
+        io: &mut SnapshotIo,
+        held: &mut HeldWrites,
+        node: &Name,
+        losses: &[(Serial, u64)],
+    ) {
+        let listed_ids = &io.volume.get_record().snapshots.blocking_snapshots;
+        if io.find_former_disk_node().as_ref() == Some(node)
+            && self.blocking_snapshots.iter().eq(listed_ids)
+            && listed_ids.iter().any(|&id| is_kept(io, id))
+        {
+            for &(serial, block) in losses {
+                held.fail_write(
+                    io,
+                    serial,
+                    &IoError::FormerDiskNeeded { block, node: node.clone() },
+                );
             }
         }
     }
@@ -621,8 +662,12 @@ impl Copier {
             let blocks = claims.iter().flat_map(|(_, blocks)| blocks.clone());
             let read = BlockRead::start(io, pages.chain(blocks));
             let earlier_layers = earlier_layers.map(Vec::from);
-            let stage =
-                Stage::Reading { read, is_partial: io.has_unread_replica(), earlier_layers };
+            let stage = Stage::Reading {
+                read,
+                is_partial: io.has_unread_replica(),
+                former_disk_node: io.find_former_disk_node(),
+                earlier_layers,
+            };
             self.copies.insert(page_index, PageCopy { claims, stage });
         }
     }

@@ -1,4 +1,5 @@
 //! Finds the lost ranges of each snapshot, for the record. No read depends on the result.
+//! It also shows the `Pool` which of its lost blocks are free.
 //!
 //! A block of a snapshot is lost if its first entry is `SavedBlock::Lost`, is on a lost page or names
 //! a lost pool block, or if it has no entry and the volume's block is lost. So the scan starts with
@@ -6,14 +7,14 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use super::{block_read::BlockRead, catalog::Catalog, operations::SnapshotIo};
+use super::{block_read::BlockRead, catalog::Catalog, operations::SnapshotIo, pool::Pool};
 use crate::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS},
     coordinator::window::Serial,
     id::SnapshotId,
     lost_blocks::cover_runs,
-    snapshot::{Directory, MAP_PAGE_ENTRIES, MapPage, SnapshotList},
+    snapshot::{Directory, MAP_PAGE_ENTRIES, MapPage, SavedBlock, SnapshotList},
 };
 
 /// The most extents of all snapshots together, which bounds the size of the record.
@@ -71,9 +72,15 @@ impl LossScan {
         }
     }
 
-    pub fn advance_scan(&mut self, io: &mut SnapshotIo, catalog: &Catalog, may_start: bool) {
+    pub fn advance_scan(
+        &mut self,
+        io: &mut SnapshotIo,
+        catalog: &Catalog,
+        pool: &mut Pool,
+        may_start: bool,
+    ) {
         if let Some(pass) = &mut self.pass {
-            if pass.poll_step(io).is_none() {
+            if pass.poll_step(io, pool).is_none() {
                 return;
             }
             if pass.directory != catalog.directory {
@@ -82,8 +89,13 @@ impl LossScan {
         }
         if self.pass.is_none() && self.is_requested && !io.losses.is_check_pending() {
             (self.pass, self.is_requested) = (Some(Pass::new(io, catalog)), false);
+            pool.start_scan(io);
         }
         if let Some(pass) = self.pass.take_if(|pass| may_start && !pass.start_step(io, catalog)) {
+            // The pass skips the maps of damaged snapshots.
+            if pass.layer_index == 0 {
+                pool.finish_scan();
+            }
             self.result = Some(pass.result);
             io.volume.get_context().request_control();
         }
@@ -104,7 +116,7 @@ impl Pass {
     }
 
     /// Returns `None` until the next step is due. That repeats a step that has failed.
-    fn poll_step(&mut self, io: &mut SnapshotIo) -> Option<()> {
+    fn poll_step(&mut self, io: &mut SnapshotIo, pool: &mut Pool) -> Option<()> {
         match &mut self.step {
             Step::Paused { resume_time } => {
                 return io.volume.get_context().poll_deadline(*resume_time).then_some(());
@@ -118,23 +130,31 @@ impl Pass {
                 let contents = read.poll_contents(io)?.unwrap_or_default();
                 for (map_block, content) in std::mem::take(pages).into_iter().zip(contents) {
                     self.unread_pages.remove_range(map_block..map_block + 1);
+                    if content.is_none() {
+                        pool.mark_referenced(io.area.get_pool());
+                    }
                     // A silent replica may have the page. If none does, another scan follows.
                     let lost_page = io.losses.is_lost(map_block).then(MapPage::new_lost);
                     if let Some(page) = content.as_deref().map(MapPage::from_block).or(lost_page) {
-                        self.apply_page(io, map_block, &page);
+                        self.apply_page(io, pool, map_block, &page);
                     }
                 }
             }
         }
         self.step = Step::Paused { resume_time: io.volume.get_time() + STEP_PAUSE };
-        self.poll_step(io)
+        self.poll_step(io, pool)
     }
 
-    fn apply_page(&mut self, io: &SnapshotIo, map_block: u64, page: &MapPage) {
+    fn apply_page(&mut self, io: &SnapshotIo, pool: &mut Pool, map_block: u64, page: &MapPage) {
         let map = io.area.get_map(self.directory.0[self.layer_index].slot);
         page.update_lost_blocks(map_block - map.start, &mut self.lost_blocks, |it| {
             io.losses.is_lost(it)
         });
+        for (_, entry) in page.iterate_entries(map_block - map.start) {
+            if let SavedBlock::Pooled(address) = entry {
+                pool.mark_referenced(address..address + 1);
+            }
+        }
     }
 
     /// Returns false once every map is applied.

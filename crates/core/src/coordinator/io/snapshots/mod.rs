@@ -268,7 +268,7 @@ impl Snapshots {
             loss_scan.request_scan();
             io.volume.get_context().request_control();
         }
-        loss_scan.advance_scan(io, catalog, may_start);
+        loss_scan.advance_scan(io, catalog, copier.get_pool_mut(), may_start);
 
         let reached_goal =
             reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);

@@ -19,6 +19,7 @@ use crate::{
         volume_access::VolumeAccess,
         window::Serial,
     },
+    id::Name,
     snapshot::SnapshotArea,
 };
 
@@ -130,6 +131,14 @@ impl SnapshotIo<'_, '_> {
             (has_former_disk || !(replica.is_reader() || replica.is_fallback_reader() || is_blank))
                 && record.quarantined.iter().all(|branch| branch.node != *replica.get_node())
         })
+    }
+
+    /// Returns a node that has a former disk, if reads reach all assigned replicas. Only an operator
+    /// can then end `has_unread_replica`.
+    pub fn find_former_disk_node(&self) -> Option<Name> {
+        let mut assignments = self.volume.get_record().assignments.iter();
+        let node = &assignments.find(|assignment| assignment.has_replaced_disk)?.node;
+        self.are_all_replicas_readable().then(|| node.clone())
     }
 
     /// Returns whether a replica may still supply writes of an earlier owner.

@@ -1,6 +1,9 @@
 //! Finds free blocks in the pool. A saved block is never zero, so the free ones are the holes.
 //!
 //! Each owner starts at a random address. The pool is sparse, so it need not pass the used blocks.
+//! If lost checksums hide all holes, it uses the lost blocks that no map names.
+
+use std::ops::Range;
 
 use super::operations::SnapshotIo;
 use crate::{bitmap::BlockSet, coordinator::window::Serial};
@@ -32,6 +35,10 @@ pub struct Pool {
     free_blocks: BlockSet,
     /// Allocated blocks whose writes are not sequenced yet.
     unwritten_blocks: BlockSet,
+    /// No copy has allocated these since the start of the running `LossScan`, nor was writing them then.
+    scanned_blocks: BlockSet,
+    /// The last `LossScan` has found no entry for these, and no copy has allocated them since its start.
+    unreferenced_blocks: BlockSet,
     next_block: Option<u64>,
     query: Option<Query>,
     /// The answers without a hole since an allocation began to wait, or `None` if none waits.
@@ -43,9 +50,18 @@ pub struct Pool {
 impl Pool {
     /// Returns `count` ascending addresses, or `None` while the search for them continues.
     pub fn poll_allocation(&mut self, count: u64) -> Option<Result<Vec<u64>, Exhaustion>> {
+        if self.miss_count >= Some(MAX_MISS_COUNT) {
+            let blocks = std::mem::take(&mut self.unreferenced_blocks);
+            self.query.iter_mut().for_each(|query| query.claimed_blocks.insert_all(&blocks));
+            self.free_blocks.insert_all(&blocks);
+        }
         let result = if self.free_blocks.get_count() >= count {
             let addresses = self.free_blocks.pop_first(count);
-            addresses.iter().for_each(|&it| self.unwritten_blocks.insert_range(it..it + 1));
+            for &address in &addresses {
+                self.unwritten_blocks.insert_range(address..address + 1);
+                self.scanned_blocks.remove_range(address..address + 1);
+                self.unreferenced_blocks.remove_range(address..address + 1);
+            }
             Ok(addresses)
         } else if *self.miss_count.get_or_insert(0) < MAX_MISS_COUNT {
             return None;
@@ -59,6 +75,27 @@ impl Pool {
     /// The writes to `addresses` are sequenced, or never will be.
     pub fn finish_allocation(&mut self, addresses: &[u64]) {
         addresses.iter().for_each(|&it| self.unwritten_blocks.remove_range(it..it + 1));
+    }
+
+    /// Must precede the first read of a `LossScan`. A later owner could refuse to read a block that
+    /// was saved over a conflict, so those are excluded.
+    pub fn start_scan(&mut self, io: &SnapshotIo) {
+        self.scanned_blocks = BlockSet::default();
+        let runs = io.losses.get_lost_blocks().iterate_ranges(io.area.get_pool());
+        runs.for_each(|run| self.scanned_blocks.insert_range(run));
+        self.scanned_blocks.remove_all(io.losses.get_conflicting_blocks());
+        self.scanned_blocks.remove_all(&self.unwritten_blocks);
+    }
+
+    /// Notes that a map may have entries for `blocks`.
+    pub fn mark_referenced(&mut self, blocks: Range<u64>) {
+        self.scanned_blocks.remove_range(blocks);
+    }
+
+    /// Requires that the scan has read every map, the newest first. A merge adds an entry to the
+    /// earlier map before it removes that entry, so this order misses none.
+    pub fn finish_scan(&mut self) {
+        self.unreferenced_blocks = std::mem::take(&mut self.scanned_blocks);
     }
 
     pub fn finish_query(&mut self, io: &mut SnapshotIo) {
