@@ -20,7 +20,7 @@ Only a changed premise escapes this:
 | Store each acknowledged position in etcd first | Detects it, unless etcd reverts too. I/O then stops without etcd's quorum, which breaks another promise |
 | Store it on the gateway's host | Built; see below |
 | Sync that file before each acknowledgement | It would also cover the last second before a power loss of the host, if that disk is honest. But a slow or hung system disk would stop every volume of the host. Not kept |
-| Make a proof wait for the former gateway | It would cover a client that moves while that gateway is down: an inexact proof would wait until it has published its floors. A volume whose host died in a power loss would need an operator. Possible, and not attempted for lack of time |
+| Make a proof wait for the former gateway | [Built](proof-ignored-absent-gateway.md) |
 | Under `majority`, make flushes wait for every member | Three disks have to revert instead of two. A guest that flushes then has the quorum `all`, which it can already choose, and nothing changes for `all`. Not built |
 | Refuse I/O after every power loss | The operator has no evidence either, and would confirm both runs |
 
@@ -28,9 +28,9 @@ Only a changed premise escapes this:
 
 Two later fixes cover [another owner's writes](masked-saved-floor.md) and [a client that moves](saved-floor-unknown-to-other-gateways.md).
 
-**What remains:** The client moves while the former gateway is down or cannot reach etcd; or its host restarts, or has no `nbd_socket`, and the write is from about the last second. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
+**What remains:** An operator removes the former gateway; or its host loses its disk; or its host restarts, or has no `nbd_socket`, and the write is from about the last second. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
 
-**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_that_stored_a_write_is_detected` uses another gateway while the first is down, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
+**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_is_detected_without_the_saved_floor` is run 2, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
 
 **Cost:** One `pwrite` of 64 bytes, under a lock that all shards share, for each batch of acknowledged writes, and one synced file a second on a busy gateway.
 

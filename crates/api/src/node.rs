@@ -53,7 +53,7 @@ pub struct SetEnabled {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RemovedNode {
-    /// The number of volumes that had a replica on it.
+    /// The number of volumes that had a replica on the node, or that lacked the gateway's floor.
     pub volume_count: usize,
 }
 

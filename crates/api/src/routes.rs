@@ -109,6 +109,7 @@ define_routes! {
     /// Declares the node lost for good. Refused while it is up.
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
     /// Declares the disks lost that a running node had before its present one.
+    REMOVE_GATEWAY = Delete "/v1/gateways/{gateway}", Empty => RemovedNode;
     REMOVE_FORMER_DISK = Delete "/v1/nodes/{node}/former-disk", Empty => RemovedNode;
     /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.
     SET_DRAIN = Put "/v1/nodes/{node}/drain", SetEnabled => NodeStatus;

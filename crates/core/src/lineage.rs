@@ -137,6 +137,9 @@ pub struct Generation {
     /// one member. Earlier formats lack it.
     #[serde(default)]
     pub is_compared: bool,
+    /// The gateway that owns it, and so saves its floors. Earlier formats lack it.
+    #[serde(default)]
+    pub gateway: Option<Name>,
     /// `VolumeRecord::is_importing` at its start, for a rebuild. Fields are positional on the wire, so
     /// only the last one may be skipped.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -169,6 +172,7 @@ impl Generation {
             quorum: WriteQuorum::All,
             is_importing: false,
             is_compared: false,
+            gateway: None,
         };
         Self { id: entry.compute_id(), ..entry }
     }
@@ -185,6 +189,11 @@ impl Generation {
 
     pub fn with_comparison_state(mut self, is_compared: bool) -> Self {
         self.is_compared = is_compared;
+        Self { id: self.compute_id(), ..self }
+    }
+
+    pub fn with_gateway(mut self, gateway: Option<Name>) -> Self {
+        self.gateway = gateway;
         Self { id: self.compute_id(), ..self }
     }
 
@@ -229,6 +238,10 @@ impl Generation {
         }
         if self.is_importing {
             hasher.update(b"importing");
+        }
+        if let Some(gateway) = &self.gateway {
+            hasher.update(b"gateway");
+            hasher.update(gateway.as_str().as_bytes());
         }
         let mut id = [0; 16];
         hasher.finalize_xof().fill(&mut id);

@@ -2,7 +2,8 @@
 //!
 //! A disk restored from a copy taken inside the head generation has the right lineage and old data.
 //! So holding the head proves nothing without further evidence that excludes such a rollback.
-//! A proof that is not exact needs an answer from every replica that could know of a later write.
+//! A proof that is not exact needs an answer from every replica that could know of a later write,
+//! and the saved floor of the head's gateway.
 
 use crate::{
     classification::{Verdict, is_member_at_head, list_stream_successors},
@@ -108,7 +109,10 @@ pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
         Some(Proof::NotRestarted)
     } else if record.is_sealed() || evidence.is_floor_known_to_owner {
         Some(Proof::ExactFloor)
-    } else if is_later_write_unavailable || !have_all_answered {
+    } else if is_later_write_unavailable
+        || !have_all_answered
+        || record.find_awaited_gateway().is_some()
+    {
         None
     } else if head.has_majority_quorum() {
         // A write may be on two members only. If one of them was rolled back, the other must still

@@ -98,6 +98,12 @@ pub struct Owner {
     pub id: OwnerId,
 }
 
+impl Owner {
+    pub fn get_gateway(&self) -> Option<&Name> {
+        (self.kind == OwnerKind::Gateway).then_some(&self.name)
+    }
+}
+
 /// An acknowledged position. It says nothing about any other generation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Floor {
@@ -308,6 +314,9 @@ pub struct VolumeRecord {
     /// that are `FloorVerdict::Obsolete`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub saved_floors: Vec<Position>,
+    /// The gateway of this generation has published its last floor, or an operator has removed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub final_floor_generation: Option<GenerationId>,
     /// A rebuild has given up writes of lower epochs, and so their saved floors.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_floor_epoch: Option<Epoch>,
@@ -385,6 +394,7 @@ impl VolumeRecord {
             last_forced_epoch: Epoch::ZERO,
             floor: Floor::default(),
             saved_floors: Vec::new(),
+            final_floor_generation: None,
             min_floor_epoch: None,
             confirmed_term: Term::default(),
             min_takeover_position: None,

@@ -2,10 +2,12 @@
 //!
 //! If every disk that stored a write is rolled back, a saved floor is the only evidence of that write.
 //! Its gateway adds it to `VolumeRecord::saved_floors`, and an owner compares it with the head's ancestry.
+//! A proof that is not exact waits for that.
 
 use crate::{
+    id::Name,
     lineage::{Lineage, Position},
-    record::VolumeRecord,
+    record::{Availability, VolumeRecord},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +33,31 @@ pub fn classify_floor(record: &VolumeRecord, ancestry: &Lineage, floor: Position
 }
 
 impl VolumeRecord {
+    /// Returns the gateway that may have acknowledged writes in the head which no floor here includes.
+    pub fn find_awaited_gateway(&self) -> Option<&Name> {
+        let head = self.head.as_ref()?;
+        let is_final = self.is_sealed() || self.final_floor_generation == Some(head.id);
+        head.gateway.as_ref().filter(|_| !is_final)
+    }
+
+    /// Like `find_awaited_gateway`, once a later owner has found no proof.
+    pub fn find_requested_gateway(&self) -> Option<&Name> {
+        let is_refused = matches!(self.report.availability, Availability::Unavailable { .. })
+            && self.head.as_ref().is_some_and(|head| head.epoch < self.epoch);
+        self.find_awaited_gateway().filter(|_| is_refused)
+    }
+
+    /// Ends the wait for `gateway`, whose earlier owners have all ended, and returns whether there was
+    /// one. `floor` is its saved floor.
+    pub fn add_final_floor(&mut self, gateway: &Name, floor: Option<Position>) -> bool {
+        let is_awaited = self.find_awaited_gateway() == Some(gateway);
+        if is_awaited {
+            self.final_floor_generation = Some(self.get_head_id());
+            floor.inspect(|&floor| _ = self.add_saved_floor(floor));
+        }
+        is_awaited
+    }
+
     /// Returns whether a takeover has yet to reach `floor`, which was given to `add_saved_floor`.
     /// Until then its gateway keeps it, since etcd may lose the record.
     pub fn is_floor_pending(&self, floor: Position) -> bool {

@@ -3,6 +3,8 @@
 //! - `entries/fences/VOLUME` holds a deleted volume's client fences until its name is reused.
 //! - `gateway-volumes/GATEWAY/VOLUME` is written with each new attachment, so that a gateway finds
 //!   its attachments without reading every record. The gateway deletes it after the last one.
+//! - `floor-requests/GATEWAY/VOLUME` is written when a takeover waits for that gateway's saved floor,
+//!   since the gateway may not remember the volume. The gateway deletes it after its answer.
 
 use mirrorvol_core::{
     attachment::Attachments,
@@ -43,20 +45,27 @@ impl Entry for OrphanedFences {
     }
 }
 
-fn format_index_prefix(gateway: &Name) -> String {
-    format_key("gateway-volumes", format_args!("{gateway}/"))
+const ATTACHMENT_INDEX: &str = "gateway-volumes";
+const FLOOR_REQUEST_INDEX: &str = "floor-requests";
+
+fn format_index_prefix(index: &str, gateway: &Name) -> String {
+    format_key(index, format_args!("{gateway}/"))
 }
 
-fn format_index_key(gateway: &Name, volume: &Name) -> String {
-    format!("{}{volume}", format_index_prefix(gateway))
+fn format_index_key(index: &str, gateway: &Name, volume: &Name) -> String {
+    format!("{}{volume}", format_index_prefix(index, gateway))
 }
 
-/// Returns the keys of the gateways that have an attachment in `record` which `previous` lacks.
+/// Returns the keys of the gateways that have an attachment or a floor request in `record` which
+/// `previous` lacks.
 pub(crate) fn list_index_keys(record: &VolumeRecord, previous: &VolumeRecord) -> Vec<String> {
     let mut keys: Vec<_> = (record.attachments.iter_all())
         .filter(|entry| previous.attachments.find_by_id(entry.id).is_none())
-        .map(|entry| format_index_key(&entry.gateway, &record.name))
+        .map(|entry| format_index_key(ATTACHMENT_INDEX, &entry.gateway, &record.name))
         .collect();
+    let gateway =
+        record.find_requested_gateway().filter(|_| previous.find_requested_gateway().is_none());
+    keys.extend(gateway.map(|it| format_index_key(FLOOR_REQUEST_INDEX, it, &record.name)));
     keys.sort();
     keys.dedup();
     keys
@@ -66,7 +75,7 @@ fn build_put<T: Entry>(entry: &T) -> RequestOp {
     RequestOp::new_put(&format_entry_key::<T>(entry.get_name()), encode_value(entry), 0)
 }
 
-/// The volumes that may have an attachment or a fence on one gateway.
+/// The volumes in one index of one gateway.
 pub struct GatewayVolumeWatch(mpsc::Receiver<StoreUpdate>);
 
 impl GatewayVolumeWatch {
@@ -135,7 +144,20 @@ impl Client {
     }
 
     pub fn watch_gateway_volumes(&self, gateway: &Name) -> GatewayVolumeWatch {
-        GatewayVolumeWatch(self.watch_prefix(format_index_prefix(gateway)))
+        GatewayVolumeWatch(self.watch_prefix(format_index_prefix(ATTACHMENT_INDEX, gateway)))
+    }
+
+    pub fn watch_floor_requests(&self, gateway: &Name) -> GatewayVolumeWatch {
+        GatewayVolumeWatch(self.watch_prefix(format_index_prefix(FLOOR_REQUEST_INDEX, gateway)))
+    }
+
+    /// Deletes the key of `volume`, unless the request was repeated after `volume.revision`.
+    pub async fn delete_floor_request(
+        &self,
+        gateway: &Name,
+        volume: &Stored<Name>,
+    ) -> Result<(), Error> {
+        self.delete_index_key(FLOOR_REQUEST_INDEX, gateway, volume).await
     }
 
     /// Deletes the key of `volume`, unless an attachment was added after `volume.revision`.
@@ -144,7 +166,16 @@ impl Client {
         gateway: &Name,
         volume: &Stored<Name>,
     ) -> Result<(), Error> {
-        let key = format_index_key(gateway, &volume.value);
+        self.delete_index_key(ATTACHMENT_INDEX, gateway, volume).await
+    }
+
+    async fn delete_index_key(
+        &self,
+        index: &str,
+        gateway: &Name,
+        volume: &Stored<Name>,
+    ) -> Result<(), Error> {
+        let key = format_index_key(index, gateway, &volume.value);
         let txn = TxnRequest {
             compare: vec![Compare::new(&key, volume.revision)],
             success: vec![RequestOp::new_delete(&key)],

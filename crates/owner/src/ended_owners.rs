@@ -13,6 +13,7 @@ use mirrorvol_core::{
     lineage::Position,
     record::{Availability, Owner, SwapOutcome, VolumeRecord},
 };
+use mirrorvol_metadata::Stored;
 use tokio::task::JoinSet;
 
 use crate::OwnerProcess;
@@ -26,10 +27,12 @@ const MAX_CONCURRENT_CHECKS: usize = 64;
 pub struct EndedOwners {
     /// The volumes whose record can name an ended owner after a restore of etcd.
     volumes: BTreeSet<Name>,
-    /// Those of `volumes` whose record is due to be read.
+    /// The volumes whose record is due to be read.
     unchecked_volumes: BTreeSet<Name>,
     /// The saved floors that are pending in their records, each with etcd's continuity at that time.
     published_floors: BTreeMap<Name, (Position, Continuity)>,
+    /// The revision of each unanswered floor request.
+    floor_requests: BTreeMap<Name, i64>,
 }
 
 impl EndedOwners {
@@ -56,11 +59,21 @@ impl OwnerProcess {
     }
 
     /// Never returns. It reads a record only after its owner has ended without a release, after
-    /// etcd has started another term, and while a published floor is pending.
+    /// etcd has started another term, on a floor request, and while a published floor is pending.
     pub async fn release_ended_owners(self: Arc<Self>) {
         let mut checked_continuity = None;
+        let mut request_watch = self.metadata.watch_floor_requests(&self.identity.name);
         for check_count in 1u64.. {
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            tokio::select! {
+                () = tokio::time::sleep(CHECK_INTERVAL) => {}
+                Some(requests) = request_watch.receive_volumes() => {
+                    let mut ended_owners = self.ended_owners.lock();
+                    for Stored { revision, value: volume } in requests {
+                        ended_owners.unchecked_volumes.insert(volume.clone());
+                        ended_owners.floor_requests.insert(volume, revision);
+                    }
+                }
+            }
             let continuity = self.metadata.get_continuity();
             let is_changed = std::mem::replace(&mut checked_continuity, continuity) != continuity;
             if continuity.is_none() {
@@ -89,8 +102,19 @@ impl OwnerProcess {
             }
             let process = self.clone();
             checks.spawn(async move {
+                let request_revision =
+                    process.ended_owners.lock().floor_requests.get(&volume).copied();
                 if !process.try_update_record(&volume).await {
                     process.ended_owners.lock().unchecked_volumes.insert(volume);
+                } else if let Some(revision) = request_revision {
+                    process.ended_owners.lock().floor_requests.remove(&volume);
+                    let request = Stored { revision, value: volume };
+                    // A remaining key costs the next process one read.
+                    process
+                        .metadata
+                        .delete_floor_request(&process.identity.name, &request)
+                        .await
+                        .ok();
                 }
             });
         }
@@ -105,18 +129,21 @@ impl OwnerProcess {
         let Some(stored) = stored else { return continuity.is_some() };
         let (previous, id) = (&stored.record, stored.record.volume.id);
         // A running owner checks the floor itself, and `record_close` follows its end.
-        let floor = (self.saved_floors.as_ref().and_then(|floors| floors.find_floor(id)))
-            .filter(|_| !self.has_running_owner(volume))
-            .filter(|_| {
-                !matches!(previous.report.availability, Availability::MetadataOutdated { .. })
-            });
+        let may_publish = !self.has_running_owner(volume)
+            && !matches!(previous.report.availability, Availability::MetadataOutdated { .. });
+        let (gateway, floors) =
+            (&self.identity.name, self.saved_floors.as_ref().filter(|_| may_publish));
+        if floors.is_none() && previous.find_requested_gateway() == Some(gateway) {
+            return false;
+        }
+        let floor = floors.and_then(|floors| floors.find_floor(id));
         let release = build_release(previous, |owner| self.has_owner_ended(owner));
         let is_release = release.is_some();
         let mut record = release
             .unwrap_or_else(|| VolumeRecord { version: previous.version + 1, ..previous.clone() });
         let is_published = published.is_some() && published == floor.zip(continuity);
-        let has_new_floor =
-            !is_published && floor.is_some_and(|floor| record.add_saved_floor(floor));
+        let has_new_floor = (floors.is_some() && record.add_final_floor(gateway, floor))
+            || (!is_published && floor.is_some_and(|floor| record.add_saved_floor(floor)));
         if is_release || has_new_floor {
             let outcome = self.metadata.replace_record(stored.revision, previous, &record).await;
             if !matches!(outcome, SwapOutcome::Written { .. }) {
@@ -124,7 +151,7 @@ impl OwnerProcess {
             }
             tracing::info!(%volume, is_release, has_new_floor, "recorded the end of an owner");
         }
-        let Some((floors, floor)) = self.saved_floors.as_ref().zip(floor) else { return true };
+        let Some((floors, floor)) = floors.zip(floor) else { return true };
         let Some(continuity) = continuity else { return false };
         if record.is_floor_pending(floor) {
             let mut ended_owners = self.ended_owners.lock();

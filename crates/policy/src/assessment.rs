@@ -323,7 +323,25 @@ fn has_witness(view: &View, record: &VolumeRecord) -> bool {
     });
     record.is_sealed()
         || members.clone().filter(is_running).count() >= head.count_takeover_quorum()
-        || (have_all_answered && members.count() >= head.count_takeover_quorum())
+        || (have_all_answered
+            && members.count() >= head.count_takeover_quorum()
+            && find_absent_gateway(view, record).is_none())
+}
+
+/// Returns the stopped gateway whose saved floor a proof needs, since too many members have restarted.
+pub fn find_absent_gateway<'a>(view: &View, record: &'a VolumeRecord) -> Option<&'a Name> {
+    let gateway = record.find_awaited_gateway().filter(|&it| !view.gateways.contains_key(it))?;
+    let head = record.head.as_ref()?;
+    let may_be_running = |member: &&Member| {
+        let process = view.find_live_process(&member.node);
+        !record.is_member_removed(&member.node)
+            && process.is_none_or(|it| {
+                it.incarnation == member.incarnation
+                    && find_current_report(view, record, &member.node).is_none_or(|it| !it.is_mixed)
+            })
+    };
+    (head.members.iter().filter(may_be_running).count() < head.count_takeover_quorum())
+        .then_some(gateway)
 }
 
 #[cfg(test)]

@@ -15,9 +15,9 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{
-        Assessment, can_confirm_record, find_current_report, find_report, find_unanswered_report,
-        has_changed_disk, is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
-        iter_absent_nodes, may_await_node_checks,
+        Assessment, can_confirm_record, find_absent_gateway, find_current_report, find_report,
+        find_unanswered_report, has_changed_disk, is_discarded, is_metadata_outdated,
+        is_quarantined, is_scrub_pending, iter_absent_nodes, may_await_node_checks,
     },
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
@@ -69,6 +69,23 @@ fn explain_node_checks(view: &View, record: &VolumeRecord, status: &mut VolumeSt
         "Start {names}. Any node may hold later writes if etcd was restored from a copy. If you know \
          that etcd has only restarted, run `mirrorvol cluster rebuild --not-restored --yes`, once for \
          all volumes."
+    );
+    status.options.insert(0, option);
+}
+
+/// Omits the promotions if no node is awaited, since `gateway remove` risks fewer writes.
+fn explain_absent_gateway(gateway: &Name, status: &mut VolumeStatus) {
+    let reason = status.reason.take().unwrap_or_default();
+    status.reason = Some(format!(
+        "{reason}; its members have restarted, and only the gateway {gateway} knows its last write"
+    ));
+    if status.waiting_for.is_empty() {
+        status.options.retain(|option| !option.contains("force-promote"));
+    }
+    let option = format!(
+        "Start or reconnect the gateway {gateway}, with its state_dir. This loses no data. If its host \
+         stays down, `mirrorvol gateway remove {gateway}` shows the risk, and how to confirm \
+         it, once for all its volumes."
     );
     status.options.insert(0, option);
 }
@@ -137,6 +154,12 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         if status.state == VolumeState::Unavailable && may_await_node_checks(view, record) {
             explain_node_checks(view, record, &mut status);
         }
+    }
+    if assessment.state == VolumeState::Unavailable
+        && !is_metadata_outdated(view, record)
+        && let Some(gateway) = find_absent_gateway(view, record)
+    {
+        explain_absent_gateway(gateway, &mut status);
     }
     if record.is_importing {
         explain_import(&mut status);

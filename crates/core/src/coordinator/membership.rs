@@ -337,6 +337,7 @@ impl Membership {
             Generation::new(parent, start_sequence, record.epoch, members.collect(), reason, nonce)
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
                 .with_comparison_state(is_compared)
+                .with_gateway(volume.context.owner.get_gateway().cloned())
                 .with_import_state(volume.record.get_stored().is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {

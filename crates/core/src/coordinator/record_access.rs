@@ -584,8 +584,13 @@ impl RecordAccess {
                     record.reserved_gateway = None;
                 }
             }
-            Phase::Releasing { floor, report, .. } => {
+            Phase::Releasing { floor, report, reason } => {
                 (record.owner, record.floor, record.report) = (None, *floor, report.clone());
+                if let (CloseReason::Released, Some(gateway)) =
+                    (reason, context.owner.get_gateway())
+                {
+                    record.add_final_floor(gateway, None);
+                }
             }
             Phase::Owning | Phase::Draining { .. } | Phase::Closed => {}
         }

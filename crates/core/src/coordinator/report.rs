@@ -39,6 +39,9 @@ impl Reporter<'_> {
         let OwnedVolume { record: access, context, .. } = self.volume;
         let mut record = access.build_ownership_record(context);
         if !access.is_acquired() {
+            if let Some(gateway) = context.owner.get_gateway() {
+                record.add_final_floor(gateway, self.takeover.get_saved_floor());
+            }
             return record;
         }
         if access.is_serving() {

@@ -71,6 +71,10 @@ impl Takeover {
         self.saved_floor = position;
     }
 
+    pub fn get_saved_floor(&self) -> Option<Position> {
+        self.saved_floor
+    }
+
     /// Returns a saved floor that the head's history lacks. Only an operator gives it up.
     pub fn find_lost_floor(&self) -> Option<Position> {
         self.floor_verdicts.iter().find(|it| it.1 == FloorVerdict::Lost).map(|it| it.0)

@@ -10,6 +10,7 @@ mod cluster_file;
 mod drain;
 mod duration;
 mod format;
+mod gateway;
 mod image_file;
 mod image_format;
 mod interruption;
@@ -62,6 +63,9 @@ pub enum Command {
     /// List, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::NodeCommand),
+    /// Give up a stopped gateway that volumes wait for
+    #[command(subcommand)]
+    Gateway(gateway::GatewayCommand),
     /// Show the cluster's status, or rebuild its metadata
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -93,6 +97,7 @@ pub async fn run_command(options: GlobalOptions, command: Command) -> Result<()>
         Command::Snapshot(command) => snapshot::run_command(&context, command).await,
         Command::Replica(command) => replica::run_command(&context, command).await,
         Command::Node(command) => node::run_command(&context, command).await,
+        Command::Gateway(command) => gateway::run_command(&context, command).await,
         Command::Cluster(command) => cluster::run_command(&context, command).await,
     }
 }

@@ -17,6 +17,7 @@ use crate::metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detecti
 
 /// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);
+const GATEWAY_REMOVAL_ADVICE: &str = "`mirrorvol gateway remove gateway-0`";
 
 /// Crashes the cluster after a write that `nodes` then lose, and starts those nodes. Returns the
 /// content with that write.
@@ -104,24 +105,65 @@ fn restarted_gateway_refuses_the_rollback_of_every_disk() {
     }
 }
 
-#[test]
-fn floor_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback() {
-    let cluster = start_with_rollback_of_every_disk(false);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.start_processes(&["gateway-0"]);
-    cluster.wait_for_state(VOLUME, VolumeState::Unavailable);
-    cluster.forget_clients(VOLUME);
+fn assert_refused_by_other_gateway(cluster: &TestCluster) {
     wait_until("gateway-1 refuses the volume", || match cluster.try_attach("gateway-1", VOLUME) {
         Ok(_) => panic!("gateway-1 serves the rolled-back replicas"),
         Err(error) => error.to_string().contains("proven current").then_some(()).ok_or(error),
     });
+}
+
+fn continue_without_gateway(cluster: &TestCluster) {
+    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
+    assert!(cluster.run_command(&["gateway", "remove", "gateway-0"]).is_err());
+    assert_contains(&cluster.run(&["gateway", "remove", "gateway-0", "--yes"]), "from 1 volume");
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+}
+
+#[test]
+fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebuild() {
+    let cluster = start_with_rollback_of_every_disk(false);
+    assert_refused_by_other_gateway(&cluster);
+    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
+    assert!(cluster.run_command(&["gateway", "remove", "gateway-1", "--yes"]).is_err());
+
+    replace_etcd(&cluster, None);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    assert_refused_by_other_gateway(&cluster);
+    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
+}
+
+/// The rebuilt record has no seal, and no process remembers the release.
+#[test]
+fn gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_floor() {
+    let cluster = TestCluster::start_without_ejections();
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.kill(&["gateway", "controller", "node"]);
+    cluster.list_floor_files("gateway-0").iter().for_each(|path| _ = fs::remove_file(path));
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["gateway", "controller", "node"]);
+    wait_for_detection(&cluster, 3);
+    cluster.run(&REBUILD);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+}
+
+#[test]
+fn floor_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback() {
+    let cluster = start_with_rollback_of_every_disk(false);
+    continue_without_gateway(&cluster);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Unavailable);
+    cluster.forget_clients(VOLUME);
+    assert_refused_by_other_gateway(&cluster);
     assert_promotion_ends_refusal(&cluster);
 }
 
 #[test]
 fn saved_floor_outlasts_a_loss_of_etcd_and_a_rebuild() {
     let cluster = start_with_rollback_of_every_disk(false);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    continue_without_gateway(&cluster);
     cluster.start_processes(&["gateway-0"]);
     cluster.wait_for_state(VOLUME, VolumeState::Unavailable);
     // A rebuild can fence the former client, which is this process, and that refusal would come first.

@@ -74,6 +74,9 @@ pub(super) struct Host {
     owner: Option<ActiveOwner>,
     /// The acknowledged position at the last reply to a client. It survives a crash of the process.
     saved_floor: Option<Position>,
+    /// Otherwise it answers a floor request without `saved_floor`, as after a loss of its files. Other
+    /// owners' proofs then depend on the replicas' evidence alone.
+    is_floor_published: bool,
 }
 
 impl Host {
@@ -86,6 +89,7 @@ impl Host {
             call_count: 0,
             owner: None,
             saved_floor: None,
+            is_floor_published: false,
         }
     }
 }
@@ -114,6 +118,22 @@ impl<S: Store> Cluster<S> {
 
     pub fn take_saved_floor(&mut self, host: HostIndex) -> Option<Position> {
         self.hosts[host].saved_floor.take()
+    }
+
+    pub fn enable_floor_publication(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.is_floor_published = true);
+    }
+
+    /// Returns the gateway without an owner whose saved floor the record of `volume` requests, and
+    /// the floor of its answer.
+    pub fn find_floor_answer(&self, volume: VolumeIndex) -> Option<(HostIndex, Option<Position>)> {
+        let gateway = self.get_record(volume).find_requested_gateway()?;
+        let index = (0..self.hosts.len()).find(|&host| get_host_name(host) == *gateway)?;
+        let host = &self.hosts[index];
+        let can_write =
+            !self.is_marked_outdated && !self.is_metadata_full && !self.is_deleted(volume);
+        (host.owner.is_none() && can_write)
+            .then_some((index, host.saved_floor.filter(|_| host.is_floor_published)))
     }
 
     pub fn is_releasing(&self, host: HostIndex) -> bool {
@@ -339,14 +359,20 @@ impl<S: Store> Cluster<S> {
         Ok(())
     }
 
-    /// Returns what the other running owners of its volume have acknowledged, until `host` has a proof.
+    /// Returns what the other running owners of its volume have acknowledged, and the saved floors that
+    /// are published on request, until `host` has a proof.
     fn list_live_positions(&self, host: HostIndex) -> Vec<Position> {
         if self.hosts[host].owner.as_ref().is_none_or(|owner| owner.knowledge.has_proof()) {
             return Vec::new();
         }
         (0..self.hosts.len())
             .filter(|&other| other != host && self.hosts[other].volume == self.hosts[host].volume)
-            .filter_map(|other| self.get_coordinator(other)?.get_acked_position())
+            .filter_map(|other| {
+                let Host { saved_floor, is_floor_published, .. } = self.hosts[other];
+                let position =
+                    self.get_coordinator(other).and_then(Coordinator::get_acked_position);
+                position.or(saved_floor.filter(|_| is_floor_published))
+            })
             .collect()
     }
 

@@ -19,7 +19,7 @@ use super::{Bounds, Start, memory_store::MemoryStore};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Connection, Message, Process, create_record},
     content::Layout,
-    naming::{HostIndex, NodeIndex},
+    naming::{HostIndex, NodeIndex, get_host_name},
     oracle::{DataLoss, Operation, OperationKind},
     simulation::switch_quorum,
     trace::{Trace, describe_record},
@@ -413,7 +413,13 @@ impl State {
                 self.cluster.start_owner(0, None)?;
                 continue;
             }
-            self.cluster.update_record(0, |record| record.discards = record.quarantined.clone())?;
+            let floor_answer = self.cluster.find_floor_answer(0);
+            self.cluster.update_record(0, |record| {
+                record.discards = record.quarantined.clone();
+                if let Some((host, floor)) = floor_answer {
+                    record.add_final_floor(&get_host_name(host), floor);
+                }
+            })?;
             self.deliver_message(Channel::Watch(0), trace)?;
             self.advance_time(0)?;
         }

@@ -67,6 +67,22 @@ impl Simulation {
         }
     }
 
+    /// Has the gateways answer the floor requests. An answer without a floor is the least safe one,
+    /// so no fault delays it.
+    pub(super) fn answer_floor_requests(&mut self) -> CheckResult {
+        for volume in 0..self.cluster.get_volume_count() {
+            if let Some((host, floor)) = self.cluster.find_floor_answer(volume)
+                && let process = Process::Host(host)
+                && (floor.is_none() || (self.reaches_metadata(process) && !self.is_paused(process)))
+            {
+                self.update_record(volume, "answer floor request", |record| {
+                    record.add_final_floor(&get_host_name(host), floor);
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Has each gateway without an owner add its saved floor to the record.
     pub fn publish_saved_floors(&mut self, volume: VolumeIndex) -> CheckResult {
         for host in self.cluster.list_hosts(volume, OwnerKind::Gateway) {

@@ -171,6 +171,7 @@ impl Simulation {
 
     /// Runs the next step or timer. If none is due by `limit`, advances to it and returns `false`.
     pub fn run_step(&mut self, limit: Duration) -> CheckResult<bool> {
+        self.answer_floor_requests()?;
         self.verify_changed_blocks();
         self.collect_outputs();
         let step_time = self.steps.first_key_value().map_or(Duration::MAX, |(key, _)| key.0);

@@ -32,6 +32,11 @@ fn find_failed_check(script: &mut Script) -> Option<Check> {
     }
 }
 
+/// Has the effect of `gateway remove`, which the oracle does not count as giving up any write.
+fn remove_gateway(script: &mut Script) {
+    script.update_record(|record| record.final_floor_generation = Some(record.get_head_id()));
+}
+
 /// A is promoted and wiped, and a rebuild selects the other history. Returns a stamp of `BLOCKS[0]`.
 fn rebuild_without_promoted_member() -> (Script, Stamp) {
     let mut script = Script::start(1);
@@ -97,6 +102,7 @@ fn start_without_removed_node(is_removed_before_write: bool) -> (Script, Stamp) 
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.cluster.finish_rebuild();
     script.remove_node(A);
+    remove_gateway(&mut script);
     script.start_nodes(&[A]);
     script.attach_writer();
     (script, stamp)
@@ -431,6 +437,7 @@ fn rollback_is_not_excused_while_the_owner_that_acknowledged_the_write_runs() {
             false => Fault::SetPaused(Process::Host(script.host), true),
         });
         [A, B, C].into_iter().for_each(|node| script.restart_from_backup(node));
+        remove_gateway(&mut script);
         script.attach_writer();
         assert_eq!(find_failed_check(&mut script), expected, "has_crashed={has_crashed}");
     }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use mirrorvol_core::{
-    counter::Sequence, message::OwnerRequest, record::ReplicaState, store::Store,
+    counter::Sequence, lineage::WriteQuorum, message::OwnerRequest, record::ReplicaState,
+    store::Store,
 };
 use mirrorvol_sim::{
     cluster::Process,
     cluster::{Channel, Message},
     content::Stamp,
-    naming::{HostIndex, NodeIndex, get_node_name},
+    naming::{HostIndex, NodeIndex, get_host_name, get_node_name},
     simulation::Fault,
 };
 use mirrorvol_storage::FileId;
@@ -588,9 +589,93 @@ fn published_floor_that_the_history_includes_is_removed_and_stops_no_owner() {
 
 /// The client moves to another gateway while the former one is down. See `journal/rollback-of-every-copy.md`.
 #[test]
-#[should_panic(expected = "a read returned the data from before an acknowledged write")]
 fn rollback_of_every_disk_that_stored_a_write_is_detected() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    let gateway = attach_beside_absent_gateway(&mut script);
+    let stamp = script.read_block(BLOCKS[0]);
+    assert_ne!(
+        stamp,
+        Some(Stamp::ZERO),
+        "a read returned the data from before an acknowledged write"
+    );
+    script.reconnect_host(gateway, &[Process::Metadata]);
+    script.assert_awaited(&[]);
+    assert_eq!(script.get_record().find_awaited_gateway(), None);
+}
+
+/// Returns the former gateway, which cannot reach the metadata store.
+fn attach_beside_absent_gateway(script: &mut Script) -> HostIndex {
+    let gateway = script.host;
+    script.simulation.cluster.enable_floor_publication();
+    script.cut_off_host(gateway, &[Process::Metadata]);
+    script.attach_writer();
+    gateway
+}
+
+#[test]
+fn rollback_of_every_disk_is_refused_while_the_isolated_owner_runs() {
+    let mut script = Script::start(1);
+    [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.write_block(BLOCKS[0]);
+    script.cut_off_host(script.host, &[A, B, C].map(Process::Node));
+    [A, B, C].into_iter().for_each(|node| script.restart_from_backup(node));
+    attach_beside_absent_gateway(&mut script);
+    script.assert_awaited(&[]);
+}
+
+#[test]
+fn restarted_members_are_served_once_the_gateway_answers_or_is_removed() {
+    for is_removed in [false, true] {
+        let (mut script, stamp) = start_with_rollback(&[], Duration::ZERO);
+        script.start_nodes(&[A, B, C]);
+        let gateway = attach_beside_absent_gateway(&mut script);
+        script.assert_awaited(&[]);
+        match is_removed {
+            true => script
+                .update_record(|it| assert!(it.add_final_floor(&get_host_name(gateway), None))),
+            false => script.reconnect_host(gateway, &[Process::Metadata]),
+        }
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+    }
+}
+
+#[test]
+fn failure_of_the_rack_with_the_gateway_and_one_member_needs_no_saved_floor() {
+    for quorum in [WriteQuorum::All, WriteQuorum::Majority] {
+        let mut script = Script::start(1);
+        script.update_record(|record| record.write_quorum = quorum);
+        script
+            .wait_until("the quorum", |it| it.get_record().head.as_ref().unwrap().quorum == quorum);
+        let stamp = script.write_block(BLOCKS[0]);
+        script.crash_writer();
+        script.cut_power(&[A]);
+        attach_beside_absent_gateway(&mut script);
+        script.wait_until_in_sync(&[B, C]);
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "quorum={quorum}");
+    }
+}
+
+#[test]
+fn release_without_a_seal_ends_the_wait_for_its_gateway() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.hold_writes([A, B, C].map(|node| (node, Sequence::ZERO)));
+    script.submit_write(BLOCKS[1]);
+    script.release_writer();
+    assert!(!script.get_record().is_sealed());
+    script.cut_power(&[A, B, C]);
+    script.abandon_writer();
+    script.start_nodes(&[A, B, C]);
+    attach_beside_absent_gateway(&mut script);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+/// Known issue: the gateway's host loses power too. See `journal/rollback-of-every-copy.md`.
+#[test]
+#[should_panic(expected = "a read returned the data from before an acknowledged write")]
+fn rollback_of_every_disk_is_detected_without_the_saved_floor() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    script.simulation.cluster.take_saved_floor(script.host);
     script.attach_writer();
     let stamp = script.read_block(BLOCKS[0]);
     assert_ne!(

@@ -191,6 +191,8 @@ define_stored_struct!(StoredGeneration for Generation {
     is_importing: bool,
     #[serde(default)]
     is_compared: bool,
+    #[serde(default)]
+    gateway: Option<Name>,
 });
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
