@@ -4,5 +4,5 @@
 - **Symptom.** A takeover stayed in `Starting` while one member was partitioned.
 - **Cause.** The other member answered late with another owner's prepared entry, so it could not follow until the record was read again. The owner proposed only the partitioned member meanwhile, and nothing aborted that change.
 - **Fix.** No change is proposed while a member that holds the head awaits verification. The takeover already had that rule.
-- **Test.** `generation_does_not_omit_a_member_that_awaits_verification` fails without the fix. It runs the seed, so a protocol change can make it miss the case.
+- **Test.** The scenario `generation_does_not_omit_a_member_that_awaits_verification`.
 - **Cost.** Such a change waits for one read of etcd.

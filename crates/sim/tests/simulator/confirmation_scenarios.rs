@@ -99,6 +99,32 @@ fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit(
     assert_eq!(script.get_summary(A).prepared, script.get_record().head);
 }
 
+/// A answers late with another owner's prepared entry, while the change to B alone gets no answer.
+#[test]
+fn generation_does_not_omit_a_member_that_awaits_verification() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.release_writer();
+    script.hold_messages(|_, message| {
+        matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+    });
+    script.attach_writer();
+    script.run_for(SECOND / 10);
+    assert!(script.get_summary(A).prepared.is_some());
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.abandon_writer();
+
+    script.cut_power(&[C]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[B]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.cut_off_host(script.host + 1, &[Process::Node(A)]);
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.reconnect_host(script.host, &[Process::Node(A)]);
+    let id = script.submit_write(BLOCKS[0]);
+    assert!(script.wait_for_acknowledgement(id), "the takeover waits for the silent member alone");
+}
+
 /// Only naming A as lost gives up the record's head, and that alone would give up A's promotion too.
 #[test]
 fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {

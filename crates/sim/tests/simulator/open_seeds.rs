@@ -21,11 +21,6 @@ fn generation_starts_with_every_acknowledged_write_after_disk_faults() {
 }
 
 #[test]
-fn generation_does_not_omit_a_member_that_awaits_verification() {
-    check_seed(94_401_344, Focus::General, false);
-}
-
-#[test]
 #[should_panic(expected = "starts with Stamp(8) in sector 0 of block 409")]
 fn generation_starts_with_every_acknowledged_write_after_a_restore() {
     check_seed(94_536_083, Focus::Restores, true);
