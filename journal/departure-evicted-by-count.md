@@ -7,11 +7,9 @@
 **Cause.** A bitmap kept four departures. Each disk has had its own since 18fad92, so two nodes that were wiped and left again evicted that of an absent replica.
 The source had been resynced, so its base knew only regions.
 
-**Fix.** The count bounded memory, at 8 MiB for each set. The bound is now those 32 MiB, with at least four departures.
-Evicting former disks first was rejected: one that is mounted late needs its departure too.
+**Fix.** No departure is evicted. A bitmap has at most one for each disk that has left since its base last advanced.
+A bound of 32 MiB came first, and still lost the copy once five departures held millions of scattered blocks. Evicting former disks first was rejected: one that is mounted late needs its departure too.
 
-**Test.** `departures_of_many_later_disks_do_not_evict_an_earlier_one`, and `oldest_departures_are_dropped_only_beyond_their_total_size` for the bound.
+**Test.** `departures_of_many_later_disks_do_not_evict_an_earlier_one`, and `changes_stay_exact_when_departures_exceed_their_total_size`.
 
-**Cost.** Small departures stay until the base advances. Five that each hold millions of scattered blocks still evict the oldest.
-
-**Open.** `changes_stay_exact_when_departures_exceed_their_total_size` is the expected failure for that eviction.
+**Cost.** Each such disk takes up to about 10 MiB of memory and of each checkpoint, on the volume's other nodes.

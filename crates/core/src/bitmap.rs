@@ -26,23 +26,16 @@ pub type BlockSet = IndexSet;
 
 /// A larger set of changed blocks is dropped. Every block of 250 GB fits.
 const MAX_CHANGED_BLOCK_BYTES: usize = 8 << 20;
-/// This many departures are kept, whatever their size.
-const MIN_DEPARTURE_COUNT: usize = 4;
-/// Beyond this total size the oldest departure is dropped, and the base serves its replica.
-const MAX_DEPARTURE_BYTES: usize = MIN_DEPARTURE_COUNT * MAX_CHANGED_BLOCK_BYTES;
 
 fn list_regions(extent: Extent) -> Range<u64> {
     extent.first_block / REGION_BLOCKS..extent.get_end().div_ceil(REGION_BLOCKS)
 }
 
-/// Replaces any earlier departure of the same replica.
+/// Replaces any earlier departure of the same disk, so there is at most one for each. No other is
+/// dropped, since only its departure may prove that a disk holds the last copy of a block.
 fn push_departure(departures: &mut Vec<Departure>, departure: Departure) {
     departures.retain(|it| (&it.node, it.disk_id) != (&departure.node, departure.disk_id));
     departures.push(departure);
-    let mut total_bytes: usize = departures.iter().map(Departure::get_encoded_bytes).sum();
-    while total_bytes > MAX_DEPARTURE_BYTES && departures.len() > MIN_DEPARTURE_COUNT {
-        total_bytes -= departures.remove(0).get_encoded_bytes();
-    }
 }
 
 /// The exact blocks behind a set of regions, or `None` if they are unknown.

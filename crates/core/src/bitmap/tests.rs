@@ -86,7 +86,7 @@ fn largest_bitmap_reply_fits_a_frame() {
     let mut bitmap = IntentBitmap::default();
     let mut regions = (0..MAX_BLOCK_COUNT / REGION_BLOCKS).step_by(2);
     let mut reply_bytes = Vec::new();
-    for index in 0..=MIN_DEPARTURE_COUNT as u64 {
+    for index in 0..=4 {
         // Each set stays below `MAX_CHANGED_BLOCK_BYTES`, and their union exceeds it.
         for region in regions.by_ref().take(1 << 21) {
             bitmap.mark_extent(Extent::from_block(region * REGION_BLOCKS));
@@ -102,27 +102,15 @@ fn largest_bitmap_reply_fits_a_frame() {
     assert!((MAX_CHANGED_BLOCK_BYTES..MAX_FRAME_BYTES).contains(&max_bytes), "{max_bytes} bytes");
 }
 
-#[test]
-fn oldest_departures_are_dropped_only_beyond_their_total_size() {
-    let mut bitmap = build_bitmap(20);
-    assert_eq!(bitmap.departures.len(), 20);
-    // Every second block: 3 MiB in each departure, of which ten fit.
-    bitmap.newer_blocks.0 = Some(BlockSet::from_bits(&vec![0x55; 3 << 20]));
-    bitmap.add_departure(Some(&build_member(21)), Vec::new(), Sequence(300));
-    let nodes = Vec::from_iter(bitmap.departures.into_iter().filter_map(|it| it.node));
-    assert_eq!(nodes, Vec::from_iter((11..=21).map(parse_node)));
-}
-
 /// A resync invalidates each listed block on its target, which may hold the last readable copy.
 #[test]
-#[should_panic(expected = "the changes since sequence 10 include unchanged block 1")]
 fn changes_stay_exact_when_departures_exceed_their_total_size() {
     let is_block_listed = |bitmap: &IntentBitmap, block| {
         let blocks = bitmap.list_changes_since(Sequence(10)).blocks.unwrap();
         blocks.iterate_from(block).next() == Some(block)
     };
     let mut bitmap = build_bitmap(20);
-    // Every second block, from block 0: 3 MiB in each departure, of which ten fit.
+    // Every second block, from block 0: 3 MiB in each departure.
     bitmap.newer_blocks.0 = Some(BlockSet::from_bits(&vec![0x55; 3 << 20]));
     assert!(!is_block_listed(&bitmap, 1));
     bitmap.add_departure(Some(&build_member(21)), Vec::new(), Sequence(300));
