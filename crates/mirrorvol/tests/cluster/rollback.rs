@@ -13,7 +13,7 @@ use crate::harness::{
     },
     wait_until,
 };
-use crate::metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection};
+use crate::metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes};
 
 /// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);
@@ -127,8 +127,8 @@ fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebui
     assert!(cluster.run_command(&["gateway", "remove", "gateway-1", "--yes"]).is_err());
 
     replace_etcd(&cluster, None);
-    wait_for_detection(&cluster, 3);
-    cluster.run(&REBUILD);
+    wait_for_nodes(&cluster, 3);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
     assert_refused_by_other_gateway(&cluster);
     cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
     cluster.start_processes(&["gateway-0"]);
