@@ -13,7 +13,9 @@ use crate::harness::{
     },
     wait_until,
 };
-use crate::metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes};
+use crate::metadata_loss::{
+    REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes,
+};
 
 /// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);

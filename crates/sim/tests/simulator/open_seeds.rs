@@ -27,12 +27,6 @@ fn generation_starts_with_every_acknowledged_write_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "starts with Stamp(80) in sector 0 of block 253")]
-fn generation_starts_with_every_acknowledged_write_if_min_write_replicas_is_one() {
-    check_seed(94_536_094, Focus::Restores, true);
-}
-
-#[test]
 #[should_panic(expected = "NoConvergence: the volume is unavailable")]
 fn volume_with_an_unproven_member_recovers_after_disk_faults() {
     check_seed(94_512_606, Focus::DiskFaults, false);
