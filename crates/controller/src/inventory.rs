@@ -4,19 +4,15 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
-    counter::Epoch,
     discarded_writes::SavedFile,
     id::{Name, VolumeId},
-    message::{AdminReply, ReplicaDetails},
-    record::VolumeRecord,
+    message::AdminReply,
 };
-use mirrorvol_metadata::{Entry, get_unix_time_ms};
+use mirrorvol_metadata::get_unix_time_ms;
 use mirrorvol_policy::{
     collection::{Collection, Decision, start_collection},
     lineage::Answer,
-    rebuild_plan::compute_min_epoch,
 };
-use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
@@ -25,6 +21,7 @@ use crate::{
     reconciler::{MAX_CONCURRENT_WRITES, apply_update},
     replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, query_replicas},
     saved_files::report_saved_file,
+    tombstone::Tombstone,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,45 +31,6 @@ const MAX_INTERVAL: Duration = Duration::from_mins(30);
 /// For this long, a deleted volume's replica is recognized on a disk restored from a copy.
 const TOMBSTONE_RETENTION: Duration = Duration::from_hours(7 * 24);
 const PRUNE_INTERVAL: Duration = Duration::from_hours(1);
-
-/// Written in the transaction that deletes a volume's record.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tombstone {
-    /// The volume's id, in hexadecimal.
-    pub key: Name,
-    pub deleted_at_ms: u64,
-    /// The deleted record's. Earlier formats have 0.
-    #[serde(default)]
-    pub epoch: Epoch,
-}
-
-impl Tombstone {
-    pub fn new(record: &VolumeRecord) -> Self {
-        Self {
-            key: Self::format_key(record.volume.id),
-            deleted_at_ms: get_unix_time_ms(),
-            epoch: record.epoch,
-        }
-    }
-
-    /// Returns false if a rebuild revived the volume while etcd lacked this tombstone. Only that gives
-    /// an owner an epoch above both the record's and that of a rebuild at the time of the deletion.
-    pub fn covers_replica(&self, details: &ReplicaDetails) -> bool {
-        details.fence.epoch <= self.epoch.max(compute_min_epoch(self.deleted_at_ms))
-    }
-
-    pub fn format_key(id: VolumeId) -> Name {
-        id.to_string().parse().expect("hexadecimal digits are a valid name")
-    }
-}
-
-impl Entry for Tombstone {
-    const TABLE: &str = "tombstones";
-
-    fn get_name(&self) -> &Name {
-        &self.key
-    }
-}
 
 #[derive(Default)]
 struct Schedule {
@@ -197,7 +155,12 @@ async fn take_inventory(
         let stored = context.metadata.read_record(name).await?;
         let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
         let record = stored.map(|stored| stored.record);
-        let is_deleted = tombstone.is_some_and(|stored| stored.value.covers_replica(&details));
+        let is_deleted = match tombstone {
+            Some(stored) => {
+                stored.value.covers_replica(&details, Some(context.metadata.check_cluster().await?))
+            }
+            None => false,
+        };
         let collection = start_collection(*details, record, is_deleted);
         // One replica that cannot be deleted now must not hold up the node's others.
         if let Err(failure) =
@@ -280,65 +243,4 @@ async fn prune_tombstones(
     });
     let results: Vec<_> = deletions.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
     Ok(results.into_iter().try_for_each(|result| result.map(drop))?)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{collections::BTreeSet, slice};
-
-    use mirrorvol_core::{
-        block::ChecksumKey,
-        continuity::Term,
-        counter::Sequence,
-        id::{DiskId, Incarnation, InstanceId, OwnerId},
-        lineage::{ChangeReason, Generation, Member},
-        rebuild::{RebuildInput, rebuild_record},
-        replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
-    };
-
-    use super::*;
-
-    /// Returns a replica of epoch 1 after a rebuild at `rebuild_ms` and the next owner's fence.
-    fn build_revived_replica(rebuild_ms: u64) -> ReplicaDetails {
-        let member = Member {
-            node: "node-0".parse().unwrap(),
-            disk_id: DiskId(1),
-            incarnation: Incarnation(1),
-            instance: InstanceId::default(),
-        };
-        let (members, reason) = (vec![member.clone()], ChangeReason::Created);
-        let head = Generation::new(None, Sequence::ZERO, Epoch(1), members, reason, 0);
-        let mut details = ReplicaDetails {
-            member,
-            volume: VolumeDescriptor::new(VolumeId(1), 1 << 20, ChecksumKey(0)),
-            label: VolumeLabel { name: "volume-0".parse().unwrap(), min_write_replicas: 1 },
-            fence: Fence { epoch: Epoch(1), owner_id: OwnerId(1) },
-            summary: ReplicaSummary::default(),
-        };
-        details.summary.lineage.append_generation(head);
-        let rebuilt = rebuild_record(&RebuildInput {
-            record: None,
-            replicas: slice::from_ref(&details),
-            answered_nodes: &BTreeSet::from([details.member.node.clone()]),
-            absent_nodes: &BTreeSet::new(),
-            lost_nodes: &BTreeSet::new(),
-            kept_generations: &[],
-            term: Term::default(),
-            min_epoch: compute_min_epoch(rebuild_ms),
-        });
-        details.fence = Fence { epoch: Epoch(rebuilt.unwrap().epoch.0 + 1), owner_id: OwnerId(2) };
-        details
-    }
-
-    #[test]
-    #[should_panic(expected = "the tombstone covers a revived replica")]
-    fn tombstone_does_not_cover_a_replica_revived_with_clock_skew() {
-        let (key, deleted_at_ms) = (Tombstone::format_key(VolumeId(1)), 1_800_000_000_000);
-        let tombstone = Tombstone { key, deleted_at_ms, epoch: Epoch(1) };
-        assert!(!tombstone.covers_replica(&build_revived_replica(deleted_at_ms + 60_000)));
-        assert!(
-            !tombstone.covers_replica(&build_revived_replica(deleted_at_ms - 60_000)),
-            "the tombstone covers a revived replica if rebuild_ms < deleted_at_ms"
-        );
-    }
 }

@@ -18,6 +18,7 @@ mod ownership;
 mod reconciler;
 mod replicas;
 mod saved_files;
+mod tombstone;
 mod watcher;
 mod web;
 

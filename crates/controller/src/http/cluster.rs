@@ -30,10 +30,10 @@ use crate::{
     awaited_gateways::update_awaited_gateways,
     context::Context,
     failure::Failure,
-    inventory::Tombstone,
     reconciler::MAX_CONCURRENT_WRITES,
     replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica},
     saved_files::restore_reports,
+    tombstone::Tombstone,
 };
 
 const MAX_REBUILD_ATTEMPTS: usize = 5;
@@ -112,8 +112,7 @@ async fn attempt_rebuild(
     rebuilt: &mut Vec<RebuildOutcome>,
 ) -> Result<Option<RebuildReport>, Failure> {
     let change_count = context.metadata.get_change_count();
-    let mut survey = survey_fleet(context, request.lost_nodes.clone()).await?;
-    survey.is_outdated |= request.is_restored;
+    let mut survey = survey_fleet(context, request).await?;
     survey.kept_generations.extend(kept_generations);
     if survey.answered_nodes.is_empty() {
         let message = "no node answered; start the nodes, and rebuild again";
@@ -173,10 +172,11 @@ async fn attempt_rebuild(
 }
 
 /// Reads the records first: if one changes during the queries, the write that replaces it fails.
-async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetSurvey, Failure> {
+async fn survey_fleet(context: &Context, request: &RebuildCluster) -> Result<FleetSurvey, Failure> {
     context.refresh_view().await?;
-    let is_outdated = context.watcher.read_state().view.outdated_reason.is_some();
-    let term = context.watcher.read_state().view.continuity.terms.last;
+    let is_outdated =
+        request.is_restored || context.watcher.read_state().view.outdated_reason.is_some();
+    let continuity = context.watcher.read_state().view.continuity;
     let records = context.metadata.list_entries::<VolumeRecord>().await?;
     let tombstones = context.metadata.list_entries::<Tombstone>().await?;
     let nodes = context.metadata.list_entries::<NodeRecord>().await?;
@@ -188,10 +188,10 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
         answered_nodes: BTreeSet::new(),
         answered_disks: BTreeMap::new(),
         absent_nodes: BTreeSet::new(),
-        lost_nodes: lost_nodes.into_iter().collect(),
+        lost_nodes: request.lost_nodes.iter().cloned().collect(),
         kept_generations: Vec::new(),
         min_epoch: compute_min_epoch(rebuild_ms),
-        term,
+        term: continuity.terms.last,
     };
     let tombstones =
         BTreeMap::from_iter(tombstones.into_iter().map(|it| (it.value.key.clone(), it.value)));
@@ -216,7 +216,9 @@ async fn survey_fleet(context: &Context, lost_nodes: Vec<Name>) -> Result<FleetS
             let id = details.volume.id;
             let tombstone = tombstones.get(&Tombstone::format_key(id));
             if recorded_ids.contains(&id)
-                || !tombstone.is_some_and(|it| it.covers_replica(&details))
+                || !tombstone.is_some_and(|it| {
+                    it.covers_replica(&details, (!is_outdated).then_some(continuity))
+                })
             {
                 survey.replicas.entry(id).or_default().push(details);
             }

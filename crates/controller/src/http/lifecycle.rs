@@ -36,9 +36,9 @@ use crate::{
     allocation::lock_allocations,
     context::Context,
     failure::Failure,
-    inventory::Tombstone,
     ownership::{OwnerLiveness, Ownership, read_owner_liveness},
     replicas::query_replica,
+    tombstone::build_tombstone,
 };
 
 const SECTOR_BYTES: u64 = 512;
@@ -247,7 +247,7 @@ async fn remove_record(
     stored: &StoredRecord,
     is_obsolete: bool,
 ) -> Result<bool, Failure> {
-    let (name, tombstone) = (&stored.record.name, Tombstone::new(&stored.record));
+    let (name, tombstone) = (&stored.record.name, build_tombstone(context, &stored.record).await?);
     let outcome = context.metadata.delete_record(stored, &tombstone, is_obsolete).await?;
     match outcome {
         WriteOutcome::Written { .. } => {}

@@ -449,25 +449,38 @@ fn second_loss_of_etcd_keeps_the_names_from_the_first_rebuild() {
     assert_eq!(list_names(), expected, "the second rebuild renamed a volume");
 }
 
-#[test]
-fn restored_tombstone_does_not_delete_a_volume_that_a_rebuild_has_revived() {
+/// Deletes the volume while its nodes are down, revives and writes it, and restores the tombstone.
+/// The revival starts from a backup of the record if `is_record_restored`, or else from an empty etcd.
+fn assert_revived_volume_survives_tombstone(is_record_restored: bool) {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.fill_regions(&[(0, 1)]);
     cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    let record_backup = is_record_restored.then(|| cluster.snapshot_data_dir("etcd-0"));
     cluster.stop(&["node"]);
     cluster.run(&["volume", "delete", VOLUME, "--yes", "--force"]);
     let backup = cluster.snapshot_data_dir("etcd-0");
     cluster.stop(&["controller"]);
-    replace_etcd(&cluster, None);
+    replace_etcd(&cluster, record_backup.as_deref());
     cluster.start_processes(&["controller", "node"]);
     wait_for_nodes(&cluster, 3);
-    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    let command: &[&str] = if is_record_restored { &REBUILD_RESTORED } else { &REBUILD };
+    wait_until("the rebuild succeeds", || cluster.run_command(command));
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.fill_regions(&[(0, 2)]);
 
     rebuild_metadata(&cluster, Some(&backup));
     assert!(cluster.run(&["volume", "list", "--json"]).contains(VOLUME), "the volume is deleted");
     assert_eq!(cluster.export_replica(NODE_A)[0], 2);
+}
+
+#[test]
+fn restored_tombstone_does_not_delete_a_volume_that_a_rebuild_has_revived() {
+    assert_revived_volume_survives_tombstone(false);
+}
+
+#[test]
+fn restored_tombstone_does_not_delete_a_volume_that_an_older_backup_has_revived() {
+    assert_revived_volume_survives_tombstone(true);
 }
 
 /// A running owner does not follow a refused record.

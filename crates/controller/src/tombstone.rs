@@ -1,0 +1,194 @@
+//! The evidence that a volume was deleted, and the replicas to which it applies.
+//!
+//! A volume can be revived and written while etcd lacks its tombstone, and a restore can bring that
+//! tombstone back. Neither clocks nor epochs order the two. So after a gap or a rebuild, a tombstone
+//! applies only to the generations that it names. Each later owner writes in a generation of its own.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_core::{
+    continuity::{Continuity, Term},
+    counter::Epoch,
+    id::{Name, VolumeId},
+    lineage::GenerationId,
+    message::ReplicaDetails,
+    record::VolumeRecord,
+};
+use mirrorvol_metadata::{Entry, get_unix_time_ms};
+use mirrorvol_policy::{assessment::is_marked_outdated, lineage::Answer};
+use serde::{Deserialize, Serialize};
+
+use crate::{context::Context, failure::Failure, replicas::query_replicas};
+
+/// Written in the transaction that deletes a volume's record. Formats 1 to 3 have the first two fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The volume's id, in hexadecimal.
+    pub key: Name,
+    /// Determines only the retention.
+    pub deleted_at_ms: u64,
+    /// etcd's term before the deletion.
+    #[serde(default)]
+    term: Term,
+    /// The highest epoch that was known at the deletion.
+    #[serde(default)]
+    epoch: Epoch,
+    /// The generations in which a replica was known to end at the deletion.
+    #[serde(default)]
+    generations: BTreeSet<GenerationId>,
+}
+
+/// Queries the replicas if `record` is marked as outdated, since it may lack their generations.
+pub async fn build_tombstone(
+    context: &Context,
+    record: &VolumeRecord,
+) -> Result<Tombstone, Failure> {
+    let continuity = match context.metadata.get_continuity() {
+        Some(continuity) => continuity,
+        None => context.metadata.check_cluster().await?,
+    };
+    let mut tombstone = Tombstone::new(record, continuity.terms.last);
+    if is_marked_outdated(record) {
+        let nodes = record.assignments.iter().map(|entry| entry.node.clone()).collect();
+        let answers = query_replicas(context, nodes, record.volume.id).await;
+        for details in answers.values().filter_map(Answer::get_details) {
+            tombstone.epoch = tombstone.epoch.max(details.fence.epoch);
+            tombstone.generations.extend(iterate_last_generations(details));
+        }
+    }
+    Ok(tombstone)
+}
+
+/// Yields each generation to which the replica's last writes may belong.
+fn iterate_last_generations(details: &ReplicaDetails) -> impl Iterator<Item = GenerationId> {
+    let summary = &details.summary;
+    let entries = summary.lineage.get_last().into_iter().chain(&summary.prepared);
+    entries.map(|entry| entry.id).chain(summary.stream_generation)
+}
+
+impl Tombstone {
+    fn new(record: &VolumeRecord, term: Term) -> Self {
+        let positions =
+            record.forks.values().chain(record.quarantined.iter().map(|it| &it.position));
+        let head_ids = record.head.iter().flat_map(|head| [head.id, head.parent_id]);
+        Self {
+            key: Self::format_key(record.volume.id),
+            deleted_at_ms: get_unix_time_ms(),
+            term,
+            epoch: record.epoch,
+            generations: positions.map(|position| position.generation).chain(head_ids).collect(),
+        }
+    }
+
+    /// `continuity` was read after this tombstone. It is `None` if the metadata is outdated.
+    pub fn covers_replica(&self, details: &ReplicaDetails, continuity: Option<Continuity>) -> bool {
+        let is_continuous = continuity.is_some_and(|Continuity { terms, .. }| {
+            terms.first <= self.term && terms.last.rebuilt_at_ms == self.term.rebuilt_at_ms
+        });
+        is_continuous
+            || (details.fence.epoch <= self.epoch
+                && iterate_last_generations(details).all(|id| self.generations.contains(&id)))
+    }
+
+    pub fn format_key(id: VolumeId) -> Name {
+        id.to_string().parse().expect("hexadecimal digits are a valid name")
+    }
+}
+
+impl Entry for Tombstone {
+    const TABLE: &str = "tombstones";
+
+    fn get_name(&self) -> &Name {
+        &self.key
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::slice;
+
+    use mirrorvol_core::{
+        block::ChecksumKey,
+        continuity::TermRange,
+        counter::Sequence,
+        id::{DiskId, Incarnation, InstanceId, OwnerId},
+        lineage::{ChangeReason, Generation, Member},
+        rebuild::{RebuildInput, rebuild_record},
+        replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
+    };
+    use mirrorvol_policy::rebuild_plan::compute_min_epoch;
+
+    use super::*;
+
+    const DELETION_TERM: Term = Term { rebuilt_at_ms: 0, raft_term: 2 };
+
+    /// Returns a replica of epoch 1, and the tombstone of its volume.
+    fn build_deleted_replica() -> (ReplicaDetails, Tombstone) {
+        let member = Member {
+            node: "node-0".parse().unwrap(),
+            disk_id: DiskId(1),
+            incarnation: Incarnation(1),
+            instance: InstanceId::default(),
+        };
+        let (members, reason) = (vec![member.clone()], ChangeReason::Created);
+        let head = Generation::new(None, Sequence::ZERO, Epoch(1), members, reason, 0);
+        let mut details = ReplicaDetails {
+            member,
+            volume: VolumeDescriptor::new(VolumeId(1), 1 << 20, ChecksumKey(0)),
+            label: VolumeLabel { name: "volume-0".parse().unwrap(), min_write_replicas: 1 },
+            fence: Fence { epoch: Epoch(1), owner_id: OwnerId(1) },
+            summary: ReplicaSummary::default(),
+        };
+        details.summary.lineage.append_generation(head.clone());
+        let record = VolumeRecord::new(details.label.name.clone(), details.volume, 1, []);
+        let record = VolumeRecord { epoch: Epoch(1), head: Some(head), ..record };
+        (details, Tombstone::new(&record, DELETION_TERM))
+    }
+
+    /// Returns the deleted replica after a rebuild at `rebuild_ms` and the next owner's fence.
+    fn build_revived_replica(rebuild_ms: u64) -> ReplicaDetails {
+        let mut details = build_deleted_replica().0;
+        let rebuilt = rebuild_record(&RebuildInput {
+            record: None,
+            replicas: slice::from_ref(&details),
+            answered_nodes: &BTreeSet::from([details.member.node.clone()]),
+            absent_nodes: &BTreeSet::new(),
+            lost_nodes: &BTreeSet::new(),
+            kept_generations: &[],
+            term: Term::default(),
+            min_epoch: compute_min_epoch(rebuild_ms),
+        });
+        details.fence = Fence { epoch: Epoch(rebuilt.unwrap().epoch.0 + 1), owner_id: OwnerId(2) };
+        details
+    }
+
+    #[test]
+    fn tombstone_does_not_cover_a_replica_revived_with_clock_skew() {
+        let (details, tombstone) = build_deleted_replica();
+        assert!(tombstone.covers_replica(&details, None));
+        for rebuild_ms in [tombstone.deleted_at_ms + 60_000, tombstone.deleted_at_ms - 60_000] {
+            assert!(
+                !tombstone.covers_replica(&build_revived_replica(rebuild_ms), None),
+                "the tombstone covers a replica that was revived at rebuild_ms={rebuild_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn tombstone_covers_an_unknown_generation_only_until_a_gap_or_a_rebuild() {
+        let (mut details, tombstone) = build_deleted_replica();
+        let (parent, members) = (details.summary.lineage.get_last(), vec![details.member.clone()]);
+        let reason = ChangeReason::OwnerChanged;
+        let entry = Generation::new(parent, Sequence::ZERO, Epoch(1), members, reason, 0);
+        details.summary.lineage.append_generation(entry);
+        let later = Term { raft_term: 3, ..DELETION_TERM };
+        let rebuilt = Term { rebuilt_at_ms: 1, ..DELETION_TERM };
+        for (first, last, expected) in
+            [(DELETION_TERM, later, true), (later, later, false), (Term::default(), rebuilt, false)]
+        {
+            let continuity = Continuity { terms: TermRange { first, last }, ..Default::default() };
+            let is_covered = tombstone.covers_replica(&details, Some(continuity));
+            assert_eq!(is_covered, expected, "first={first:?}, last={last:?}");
+        }
+    }
+}
