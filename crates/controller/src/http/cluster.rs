@@ -17,8 +17,9 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::{NodeRecord, Version, WriteOutcome};
+use mirrorvol_metadata::{Client, Error, NodeRecord, Version, WriteOutcome};
 use mirrorvol_policy::{
+    assessment::is_marked_outdated,
     lineage::Answer,
     rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, compute_min_epoch, plan_rebuild},
     summary::summarize_cluster,
@@ -118,13 +119,17 @@ async fn attempt_rebuild(
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
+    let Some(metadata) = confirm_orphans(context, &mut survey, request.is_dry_run).await? else {
+        return Ok(None);
+    };
+    let metadata = &metadata;
     if request.is_dry_run {
         assume_fences(&mut survey);
     }
     let (steps, unchanged_count) = plan_rebuild(&survey);
     let unchanged_volume_count = unchanged_count.saturating_sub(rebuilt.len());
     let apply = |step: RebuildStep| async move {
-        let is_applied = request.is_dry_run || apply_step(context, &step).await?;
+        let is_applied = request.is_dry_run || apply_step(context, metadata, &step).await?;
         Ok::<_, Failure>(is_applied.then_some(step))
     };
     let results = stream::iter(steps).map(apply).buffered(MAX_CONCURRENT_WRITES);
@@ -176,9 +181,8 @@ async fn survey_fleet(context: &Context, request: &RebuildCluster) -> Result<Fle
     context.refresh_view().await?;
     let is_outdated =
         request.is_restored || context.watcher.read_state().view.outdated_reason.is_some();
-    let continuity = context.watcher.read_state().view.continuity;
+    let term = context.watcher.read_state().view.continuity.terms.last;
     let records = context.metadata.list_entries::<VolumeRecord>().await?;
-    let tombstones = context.metadata.list_entries::<Tombstone>().await?;
     let nodes = context.metadata.list_entries::<NodeRecord>().await?;
     let rebuild_ms = context.metadata.compute_rebuild_time_ms().await?;
     let mut survey = FleetSurvey {
@@ -191,12 +195,8 @@ async fn survey_fleet(context: &Context, request: &RebuildCluster) -> Result<Fle
         lost_nodes: request.lost_nodes.iter().cloned().collect(),
         kept_generations: Vec::new(),
         min_epoch: compute_min_epoch(rebuild_ms),
-        term: continuity.terms.last,
+        term,
     };
-    let tombstones =
-        BTreeMap::from_iter(tombstones.into_iter().map(|it| (it.value.key.clone(), it.value)));
-    let recorded_ids: BTreeSet<_> =
-        survey.records.iter().map(|stored| stored.record.volume.id).collect();
     let queries = stream::iter(nodes).map(|node| async move {
         let name = node.value.last_registration.name;
         let answer = query_node(context, &name).await;
@@ -213,19 +213,55 @@ async fn survey_fleet(context: &Context, request: &RebuildCluster) -> Result<Fle
         survey.answered_nodes.insert(node);
         known_nodes.extend(node_names);
         for details in replicas {
-            let id = details.volume.id;
-            let tombstone = tombstones.get(&Tombstone::format_key(id));
-            if recorded_ids.contains(&id)
-                || !tombstone.is_some_and(|it| {
-                    it.covers_replica(&details, (!is_outdated).then_some(continuity))
-                })
-            {
-                survey.replicas.entry(id).or_default().push(details);
-            }
+            survey.replicas.entry(details.volume.id).or_default().push(details);
         }
     }
     survey.absent_nodes.extend(&known_nodes - &survey.answered_nodes);
     Ok(survey)
+}
+
+/// Removes from `survey` the replicas of deleted volumes, and of those that another controller has
+/// created since `survey.records` were read. Returns `None` if such a record needs another survey.
+///
+/// The writes of the returned client fail after any later creation of a record.
+async fn confirm_orphans(
+    context: &Context,
+    survey: &mut FleetSurvey,
+    is_dry_run: bool,
+) -> Result<Option<Client>, Failure> {
+    let recorded_ids = BTreeSet::from_iter(survey.records.iter().map(|it| it.record.volume.id));
+    let orphan_ids = &BTreeSet::from_iter(survey.replicas.keys().copied()) - &recorded_ids;
+    let mut metadata = context.metadata.clone();
+    if orphan_ids.is_empty() {
+        return Ok(Some(metadata));
+    }
+    if !is_dry_run {
+        metadata = metadata.start_allocation().await?;
+    }
+    // A tombstone replaces its record, so this order of the listings finds one of the two.
+    let records = context.metadata.list_entries::<VolumeRecord>().await?;
+    let tombstones = context.metadata.list_entries::<Tombstone>().await?;
+    for record in records.iter().map(|it| &it.value).filter(|it| orphan_ids.contains(&it.volume.id))
+    {
+        if survey.is_outdated || is_marked_outdated(record) {
+            return Ok(None);
+        }
+        survey.replicas.remove(&record.volume.id);
+    }
+    let continuity = match survey.is_outdated {
+        true => None,
+        false => Some(context.metadata.check_cluster().await?),
+    };
+    let tombstones = BTreeMap::from_iter(tombstones.iter().map(|it| (&it.value.key, &it.value)));
+    survey.replicas.retain(|id, replicas| {
+        if orphan_ids.contains(id)
+            && let Some(tombstone) = tombstones.get(&Tombstone::format_key(*id))
+        {
+            replicas.retain(|details| !tombstone.covers_replica(details, continuity));
+        }
+        !replicas.is_empty()
+    });
+    Ok(Some(metadata))
 }
 
 /// Returns the replicas on `node`, and the names of the nodes that it knows.
@@ -246,7 +282,11 @@ async fn query_node(context: &Context, node: &Name) -> Option<(Vec<ReplicaDetail
 }
 
 /// Returns false if the volume needs another survey.
-async fn apply_step(context: &Context, step: &RebuildStep) -> Result<bool, Failure> {
+async fn apply_step(
+    context: &Context,
+    metadata: &Client,
+    step: &RebuildStep,
+) -> Result<bool, Failure> {
     if !step.fences.is_empty() {
         let calls =
             step.fences.iter().map(|(node, request)| call_node(context, node, request.clone()));
@@ -257,12 +297,15 @@ async fn apply_step(context: &Context, step: &RebuildStep) -> Result<bool, Failu
     }
     let Some((expected_revision, record)) = &step.write else { return Ok(true) };
     // A conflict only repeats the survey, so it may also stand for a write whose outcome is unknown.
-    let metadata = context.metadata.create_idempotent_client();
-    let outcome = match *expected_revision {
-        Some(revision) => metadata.swap_entry(revision, record).await?,
-        None => metadata.create_record(&mut record.clone()).await?,
+    let metadata = metadata.create_idempotent_client();
+    let result = match *expected_revision {
+        Some(revision) => metadata.swap_entry(revision, record).await,
+        None => metadata.create_record(&mut record.clone()).await,
     };
-    let is_written = matches!(outcome, WriteOutcome::Written { .. });
+    let is_written = match result {
+        Err(Error::AllocationSuperseded) => false,
+        result => matches!(result?, WriteOutcome::Written { .. }),
+    };
     if is_written {
         let message = step.result.clone().unwrap_or_else(|cause| format!("not rebuilt: {cause}"));
         context.publish_volume_event(&step.volume, message);

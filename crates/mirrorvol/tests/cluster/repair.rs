@@ -215,3 +215,38 @@ fn status_watch_shows_progress_rate_and_remaining_time_of_a_resync() {
         assert!(line.contains(expected), "{line}");
     }
 }
+
+#[test]
+fn rebuild_revives_no_volume_that_another_controller_creates_and_deletes_meanwhile() {
+    let (cluster, [(_, rebuild_path), (_, other_path)]) = start_with_two_controllers();
+    // These lengthen each survey.
+    let mut command = cluster.build_command(&["volume", "create", "--size=1MiB"]);
+    assert!(
+        command
+            .args((0..200).map(|index| format!("idle-{index}")))
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    let run_command = |path: &str, command: &[&str]| {
+        cluster.run_command(&[&["--cluster", path], command].concat())
+    };
+    std::thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            for name in (0..100).map(|index| format!("deleted-{index}")) {
+                run_command(&other_path, &["volume", "create", &name, "--size=1MiB"]).unwrap();
+                run_command(&other_path, &["volume", "delete", &name, "--yes"]).unwrap();
+            }
+        });
+        while !changes.is_finished() {
+            let result = run_command(&rebuild_path, &crate::metadata_loss::REBUILD);
+            let output = result.unwrap_or_else(|error| error.to_string());
+            assert!(!output.contains("deleted-"), "the rebuild found an orphan: {output}");
+        }
+    });
+    assert!(
+        !cluster.run(&["volume", "list", "--json"]).contains("deleted-"),
+        "a volume was revived"
+    );
+}
