@@ -215,7 +215,7 @@ fn build_step(
     let volume = fallback.name.clone();
     let (record, result) = match result.map_err(|refusal| describe_refusal(&refusal, replicas)) {
         Ok(record) => {
-            let description = describe_rebuild(&fallback, &record);
+            let description = describe_rebuild(&fallback, &record, replicas);
             (Some(record), Ok(description))
         }
         Err(cause) if is_marked_outdated(&fallback) => (None, Err(cause)),
@@ -243,12 +243,33 @@ fn describe_refusal(refusal: &RebuildRefusal, replicas: &[ReplicaDetails]) -> St
     }
 }
 
-fn describe_rebuild(previous: &VolumeRecord, rebuilt: &VolumeRecord) -> String {
+/// Returns whether only a promotion can make a replica of the head of `rebuilt` serve.
+fn is_head_quarantined(rebuilt: &VolumeRecord, replicas: &[ReplicaDetails]) -> bool {
+    let Some(head) = &rebuilt.head else { return false };
+    let mut summaries = replicas.iter().map(|details| &details.summary);
+    summaries.clone().any(|it| it.lineage.contains(head))
+        && summaries.all(|it| {
+            it.is_quarantined || (!it.lineage.contains(head) && it.prepared.as_ref() != Some(head))
+        })
+}
+
+fn describe_rebuild(
+    previous: &VolumeRecord,
+    rebuilt: &VolumeRecord,
+    replicas: &[ReplicaDetails],
+) -> String {
     let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
     let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
     if rebuilt.attachments.has_given_up_writes() {
         description += "; other histories and writes that only its lost nodes hold are given up, \
                         and clients that may have seen them are fenced";
+    }
+    if is_head_quarantined(rebuilt, replicas) {
+        description += &format!(
+            "; only a quarantined history remains, so it is unavailable until `mirrorvol volume \
+             resolve {} --keep NODE`",
+            rebuilt.name
+        );
     }
     if previous.write_quorum != rebuilt.write_quorum || rebuilt.has_majority_head() {
         description += &format!(
@@ -398,7 +419,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "lost_nodes selected the quarantined history")]
     fn lost_node_does_not_select_a_quarantined_history() {
         let mut survey = build_survey();
         let [quarantined_id, _] = add_divergent_promotions(&mut survey);
@@ -408,6 +428,19 @@ mod tests {
         let step = plan_rebuild(&survey).0.remove(0);
         let head_id = step.result.ok().and(step.write).map(|(_, record)| record.get_head_id());
         assert_ne!(head_id, Some(quarantined_id), "lost_nodes selected the quarantined history");
+    }
+
+    #[test]
+    fn outcome_names_the_resolution_if_only_a_quarantined_history_remains() {
+        for (lost_index, is_expected) in [(0, false), (1, true)] {
+            let mut survey = build_survey();
+            add_divergent_promotions(&mut survey);
+            let lost_node = edit_replicas(&mut survey).remove(lost_index).member.node;
+            survey.answered_nodes.remove(&lost_node);
+            survey.lost_nodes.insert(lost_node);
+            let message = plan_rebuild(&survey).0.remove(0).result.unwrap();
+            assert_eq!(message.contains("volume resolve volume-0"), is_expected, "{message}");
+        }
     }
 
     #[test]

@@ -139,10 +139,13 @@ pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
             && holders.all(|it| it.summary.is_quarantined || nodes.contains(&it.member.node))
     };
     reject_tips(&mut tips, |tip| is_quarantined_except_on(tip, &BTreeSet::new()));
-    reject_tips(&mut tips, |tip| {
+    let is_given_up = |tip: &Candidate<'a>| {
         tip.list_nodes(input).is_subset(input.lost_nodes)
             || is_quarantined_except_on(tip, input.lost_nodes)
-    });
+    };
+    if !tips.iter().any(can_serve) || tips.iter().any(|tip| can_serve(tip) && !is_given_up(tip)) {
+        reject_tips(&mut tips, is_given_up);
+    }
     if tips.is_empty() {
         return Vec::from_iter(find_prepared_child(input, GenerationId::NONE));
     }

@@ -116,7 +116,10 @@ fn quarantine_by_the_owner_of_an_erased_record_does_not_revert_a_promotion() {
     let store = script.simulation.cluster.get_store_mut(C).unwrap();
     store.append_record(VolumeId(0), ReplicaRecord::Quarantine);
     assert!(script.get_summary(C).is_quarantined);
-    assert_promotion_is_kept(&script, &[A, B]);
+    for lost_nodes in [&[][..], &[A, B]] {
+        let result = derive_record(&script, lost_nodes);
+        assert!(matches!(result, Err(RebuildRefusal::DivergentBranches(_))), "{result:?}");
+    }
 }
 
 /// Each refused rebuild fences A, while its requests to B and C stay in transit. A is then lost, so
@@ -383,6 +386,43 @@ fn rebuild_counts_a_former_member_on_a_new_disk_as_a_possible_member() {
 #[test]
 fn rebuild_waits_for_the_replacement_of_a_promoted_replica_that_was_rolled_back() {
     let result = rebuild_after_loss_of_promoted_replica(vec![Fault::RestoreDisk(C)], &[A, B, C, D]);
+    assert!(result.is_err(), "the rebuild reverts the promotion");
+}
+
+/// No answering node has restarted or names D, so only the absence of D and E shows the risk.
+#[test]
+fn rebuild_waits_for_a_promoted_resync_target_that_no_replica_names() {
+    let mut script = Script::start_with(1, 2, 5);
+    script.hold_messages(|channel, message| {
+        matches!(
+            get_owner_request(channel, message, &[A, B, C, D]),
+            Some(OwnerRequest::Prepare { .. })
+        )
+    });
+    script.assign_node(D);
+    script.wait_until("D has a history", |script| {
+        let details = script.simulation.cluster.get_node(D).unwrap().describe_replica(VolumeId(0));
+        details.is_ok_and(|details| details.summary.lineage.get_last().is_some())
+    });
+    script.crash_writer();
+    script.run_for(SECOND);
+    script.cut_power(&[D]);
+    script.release_messages();
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.start_nodes(&[D]);
+    script.cut_off_host(script.host + 1, &[A, B, C].map(Process::Node));
+    script.force_promote(D);
+    script.assign_node(E);
+    script.write_block(BLOCKS[1]);
+
+    for summary in [A, B, C].map(|node| script.get_summary(node)) {
+        let first_members = &summary.lineage.get_first().unwrap().members;
+        assert!(summary.lineage.iter().all(|entry| entry.members == *first_members));
+        assert!(summary.copy_targets.is_empty() && summary.prepared.is_none());
+    }
+    let result = plan_lost_record(&script, &[A, B, C]).result;
     assert!(result.is_err(), "the rebuild reverts the promotion");
 }
 
