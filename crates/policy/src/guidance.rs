@@ -458,7 +458,9 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
     let changed_nodes = list_changed_nodes(view, assessment);
     if !changed_nodes.is_empty() {
         let option = format!(
-            "Mount the former disk at the data_dir of {}, and restart each node. This loses no data.",
+            "Mount the former disk at the data_dir of {}, and restart each node. If a node ran \
+             before its disk was mounted, its former disk is the directory below the mount point: \
+             stop the node, unmount data_dir, and start it. This loses no data.",
             join_names(&changed_nodes)
         );
         options.insert(0, option);
@@ -595,9 +597,7 @@ mod tests {
         describe_volume(&fleet.view, &assessment).options.join("\n")
     }
 
-    /// Known issue: journal/late-mount-hides-only-members.md.
     #[test]
-    #[should_panic(expected = "no option mentions unmounting data_dir")]
     fn status_suggests_unmounting_if_all_members_have_changed_disks() {
         let mut fleet = Fleet::with_only_ejected_replica();
         for node in ["node-1-0", "node-2-0"] {
