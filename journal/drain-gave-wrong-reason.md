@@ -6,4 +6,5 @@
 - **Fix:** It follows the planner in both cases. A drain still waits for any other stopped node until that is replaced.
 - **Tests:** `drain_of_the_target_of_a_move_is_not_blocked` and `drain_names_a_stopped_node_in_maintenance`.
 - **Cost:** None.
-- **Open:** The wait for a stopped node that is not in maintenance reports no reason. `drain_names_a_stopped_node_that_is_not_in_maintenance` is the expected failure.
+- **Later:** That wait had no reason either. It is now `drain_delay_reason`, which `--wait` prints. As a `drain_blocked_reason`, each restart of a node would have failed that command.
+  The test is `drain_names_a_stopped_node_that_is_not_in_maintenance`.

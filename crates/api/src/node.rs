@@ -40,6 +40,8 @@ pub struct NodeStatus {
     pub is_draining: bool,
     /// Why the drain cannot finish until the cluster changes.
     pub drain_blocked_reason: Option<String>,
+    /// Why the drain is delayed. It finishes without an operator.
+    pub drain_delay_reason: Option<String>,
     pub is_in_maintenance: bool,
     /// For how long it has been down or had a failed disk.
     pub down_seconds: Option<u64>,

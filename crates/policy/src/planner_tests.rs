@@ -553,14 +553,22 @@ fn drain_names_a_stopped_node_in_maintenance() {
 }
 
 #[test]
-#[should_panic(expected = "the drain waits without a drain_blocked_reason")]
 fn drain_names_a_stopped_node_that_is_not_in_maintenance() {
     let mut scenario = Scenario::new(3, 2, 1);
     scenario.stop_first_node();
     scenario.fleet.edit_node(&scenario.nodes[1]).is_draining = true;
     scenario.converge_fleet();
     let is_drained = !scenario.list_assigned().contains(&scenario.nodes[1]);
-    let reason = find_drain_reason(&scenario);
-    assert!(is_drained || !reason.is_empty(), "the drain waits without a drain_blocked_reason");
-    assert!(is_drained || reason.contains(&scenario.nodes[0]), "reason={reason:?}");
+    let find_delay_reason = |scenario: &Scenario| -> String {
+        let nodes = list_nodes(&scenario.fleet.view, 1.0, Duration::ZERO).into_iter();
+        nodes.filter_map(|node| node.drain_delay_reason).collect()
+    };
+    let reason = find_delay_reason(&scenario);
+    assert!(!is_drained && reason.contains(&scenario.nodes[0]), "drain_delay_reason={reason:?}");
+    assert_eq!(find_drain_reason(&scenario), "", "`node drain --wait` would fail");
+
+    scenario.advance_time(Policy::default().rack_replacement_delay + HOUR);
+    scenario.converge_fleet();
+    assert!(!scenario.list_assigned().contains(&scenario.nodes[1]));
+    assert_eq!(find_delay_reason(&scenario), "");
 }

@@ -169,6 +169,22 @@ pub fn find_drain_blocker(
     Some(format!("volume {} {reason}", record.name))
 }
 
+/// Names the unusable replicas whose return or replacement a drain of the volume waits for.
+pub fn find_drain_delay(view: &View, assessment: &Assessment) -> Option<String> {
+    let staying = assessment.iter_replicas().filter(|(entry, _)| is_staying(view, entry));
+    let (unusable, usable): (Vec<_>, Vec<_>) = staying
+        .partition(|(_, state)| matches!(state, ReplicaState::Offline | ReplicaState::Quarantined));
+    let rack_count = view.select_distinct_racks(usable.into_iter().map(|(entry, _)| entry)).len();
+    (rack_count < REPLICA_COUNT && !unusable.is_empty()).then(|| {
+        format!(
+            "volume {} waits until its replica on {} is in sync again, or is replaced after \
+             node_replacement_delay or rack_replacement_delay; see `mirrorvol volume status`",
+            assessment.record.name,
+            join_names(unusable.iter().map(|(entry, _)| &entry.node))
+        )
+    })
+}
+
 fn is_draining(view: &View, node: &Name) -> bool {
     view.nodes.get(node).is_some_and(|node| node.is_draining)
 }

@@ -19,7 +19,7 @@ use mirrorvol_core::{
 use super::{
     assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
     placement::Placer,
-    repair::find_drain_blocker,
+    repair::{find_drain_blocker, find_drain_delay},
     resync_meter::ResyncRates,
     slowness::find_slow_nodes,
     space::sum_space,
@@ -53,6 +53,9 @@ pub fn list_nodes(view: &View, overcommit_ratio: f64, now: Duration) -> Vec<Node
             {
                 node.drain_blocked_reason =
                     find_drain_blocker(view, &assessment, &node.name, placer);
+                node.drain_delay_reason = (node.drain_delay_reason.take())
+                    .or_else(|| find_drain_delay(view, &assessment))
+                    .filter(|_| node.drain_blocked_reason.is_none());
             }
         }
     }
@@ -85,6 +88,7 @@ fn describe_node(
         resyncing_replica_count: 0,
         is_draining: node.is_draining,
         drain_blocked_reason: None,
+        drain_delay_reason: None,
         is_in_maintenance: node.is_in_maintenance,
         down_seconds: node.down_since.map(|since| now.saturating_sub(since).as_secs()),
     }

@@ -40,7 +40,7 @@ pub async fn drain_nodes(context: &Context, options: DrainOptions) -> Result<()>
 
 fn describe_drain(node: &NodeStatus) -> String {
     let (name, replicas) = (&node.name, format_count(node.replica_count, "replica"));
-    match &node.drain_blocked_reason {
+    match node.drain_blocked_reason.as_ref().or(node.drain_delay_reason.as_ref()) {
         _ if !node.is_draining => format!("{name} is not draining, and holds {replicas}."),
         _ if node.replica_count == 0 => format!("{name} is drained: it holds no replica."),
         Some(reason) => format!("{name} is draining, but keeps {replicas} for now: {reason}"),
@@ -57,6 +57,7 @@ async fn wait_for_drain(
         |nodes: &[NodeStatus]| nodes.iter().map(|node| node.replica_count as u64).sum::<u64>();
     let initial_count = count_replicas(&nodes);
     let bar = start_progress_bar(initial_count, "{pos} of {len} replicas moved");
+    let mut printed_reason = None;
     while count_replicas(&nodes) > 0 {
         for NodeStatus { name, is_draining, drain_blocked_reason, .. } in &nodes {
             ensure!(is_draining, "the drain of {name} was cancelled: repeat it to continue");
@@ -67,6 +68,11 @@ async fn wait_for_drain(
                 );
             }
         }
+        let delay_reason = nodes.iter().find_map(|node| node.drain_delay_reason.clone());
+        if let Some(reason) = delay_reason.as_ref().filter(|_| delay_reason != printed_reason) {
+            bar.suspend(|| eprintln!("The drain of {target} is delayed: {reason}."));
+        }
+        printed_reason = delay_reason;
         bar.set_position(initial_count.saturating_sub(count_replicas(&nodes)));
         tokio::time::sleep(POLL_INTERVAL).await;
         nodes = context.api.poll_value(routes::GET_TARGET_DRAIN, &[target]).await?;

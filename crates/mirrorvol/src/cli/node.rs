@@ -83,6 +83,7 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
             node.is_in_maintenance.then(|| "in maintenance".into()),
             node.is_draining.then(|| "draining".into()),
             node.drain_blocked_reason.clone(),
+            node.drain_delay_reason.clone(),
             (node.resyncing_replica_count > 0)
                 .then(|| format!("{} resyncing", node.resyncing_replica_count)),
         ];
