@@ -21,7 +21,7 @@ pub struct EtcdHealth {
     pub member_count: usize,
     /// The endpoints that do not answer, or have no leader.
     pub unreachable_members: Vec<String>,
-    /// The reason for each of `unreachable_members` that belongs to a separate etcd cluster.
+    /// The reason for each of `unreachable_members` that is revoked or in a separate etcd cluster.
     refusals: BTreeMap<String, String>,
     /// etcd takes no writes while it has an alarm.
     pub alarms: BTreeSet<String>,
@@ -39,8 +39,9 @@ impl EtcdHealth {
         let absent_count = self.unreachable_members.len();
         let is_quorum_at_risk = |lost_count| 2 * (lost_count + 1) >= self.member_count;
         if absent_count > 0 && is_quorum_at_risk(absent_count) {
+            let cause = if self.refusals.is_empty() { "does not answer" } else { "is not usable" };
             return Some(format!(
-                "the etcd member at {} does not answer, so stopping another would end etcd's quorum",
+                "the etcd member at {} {cause}, so stopping another would end etcd's quorum",
                 self.unreachable_members.join(", ")
             ));
         }
@@ -89,10 +90,7 @@ impl Client {
         let silent_members = self.transport.iter_endpoints().enumerate().filter(is_silent);
         let errors = answers.iter().flat_map(|answer| &answer.status.errors);
         let find_refusal = |(index, endpoint): (usize, &String)| {
-            Some((
-                endpoint.clone(),
-                self.transport.membership.get_result(index)?.err()?.to_string(),
-            ))
+            Some((endpoint.clone(), self.transport.find_refusal(index)?))
         };
         EtcdHealth {
             refusals: self

@@ -1,6 +1,15 @@
 //! TLS connections to one etcd member, which end when its certificate is revoked.
 
-use std::{io, net::Shutdown, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::Shutdown,
+    os::fd::AsFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use mirrorvol_wire::{
     Role,
@@ -19,11 +28,20 @@ use super::connections::enable_keepalive;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the member's certificate is revoked; run `mirrorvol credentials renew etcd/NAME`, and install \
+     the new files"
+)]
+pub struct RevokedMember;
+
 #[derive(Clone)]
 pub struct Connector {
     address: (String, u16),
     tls_connector: TlsConnector,
     revocations: Arc<Revocations>,
+    /// The last attempt to connect ended with a revoked certificate.
+    is_revoked: Arc<AtomicBool>,
 }
 
 impl Connector {
@@ -38,17 +56,24 @@ impl Connector {
             address: (uri.host()?.trim_matches(['[', ']']).to_owned(), uri.port_u16()?),
             tls_connector: Arc::new(tls_config).into(),
             revocations: credentials.get_revocations().clone(),
+            is_revoked: Arc::default(),
         })
     }
 
+    /// Fails if the last attempt to connect found the member's certificate revoked.
+    pub fn check_revocation(&self) -> Result<(), RevokedMember> {
+        if self.is_revoked.load(Relaxed) { Err(RevokedMember) } else { Ok(()) }
+    }
+
     pub async fn open_stream(&self) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-        let (stream, serial) = self.complete_handshake().await?;
-        if self.revocations.is_revoked(&serial) {
-            return Err(io::Error::other(
-                "the member's certificate is revoked; run `mirrorvol credentials renew etcd/NAME`, \
-                 and install the new files",
-            ));
+        let result = self.complete_handshake().await;
+        let is_revoked =
+            result.as_ref().is_ok_and(|(_, serial)| self.revocations.is_revoked(serial));
+        self.is_revoked.store(is_revoked, Relaxed);
+        if is_revoked {
+            return Err(io::Error::other(RevokedMember));
         }
+        let (stream, serial) = result?;
         let socket = std::net::TcpStream::from(stream.get_ref().0.as_fd().try_clone_to_owned()?);
         let revocations = self.revocations.clone();
         let shutdown_task = AbortOnDropHandle::new(tokio::spawn(async move {

@@ -322,6 +322,14 @@ impl Transport {
         join_all(self.members.iter().map(read_serial)).await.into_iter().flatten().collect()
     }
 
+    /// Returns why this process does not use a member that accepts connections.
+    pub fn find_refusal(&self, member_index: usize) -> Option<String> {
+        match self.members[member_index].connector.check_revocation() {
+            Err(error) => Some(error.to_string()),
+            Ok(()) => Some(self.membership.get_result(member_index)?.err()?.to_string()),
+        }
+    }
+
     pub fn iter_endpoints(&self) -> impl ExactSizeIterator<Item = &String> {
         self.members.iter().map(|member| &member.endpoint)
     }

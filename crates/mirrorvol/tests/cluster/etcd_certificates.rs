@@ -35,3 +35,14 @@ fn client_closes_and_refuses_connections_to_a_revoked_member() {
     cluster.run_credentials_command(&["renew", "etcd/etcd-2"]).unwrap();
     wait_until("the renewed member answers", send_request);
 }
+
+#[test]
+fn cluster_status_names_the_revocation_of_a_running_member() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    let address = cluster.read_manifest_field("etcd-2", "address");
+    cluster.run_credentials_command(&["revoke", "etcd/etcd-2", "--force", "--yes"]).unwrap();
+    let expected = format!("{address} is not used: the member's certificate is revoked");
+    cluster.wait_for_cluster("names the revocation", |status| {
+        status.warnings.iter().any(|warning| warning.contains(&expected))
+    });
+}
