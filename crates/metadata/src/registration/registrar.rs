@@ -44,6 +44,8 @@ pub struct Registrar<T, P> {
     predecessor_lease: LeaseObserver,
     /// The lease under which this process was last registered.
     registered_lease: Option<i64>,
+    /// The revision of this process's last write of the entry, or 0 once another process has the name.
+    written_revision: i64,
 }
 
 impl<T, P, F> Registrar<T, P>
@@ -61,6 +63,7 @@ where
             name_lock: None,
             predecessor_lease,
             registered_lease: None,
+            written_revision: 0,
         }
     }
 
@@ -110,14 +113,17 @@ where
             .map(decode_value::<ProcessEntry<T>>)
             .transpose()?
             .map(|stored| stored.value);
-        // A holder of this lock is a predecessor, which a restore of etcd can bring back. If it has
-        // replaced this process under the present lease, it runs on a clone of this machine.
+        // A restore of etcd can bring back a predecessor: an entry from before this process's own, or a
+        // holder of this lock. If the latter has replaced this process under the present lease, it runs
+        // on a clone of this machine.
         if let Some(holder) = &holder
             && holder.value.get_incarnation() != entry.value.get_incarnation()
+            && revision >= self.written_revision
             && (entry.lock_id.is_none()
                 || holder.lock_id != entry.lock_id
                 || self.registered_lease == Some(lease))
         {
+            self.written_revision = 0;
             self.set_registered(lease, false);
             return self.poll_predecessor(holder_lease).await;
         }
@@ -141,6 +147,7 @@ where
                 }
                 self.set_registered(lease, true);
             }
+            self.written_revision = revision;
             let wait_for_change = async {
                 while let Some(events) = changes.recv().await {
                     if events.iter().any(|event| event.kv.mod_revision > revision) {

@@ -213,10 +213,14 @@ fn members_that_were_restored_as_separate_clusters_are_refused() {
     let original_values = read_values();
     let error = Disk::block_on(client.get_revision()).expect_err("a split etcd was used");
     assert_contains(&error.to_string(), "etcd is unavailable");
-    wait_until("the rebuild names the cause", || {
+    let check_refusal = || {
         let error = cluster.run_failing(&REBUILD_RESTORED);
         if error.contains("separate etcd cluster") { Ok(()) } else { Err(error) }
-    });
+    };
+    wait_until("the rebuild names the cause", check_refusal);
+    cluster.kill(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    wait_until("a controller that starts on the split etcd names the cause", check_refusal);
     assert_eq!(read_values(), original_values);
 
     drop(processes);
@@ -264,8 +268,8 @@ fn format_is_stored_again_after_a_loss_of_etcd() {
     });
 }
 
-#[test]
-fn daemon_replaces_the_restored_registration_of_its_predecessor() {
+/// With `has_rebooted`, the gateway's lock differs from its predecessor's.
+fn assert_restored_registration_is_replaced(has_rebooted: bool) {
     let cluster = TestCluster::start(Topology::default());
     let (client, name) = (cluster.connect_etcd(), "gateway-0".parse().unwrap());
     let read_incarnation = || {
@@ -287,11 +291,31 @@ fn daemon_replaces_the_restored_registration_of_its_predecessor() {
     let (predecessor, snapshot) = (read_incarnation(), cluster.get_scratch_path("snapshot.db"));
     cluster.run_etcdctl("etcd-0", &["snapshot", "save", &snapshot]);
     let check_replacement = || (read_incarnation() != predecessor).then_some(()).ok_or(());
+    if has_rebooted {
+        let directory = cluster.get_credentials_dir("gateway/gateway-0");
+        let (directory, original) =
+            (directory.to_str().unwrap(), cluster.get_scratch_path("original"));
+        run_program("mv", &[directory, &original]);
+        run_program("cp", &["-aT", &original, directory]);
+        cluster.run_etcdctl("etcd-0", &["lease", "revoke", lease_id]);
+    }
     cluster.start_processes(&["gateway-0"]);
     wait_until("the restarted gateway is registered", check_replacement);
+    // This returns once the gateway itself knows that it is registered.
+    cluster.run(&["local", "up", "--dir", cluster.get_directory().to_str().unwrap()]);
 
     cluster.kill(&["etcd-0"]);
     restore_as_cluster(&cluster, &snapshot, &["etcd-0"]);
     cluster.start_processes(&["etcd-0"]);
     wait_until("the gateway replaces the restored registration", check_replacement);
+}
+
+#[test]
+fn daemon_replaces_the_restored_registration_of_its_predecessor() {
+    assert_restored_registration_is_replaced(false);
+}
+
+#[test]
+fn daemon_replaces_the_restored_registration_from_before_a_reboot() {
+    assert_restored_registration_is_replaced(true);
 }
