@@ -491,3 +491,16 @@ fn write_quorum_of_a_refused_volume_cannot_be_changed() {
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
     cluster.assert_refused(&["volume", "quorum", VOLUME, "all"], "cluster rebuild");
 }
+
+/// Known issue: journal/reservation-lost-with-etcd.md.
+#[test]
+#[should_panic(expected = "the rebuild lost reserved_gateway")]
+fn unused_reservation_survives_a_loss_of_etcd() {
+    let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
+    let expected = cluster.get_status(VOLUME).reserved_gateway.unwrap();
+    rebuild_metadata(&cluster, None);
+    let status = cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(status.reserved_gateway, Some(expected), "the rebuild lost reserved_gateway");
+}
