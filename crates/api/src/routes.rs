@@ -75,7 +75,7 @@ define_routes! {
     UNFENCE_VOLUME = Delete "/v1/volumes/{volume}/fences", Empty => Option<VolumeStatus>;
     SET_SHARING = Put "/v1/volumes/{volume}/sharing", SetEnabled => VolumeStatus;
     RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;
-    SET_LIMITS = Put "/v1/volumes/{volume}/limits", VolumeLimits => VolumeStatus;
+    SET_LIMITS = Put "/v1/volumes/{volume}/limits", SetLimits => VolumeStatus;
     SET_WRITE_QUORUM = Put "/v1/volumes/{volume}/write-quorum", SetWriteQuorum => VolumeStatus;
     SET_MIGRATION = Put "/v1/volumes/{volume}/migration", MigrationPermit => VolumeStatus;
     GET_LINEAGE = Get "/v1/volumes/{volume}/lineage", Empty => VolumeLineage;

@@ -9,7 +9,7 @@ use axum::{
 };
 use mirrorvol_api::{
     AcknowledgeWrites, DiscardedWrites, ErrorCode, LineageGraph, RECENT_GENERATION_COUNT,
-    SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLimits, VolumeLineage, VolumeQuery,
+    SetLimits, SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLimits, VolumeLineage, VolumeQuery,
     VolumeState, VolumeStatus,
     routes::{
         ACKNOWLEDGE_WRITES, GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES,
@@ -139,19 +139,26 @@ pub fn validate_limits(limits: VolumeLimits) -> Result<IoLimits, Failure> {
 }
 
 /// Replaces the volume's I/O limits.
-#[utoipa::path(put, path = SET_LIMITS.path, params(("volume" = String, Path)), request_body = VolumeLimits, responses((status = OK, body = VolumeStatus)))]
+#[utoipa::path(put, path = SET_LIMITS.path, params(("volume" = String, Path)), request_body = SetLimits, responses((status = OK, body = VolumeStatus)))]
 async fn set_limits(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
-    Json(limits): Json<VolumeLimits>,
+    Json(request): Json<SetLimits>,
 ) -> Reply<VolumeStatus> {
-    let limits = validate_limits(limits)?;
+    let SetLimits { requests_per_second, bytes_per_second, .. } = request;
+    let limits = validate_limits(VolumeLimits { requests_per_second, bytes_per_second })?;
     context.metadata.check_cluster().await?;
     let change = |record: &mut VolumeRecord| {
-        record.limits = limits;
+        if !request.keeps_request_limit {
+            record.limits.requests_per_second = limits.requests_per_second;
+        }
+        if !request.keeps_byte_limit {
+            record.limits.bytes_per_second = limits.bytes_per_second;
+        }
         Ok(())
     };
     let stored = context.update_volume(&name, change).await?;
+    let limits = stored.record.limits;
     let [requests, bytes] = [limits.requests_per_second, limits.bytes_per_second]
         .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
     context

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use mirrorvol_api::{
     AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume,
-    Empty, MigrationPermit, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeLimits,
+    Empty, MigrationPermit, ResizeVolume, SetLimits, SetWriteQuorum, TakeOverVolume, VolumeLimits,
     VolumeQuery, VolumeStatus, routes,
 };
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
@@ -371,7 +371,12 @@ async fn set_quorum(context: &Context, name: &Name, choice: QuorumChoice) -> Res
 async fn set_limits(context: &Context, name: &Name, options: LimitOptions) -> Result<()> {
     let mut limits = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?.limits;
     if options.iops.is_some() || options.bandwidth.is_some() {
-        let request = options.override_limits(limits);
+        let request = SetLimits {
+            requests_per_second: options.iops.and_then(|limit| limit.0),
+            bytes_per_second: options.bandwidth.and_then(|limit| limit.0),
+            keeps_request_limit: options.iops.is_none(),
+            keeps_byte_limit: options.bandwidth.is_none(),
+        };
         limits = context.api.call_route(routes::SET_LIMITS, &[name], &request).await?.limits;
     }
     context.print_result(&limits, render_limits)

@@ -104,3 +104,21 @@ fn skip_existing_finishes_a_creation_whose_controller_was_killed() {
     disk.write(0..MIB);
     disk.verify_writes();
 }
+
+#[test]
+fn concurrent_changes_of_different_limits_both_take_effect() {
+    let cluster = &TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    for limit in MIB..MIB + 20 {
+        thread::scope(|scope| {
+            for option in ["--iops", "--bandwidth"] {
+                scope.spawn(move || {
+                    cluster.run(&["volume", "limits", "vm", option, &limit.to_string()])
+                });
+            }
+        });
+        let limits = cluster.get_status("vm").limits;
+        let actual = [limits.requests_per_second, limits.bytes_per_second];
+        assert_eq!(actual, [Some(limit); 2], "a confirmed limit was reverted");
+    }
+}
