@@ -13,4 +13,4 @@ Seed 561 (`restores`, with snapshots) then showed a promoted replica with the fi
 
 **Tests.** `rebuild_treats_a_snapshot_of_format_2_as_damaged_by_a_promotion`.
 
-**Cost.** If etcd is lost before the volume's first writable owner after the upgrade, a promotion of an intact replica damages its earlier snapshots too.
+**Cost.** If etcd is lost before the volume's first owner after the upgrade, a promotion of an intact replica [damages](rebuild-damaged-intact-snapshot.md) its earlier snapshots too.

@@ -17,6 +17,7 @@ use crate::{
     lost_blocks::Conflicts,
     record::ResyncProgress,
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
+    snapshot::IntactSnapshots,
     snapshot::SnapshotArea,
 };
 
@@ -101,6 +102,7 @@ pub enum OwnerRequest {
         volume: VolumeDescriptor,
         label: VolumeLabel,
         epoch: Epoch,
+        intact_snapshots: Option<Box<IntactSnapshots>>,
     },
     /// `latency_micros` is the longest latency of the writes that completed since the previous
     /// one was sent, or 0. It drives the pacing of background I/O.

@@ -222,6 +222,7 @@ fn select_blank_nodes(input: &RebuildInput, nodes: &BTreeSet<Name>) -> BTreeSet<
 /// be below what another knows to be acknowledged without having been rolled back.
 fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let RebuildInput { record, replicas, answered_nodes, term, .. } = *input;
+    let holders = head.iterate_holders(input);
     let Candidate { entry: head, history, .. } = head;
     let newest =
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
@@ -276,7 +277,9 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     if rebuilt.volume.snapshot_area.is_some() {
         rebuilt.snapshots.note_rebuild();
         if rebuilt.last_forced_epoch > record.map_or(Epoch::ZERO, |it| it.last_forced_epoch) {
-            rebuilt.snapshots.unknown_damage_epoch = Some(rebuilt.last_forced_epoch);
+            let intact_epochs = holders.filter_map(|it| it.summary.intact_snapshot_epoch);
+            rebuilt.snapshots.unknown_damage_epoch =
+                Some(intact_epochs.fold(rebuilt.last_forced_epoch, Epoch::min));
         }
     }
     // A restored record that has missed an owner may name clients that were displaced since.

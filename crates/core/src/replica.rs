@@ -162,6 +162,8 @@ pub struct ReplicaSummary {
     /// A generation on these nodes alone would be in no lineage of this one's members, so a rebuild
     /// waits for them.
     pub copy_targets: Vec<CopyTarget>,
+    /// No promotion of format 2 in this history has damaged a snapshot of this epoch or a later one.
+    pub intact_snapshot_epoch: Option<Epoch>,
 }
 
 /// A node that has begun a resync from this replica, and has not been a member since.
@@ -260,6 +262,7 @@ pub enum ReplicaRecord {
     AddCopyTarget(CopyTarget),
     /// A rebuild has changed the volume's name, which the next one must keep.
     Rename(Name),
+    SetIntactSnapshotEpoch(Epoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -332,6 +335,9 @@ impl Replica {
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
             ReplicaRecord::Abandon => summary.prepared = None,
             ReplicaRecord::Rename(name) => self.label.name = name.clone(),
+            ReplicaRecord::SetIntactSnapshotEpoch(epoch) => {
+                summary.intact_snapshot_epoch = Some(*epoch)
+            }
             ReplicaRecord::AddCopyTarget(target) => {
                 summary.copy_targets.retain(|other| other.node != target.node);
                 summary.copy_targets.push(target.clone());

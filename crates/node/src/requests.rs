@@ -29,6 +29,7 @@ const MAX_BATCH_INPUT_COUNT: usize = 64;
 const MAX_BATCH_BYTES: u64 = 128 << 10;
 const MAX_PENDING_DELETION_COUNT: usize = 1024;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every input is a request")]
 pub(crate) enum Input {
     Opened(ConnectionId, ReplySender),
     Request(ConnectionId, CheckedRequest, Option<StagedBlocks>),

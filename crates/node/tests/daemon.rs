@@ -145,7 +145,12 @@ impl TestOwner {
 
     fn send_open(&self) {
         let label = VolumeLabel { name: parse_name("volume"), min_write_replicas: 1 };
-        self.send_request(OwnerRequest::Open { volume: self.volume, label, epoch: self.epoch });
+        self.send_request(OwnerRequest::Open {
+            volume: self.volume,
+            label,
+            epoch: self.epoch,
+            intact_snapshots: None,
+        });
     }
 
     async fn open_session(&mut self) -> (Member, Box<ReplicaSummary>) {

@@ -22,6 +22,7 @@ use crate::{
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{REPLICA_COUNT, StoredRecord},
     replica::VolumeLabel,
+    snapshot::IntactSnapshots,
 };
 
 const MIN_REOPEN_DELAY: Duration = Duration::from_millis(10);
@@ -438,7 +439,12 @@ impl OwnedVolume {
             name: record.name.clone(),
             min_write_replicas: record.min_write_replicas,
         };
-        let request = OwnerRequest::Open { volume: record.volume, label, epoch: record.epoch };
+        let request = OwnerRequest::Open {
+            volume: record.volume,
+            label,
+            epoch: record.epoch,
+            intact_snapshots: IntactSnapshots::from_record(record).map(Box::new),
+        };
         self.context.send_request(session, request);
     }
 

@@ -10,6 +10,7 @@ use super::{
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
+    sessions::OpenRequest,
     verifier::has_valid_blocks,
 };
 use crate::{
@@ -61,11 +62,13 @@ impl<S: Store> Node<S> {
     ) {
         let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
         let refusal = match request {
-            OwnerRequest::Open { volume, label, epoch } => {
+            OwnerRequest::Open { volume, label, epoch, intact_snapshots } => {
                 self.space.announce_shortage(context, owner);
                 let is_full = self.space.is_full(context, owner.volume);
                 let result = check_descriptor(volume, self.max_file_bytes).and_then(|()| {
-                    self.sessions.open_session(context, owner, volume, label, epoch, is_full)
+                    let request =
+                        OpenRequest { descriptor: volume, label, epoch, intact_snapshots };
+                    self.sessions.open_session(context, owner, request, is_full)
                 });
                 result.map(|()| self.cancel_session_work(owner.volume))
             }

@@ -11,8 +11,17 @@ use crate::{
     id::{InstanceId, OwnerId, VolumeId},
     message::{NodeError, OwnerReply, SessionId},
     replica::{Fence, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel},
+    snapshot::{IntactSnapshots, find_intact_epoch},
     store::Store,
 };
+
+/// The fields of `OwnerRequest::Open`.
+pub struct OpenRequest {
+    pub descriptor: VolumeDescriptor,
+    pub label: VolumeLabel,
+    pub epoch: Epoch,
+    pub intact_snapshots: Option<Box<IntactSnapshots>>,
+}
 
 const HEARTBEAT_VALIDITY: Duration = Duration::from_secs(4);
 
@@ -101,9 +110,7 @@ impl Sessions {
         &mut self,
         context: &mut Context<impl Store>,
         owner: OwnerAddress,
-        descriptor: VolumeDescriptor,
-        label: VolumeLabel,
-        epoch: Epoch,
+        OpenRequest { descriptor, label, epoch, intact_snapshots }: OpenRequest,
         is_full: bool,
     ) -> Result<(), NodeError> {
         let OwnerAddress { volume, session: id, .. } = owner;
@@ -133,6 +140,11 @@ impl Sessions {
             return Err(NodeError::DiskFull);
         }
         let is_renamed = replica.label.name != label.name;
+        let needs_intact_epoch = replica.volume.snapshot_area.is_some()
+            && replica.summary.intact_snapshot_epoch.is_none();
+        let intact_epoch = needs_intact_epoch
+            .then(|| find_intact_epoch(&replica.summary, intact_snapshots.as_deref()))
+            .flatten();
         let mut summary = Box::new(replica.summary.clone());
         // An owner that has committed an unforced generation knows all earlier ones.
         let last = replica.summary.lineage.get_last();
@@ -150,6 +162,9 @@ impl Sessions {
         if !is_same_owner {
             if is_renamed {
                 context.store.append_record(volume, ReplicaRecord::Rename(label.name));
+            }
+            if let Some(epoch) = intact_epoch {
+                context.store.append_record(volume, ReplicaRecord::SetIntactSnapshotEpoch(epoch));
             }
             context.store.append_record(volume, ReplicaRecord::Fence(fence));
         }

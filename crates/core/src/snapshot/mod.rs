@@ -10,6 +10,7 @@ mod area;
 mod binding;
 mod creation;
 mod directory;
+mod format_2;
 mod list;
 mod map;
 mod query;
@@ -24,6 +25,7 @@ pub use self::{
     binding::{NameReused, SnapshotBinding},
     creation::{Creation, answer_area_request},
     directory::{DAMAGE_MARKER, decode_header, list_header_blocks},
+    format_2::{IntactSnapshots, find_intact_epoch},
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
         request_deletion,

@@ -233,7 +233,11 @@ fn forge_read_after_answer(
     record.floor = Default::default();
     let (mut knowledge, session) = (OwnerKnowledge::default(), SessionId::default());
     let (volume, label, epoch) = (record.volume, script.get_replica(C).label.clone(), record.epoch);
-    knowledge.record_request(C, session, &OwnerRequest::Open { volume, label, epoch });
+    knowledge.record_request(
+        C,
+        session,
+        &OwnerRequest::Open { volume, label, epoch, intact_snapshots: None },
+    );
     let reply = OwnerReply::Opened {
         member: record.head.as_ref().unwrap().members[C].clone(),
         summary: summary.into(),

@@ -25,7 +25,12 @@ fn create_session(number: u64) -> SessionId {
 fn open_sessions(record: &VolumeRecord) -> OwnerKnowledge {
     let label =
         VolumeLabel { name: record.name.clone(), min_write_replicas: record.min_write_replicas };
-    let request = OwnerRequest::Open { volume: record.volume, label, epoch: record.epoch };
+    let request = OwnerRequest::Open {
+        volume: record.volume,
+        label,
+        epoch: record.epoch,
+        intact_snapshots: None,
+    };
     let mut knowledge = OwnerKnowledge::default();
     for node in [A, B, C] {
         knowledge.record_request(node, create_session(2), &request);

@@ -312,14 +312,23 @@ fn damage_in_a_record_of_format_2_leaves_with_the_discarded_history() {
     assert_eq!(script.list_damage(), [false]);
 }
 
-/// Format 2 wrote no copy of the directory, and only its record showed whether C was intact.
-fn count_damaged_snapshots_after_rebuild(is_format_2: bool) -> usize {
-    let mut script = Script::start_with_snapshot();
+/// Promotes the intact replica C alone, which leaves the volume read-only.
+fn promote_intact_replica(script: &mut Script) {
     script.release_writer();
     script.cut_power(&[A, B]);
     script.force_promote(C);
     script.run_for(SECOND);
     script.crash_writer();
+}
+
+/// Format 2 wrote no copy of the directory, and only its record showed whether C was intact. With
+/// `has_upgraded_owner`, an owner of this format has opened C before the loss of that record.
+fn count_damaged_snapshots_after_rebuild(
+    mut script: Script,
+    is_format_2: bool,
+    has_upgraded_owner: bool,
+) -> usize {
+    promote_intact_replica(&mut script);
     let volume = script.get_record().volume.id;
     if is_format_2 {
         let extents = vec![Extent::from_block(script.get_area().get_directory_blocks()[1])];
@@ -327,13 +336,15 @@ fn count_damaged_snapshots_after_rebuild(is_format_2: bool) -> usize {
         let store = script.simulation.cluster.get_store_mut(C).unwrap();
         store.append_record(volume, ReplicaRecord::Install { extents, blocks });
     }
-    let node = script.simulation.cluster.get_node(C).unwrap();
+    let mut details =
+        script.simulation.cluster.get_node(C).unwrap().describe_replica(volume).unwrap();
+    details.summary.intact_snapshot_epoch.take_if(|_| !has_upgraded_owner);
     let rebuilt = rebuild_record(&RebuildInput {
         min_epoch: Default::default(),
         kept_generations: &[],
         term: Default::default(),
         record: None,
-        replicas: &[node.describe_replica(volume).unwrap()],
+        replicas: &[details],
         answered_nodes: &[get_node_name(C)].into(),
         absent_nodes: &BTreeSet::new(),
         lost_nodes: &[A, B].map(get_node_name).into(),
@@ -346,17 +357,40 @@ fn count_damaged_snapshots_after_rebuild(is_format_2: bool) -> usize {
 
 #[test]
 fn rebuild_treats_a_snapshot_of_format_2_as_damaged_by_a_promotion() {
-    assert_eq!([false, true].map(count_damaged_snapshots_after_rebuild), [0, 1]);
+    let count_damaged = |is_format_2| {
+        count_damaged_snapshots_after_rebuild(Script::start_with_snapshot(), is_format_2, false)
+    };
+    assert_eq!([false, true].map(count_damaged), [0, 1]);
 }
 
 #[test]
-#[should_panic(expected = "an intact snapshot is listed as damaged")]
 fn rebuild_keeps_an_intact_snapshot_of_format_2_after_a_promotion() {
-    assert_eq!(
-        count_damaged_snapshots_after_rebuild(true),
-        0,
-        "an intact snapshot is listed as damaged"
-    );
+    let damaged_count =
+        count_damaged_snapshots_after_rebuild(Script::start_with_snapshot(), true, true);
+    assert_eq!(damaged_count, 0, "an intact snapshot is listed as damaged");
+}
+
+/// The first promotion precedes any `intact_snapshot_epoch`, like one of format 2.
+#[test]
+fn rebuild_follows_the_lost_record_about_a_promotion_of_format_2() {
+    for is_damaged in [false, true] {
+        let mut script = Script::start(1);
+        script.release_writer();
+        script.force_promote(C);
+        script.wait_until_in_sync(&[A, B, C]);
+        script.request_snapshot("first");
+        script.wait_for_snapshot_count(1);
+        script.release_writer();
+        script.cut_power(&[A, B]);
+        assert_eq!(script.get_summary(C).intact_snapshot_epoch, None);
+        if is_damaged {
+            script.update_record(|it| it.snapshots.format_2_damage_epoch = it.epoch.get_next());
+        }
+        script.attach_writer();
+        script.run_for(10 * SECOND);
+        let damaged_count = count_damaged_snapshots_after_rebuild(script, true, true);
+        assert_eq!(damaged_count, usize::from(is_damaged), "is_damaged={is_damaged}");
+    }
 }
 
 #[test]

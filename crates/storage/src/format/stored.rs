@@ -63,6 +63,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     Abandon,
     AddCopyTarget(target: StoredCopyTarget),
     Rename(name: Name),
+    SetIntactSnapshotEpoch(epoch: u64),
 });
 
 define_stored_struct!(StoredState for Replica {
@@ -116,6 +117,8 @@ define_stored_struct!(StoredSummary for ReplicaSummary {
     stream_generation: Option<u128>,
     #[serde(default)]
     copy_targets: Vec<StoredCopyTarget>,
+    #[serde(default)]
+    intact_snapshot_epoch: Option<u64>,
 });
 
 define_stored_struct!(StoredCopyTarget for CopyTarget {

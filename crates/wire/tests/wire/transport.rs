@@ -262,6 +262,7 @@ async fn idle_link_closes_only_without_sessions() {
     let (_cluster, mut server, mut client) =
         start_pair(Role::Gateway, LinkConfig { idle_timeout, ..LinkConfig::default() });
     let open = OwnerRequest::Open {
+        intact_snapshots: None,
         volume: VolumeDescriptor::new(VolumeId(1), 512, ChecksumKey(1)),
         label: VolumeLabel { name: parse_name("volume"), min_write_replicas: 2 },
         epoch: Epoch(1),
