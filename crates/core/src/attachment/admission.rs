@@ -143,6 +143,12 @@ fn list_former_entries(record: &VolumeRecord, applicant: &Applicant) -> Vec<Atta
         .collect()
 }
 
+/// Returns whether the applicant's new entry may become the only trace of an earlier connection.
+pub(super) fn is_client_moving(record: &VolumeRecord, applicant: &Applicant) -> bool {
+    record.attachments.has_former_entry(applicant.client, applicant.boot_id)
+        || !list_former_entries(record, applicant).is_empty()
+}
+
 /// Gives the applicant an active attachment in `record`. A refusal leaves `record` unchanged.
 pub(super) fn admit_client(
     record: &mut VolumeRecord,

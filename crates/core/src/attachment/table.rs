@@ -167,7 +167,7 @@ pub struct Attachment {
     /// For a client with a loopback address, the boot id of the gateway's host at its last admission.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loopback_boot_id: Option<String>,
-    /// The client's name has moved to another address, so this fence covers only the entry's own.
+    /// The client's name has moved to another address or host, so this fence covers only the entry's own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_superseded: bool,
     #[serde(default, skip_serializing_if = "Preemption::is_disabled")]
@@ -371,9 +371,9 @@ impl Attachments {
     }
 
     /// Returns whether `client` has had the volume through any gateway or, by its name, any address.
-    pub(super) fn has_former_entry(&self, client: &ClientIdentity) -> bool {
-        self.iter_all().any(|entry| entry.client == *client)
-            || self.iter_unfenced().any(|entry| entry.client.has_same_client_name(client))
+    pub(super) fn has_former_entry(&self, client: &ClientIdentity, boot_id: &str) -> bool {
+        self.iter_all().any(|entry| entry.has_identity(client, boot_id))
+            || self.iter_unfenced().any(|entry| entry.may_belong_to(client, boot_id))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -641,8 +641,13 @@ impl Attachments {
 
     /// Two kinds of entries are removed instead. An explicit attachment needs no fence, because its
     /// id is never generated again. A process that is attached through another gateway of its host has
-    /// not lost the volume.
+    /// not lost the volume. Nor has a remaining client with the same name on another host's loopback
+    /// address, so the fence does not cover that name.
     pub(super) fn fence_entries(&mut self, is_selected: impl Fn(&Attachment) -> bool) {
+        let remaining_loopback_clients: Vec<_> =
+            (self.iter_unfenced().filter(|it| !is_selected(it)))
+                .filter_map(|entry| Some((entry.client.clone(), entry.loopback_boot_id.clone()?)))
+                .collect();
         let remaining_processes: Vec<_> = (self.iter_active())
             .filter(|entry| {
                 !is_selected(entry) && matches!(entry.client, ClientIdentity::Process(_))
@@ -658,6 +663,9 @@ impl Attachments {
                 return true;
             }
             entry.state = AttachmentState::Fenced;
+            entry.is_superseded = remaining_loopback_clients.iter().any(|(client, boot_id)| {
+                entry.client.has_same_client_name(client) && !entry.may_belong_to(client, boot_id)
+            });
             !entry.is_explicit() && !remaining_processes.contains(&entry.client)
         });
     }

@@ -352,3 +352,73 @@ fn gateway_that_missed_an_owner_fences_only_interrupted_clients_after_a_rebuild(
         assert_eq!(fence_count, expected_fence_count, "cause={cause:?}");
     }
 }
+
+/// Answers the reads and swaps of a manager on the host `boot_id` while `gateway` is registered. Returns
+/// whether it then accepts a connection or acquires the volume.
+fn run_manager(manager: &mut AttachmentManager, record: &mut VolumeRecord, boot_id: &str) -> bool {
+    let (now, live_gateways) = (Duration::ZERO, vec![("gateway".parse().unwrap(), Incarnation(1))]);
+    let observation = Observation {
+        is_registered: true,
+        boot_id: boot_id.into(),
+        live_gateways,
+        ..Observation::default()
+    };
+    loop {
+        match poll_action(manager, now) {
+            Some(Action::ReadVolume) => {
+                let stored =
+                    StoredRecord { revision: record.version as i64, record: record.clone() };
+                manager.handle_read(
+                    Ok((StoredVolume::Present(stored.into()), observation.clone())),
+                    now,
+                );
+            }
+            Some(Action::SwapRecord { record: next, .. }) => {
+                *record = *next;
+                manager.handle_swap_outcome(
+                    SwapOutcome::Written { revision: record.version as i64 },
+                    now,
+                );
+            }
+            action => {
+                return matches!(action, Some(Action::Accept { .. } | Action::Acquire { .. }));
+            }
+        }
+    }
+}
+
+/// Cancels a migration between loopback clients with one name, whose destination ends with `cause`. The
+/// source then disconnects. Returns whether that name is admitted on the source's host and on the other.
+fn cancel_loopback_migration(cause: CloseCause) -> [bool; 2] {
+    let (_, mut record, client) = accept_tcp_client(Some("guest"));
+    let open_connection = |gateway: &str, id| {
+        let mut manager =
+            AttachmentManager::new(gateway.parse().unwrap(), Vec::new(), Default::default());
+        let scope = WriterScope::Connection;
+        manager.open_connection(ConnectionId(1), client.clone(), scope, id, None, Duration::ZERO);
+        manager
+    };
+    record
+        .set_migration_permit(["gateway", "other"].map(|name| name.parse().unwrap()).into())
+        .unwrap();
+    let mut destination = open_connection("other", AttachmentId(2));
+    assert!(run_manager(&mut destination, &mut record, "second"));
+    destination.close_connection(ConnectionId(1), cause, Duration::ZERO);
+    run_manager(&mut destination, &mut record, "second");
+    record.revoke_migration_keeping(AttachmentId(1)).unwrap();
+    record.attachments.remove_entries(Attachment::is_active);
+    record.owner = None;
+    [("gateway", ""), ("other", "second")].map(|(gateway, boot_id)| {
+        run_manager(&mut open_connection(gateway, AttachmentId(3)), &mut record.clone(), boot_id)
+    })
+}
+
+#[test]
+fn loopback_destination_with_the_sources_name_is_detached_by_its_disconnect() {
+    assert_eq!(cancel_loopback_migration(CloseCause::ClientWithoutWrites), [true, true]);
+}
+
+#[test]
+fn fence_of_a_loopback_destination_does_not_cover_the_source_with_its_name() {
+    assert_eq!(cancel_loopback_migration(CloseCause::Hangup), [true, false]);
+}

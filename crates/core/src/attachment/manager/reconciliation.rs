@@ -11,7 +11,10 @@ use super::{
 use crate::{
     attachment::{
         Attachments, PendingRestoration, Refusal, WriteEvidence,
-        admission::{Applicant, TakeoverDecision, admit_client, check_selection, decide_takeover},
+        admission::{
+            Applicant, TakeoverDecision, admit_client, check_selection, decide_takeover,
+            is_client_moving,
+        },
         table::Preemption,
     },
     coordinator::CloseReason,
@@ -362,9 +365,6 @@ impl AttachmentManager {
                 opening.note_decision(Err(refusal), now);
                 continue;
             }
-            if is_new {
-                opening.is_moving = record.attachments.has_former_entry(&opening.client);
-            }
             opening.is_preemptible |=
                 record.attachments.has_preemption(&opening.client, Preemption::Enabled);
             let applicant = Applicant {
@@ -375,6 +375,9 @@ impl AttachmentManager {
                 has_awaited_restart,
                 has_connected_rival: rival_check != Ok(false),
             };
+            if is_new {
+                opening.is_moving = is_client_moving(record, &applicant);
+            }
             let admit = |record| admit_client(record, &applicant, &observation.live_gateways);
             let mut discarded_record;
             let decision = match (&restoration_check, plan) {
