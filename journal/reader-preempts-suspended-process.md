@@ -6,7 +6,6 @@
 - **Fix:** An attached reader stays one while any writer is suspended. That rule had excluded the writers that have sent no write.
 - **Test:** `process_with_only_read_only_exports_preempts_no_suspended_process`.
 - **Cost:** Such a reader must end its attachment before it can write.
-- **Open:** Of seeds 0 to 199,999, two still fail the same check, because a writer preempts when it is attached and not when it gets an export. In 102337 that is `volume attach`,
-  and in 125162 a process that was refused while the volume was unavailable. `writer_without_an_export_preempts_no_suspended_process` and
-  `unused_socket_preempts_no_suspended_process` are expected to fail. The simulator's `is_preemptible` and `is_preempted` describe
-  [the preemption itself](forwarder-loses-first-write.md), so they stay.
+- **Open:** Of seeds 0 to 199,999, seed 102337 still fails the same check, and `unused_socket_preempts_no_suspended_process` is expected to fail. There `volume attach` preempts before a process has opened its socket.
+  That socket admits its first writer without etcd, and no other client displaces it, so the suspended process cannot get a writable export beside it.
+  The simulator's `is_preemptible` and `is_preempted` describe [the preemption itself](forwarder-loses-first-write.md), so they stay.

@@ -43,6 +43,8 @@ pub enum Refusal {
     Reserved(Name),
     #[error("an earlier connection of this client neither answers nor has timed out")]
     EarlierConnection,
+    #[error("another client is opening it for writing")]
+    CompetingWriter,
     #[error("it is being handed to another gateway")]
     HandoverPending,
     #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]

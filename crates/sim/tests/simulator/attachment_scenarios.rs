@@ -63,9 +63,7 @@ fn process_with_only_read_only_exports_preempts_no_suspended_process() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
-/// Known issue: a writer preempts when it is attached, also if the unavailable volume then refuses it.
 #[test]
-#[should_panic(expected = "guest 5 was a writer, and got a read-only export")]
 fn writer_without_an_export_preempts_no_suspended_process() {
     let (failures, _) = run_seeds(run_attachment_seed, 125_162..125_163, 1);
     assert!(failures.is_empty(), "{failures:?}");
@@ -421,4 +419,31 @@ fn loopback_destination_with_the_sources_name_is_detached_by_its_disconnect() {
 #[test]
 fn fence_of_a_loopback_destination_does_not_cover_the_source_with_its_name() {
     assert_eq!(cancel_loopback_migration(CloseCause::Hangup), [true, false]);
+}
+
+#[test]
+fn suspended_process_that_returns_beside_a_refused_writer_keeps_write_access() {
+    let (name, now): (Name, _) = ("gateway".parse().unwrap(), Duration::ZERO);
+    let (mut manager, mut record, _) = accept_tcp_client(None);
+    let build_client = |pid| {
+        ClientIdentity::Process(ProcessIdentity { boot_id: String::new(), pid, start_ticks: 1 })
+    };
+    let open_connection = |manager: &mut AttachmentManager, pid, id| {
+        let (client, scope) = (build_client(pid), WriterScope::Attachment);
+        manager.open_connection(ConnectionId(id), client, scope, AttachmentId(id), None, now);
+    };
+    open_connection(&mut manager, 1, 2);
+    assert!(run_manager(&mut manager, &mut record, ""));
+    manager.close_connection(ConnectionId(2), CloseCause::HangupWithoutWrites, now);
+    run_manager(&mut manager, &mut record, "");
+
+    let availability = Availability::Unavailable { waiting_for: Default::default() };
+    manager.handle_owner_status(record.clone().into(), availability, now);
+    open_connection(&mut manager, 2, 3);
+    open_connection(&mut manager, 1, 4);
+    while run_manager(&mut manager, &mut record, "")
+        || record.attachments.find_by_id(AttachmentId(3)).is_some()
+    {}
+    let entry = record.attachments.find_by_client(&name, &build_client(1)).unwrap();
+    assert_eq!(entry.access, Access::ReadWrite, "a refused writer has preempted the process");
 }

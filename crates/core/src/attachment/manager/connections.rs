@@ -103,6 +103,7 @@ impl Opening {
                 Refusal::NotRegistered
                 | Refusal::HandoverPending
                 | Refusal::EarlierConnection
+                | Refusal::CompetingWriter
                 | Refusal::Restoration(PendingRestoration::Running(_)),
             ) => OPEN_TIMEOUT,
             Err(Refusal::InUse(_) | Refusal::ClientNameInUse(_)) => RELEASE_GRACE_PERIOD,
@@ -236,6 +237,13 @@ impl Connections {
             let is_held = self.accepted[&rival].answer_time > opening.start_time;
             is_held.then_some(true).ok_or(Refusal::EarlierConnection)
         })
+    }
+
+    /// Returns the attachments whose connections are all still opening, and those that they may create.
+    pub fn list_unserved_attachments(&self, attachments: &Attachments) -> Vec<AttachmentId> {
+        let connected = attachments.iter_all().filter(|entry| self.is_connected(entry));
+        let ids = connected.map(|entry| entry.id).chain(self.openings.values().map(|it| it.new_id));
+        ids.filter(|&id| self.accepted.values().all(|it| it.attachment_id != id)).collect()
     }
 
     pub fn note_answer(&mut self, connection: ConnectionId, time: Duration) {

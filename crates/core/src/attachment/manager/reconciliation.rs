@@ -345,10 +345,16 @@ impl AttachmentManager {
         let rival_checks: Vec<_> = (self.connections.openings.values())
             .map(|opening| self.connections.check_rivals(opening))
             .collect();
+        let unserved_ids = self.connections.list_unserved_attachments(&record.attachments);
         let openings = self.connections.openings.values_mut().zip(rival_checks);
         for (opening, rival_check) in openings.filter(|(it, _)| it.stage != Stage::Arrived) {
-            let is_new =
-                record.attachments.find_by_client(&self.gateway, &opening.client).is_none();
+            let entry = record.attachments.find_by_client(&self.gateway, &opening.client);
+            let is_new = entry.is_none();
+            // The preemption is reverted if that client gets no export.
+            let may_regain_access = entry.is_some_and(|it| {
+                it.preemption == Preemption::Preempted
+                    && it.displaced_by.is_some_and(|id| unserved_ids.contains(&id))
+            });
             let selection = check_selection(record, opening.expected_volume);
             let has_awaited_restart = opening.has_awaited_restart(now);
             let restoration = observation.pending_restoration.as_ref().filter(|_| is_new);
@@ -358,6 +364,7 @@ impl AttachmentManager {
             let precondition = match restoration {
                 // That gateway may remove a fence that would refuse this client.
                 Some(PendingRestoration::Running(_)) => restoration_check.clone(),
+                _ if may_regain_access => Err(Refusal::CompetingWriter),
                 _ if is_new => rival_check.clone().map(drop),
                 _ => Ok(()),
             };
