@@ -6,6 +6,6 @@
 - **Fix:** Nodes save the gateways' names, so the rebuild [awaits](rebuild-admits-second-writer.md) stopped ones too. New TCP clients are refused until each has reported, or `--lost-gateway` gives it up.
   A marker file distinguishes a `state_dir` without clients from a replaced one. A gateway writes it only while etcd is trusted and does not expect its former directory.
 - **Rejected:** Refusing the rebuild, as for an absent node. That would also stop Unix clients, which cannot reach another host's gateway.
-- **Tests:** `fence_of_a_stopped_gateway_holds_on_another_after_a_loss_of_etcd`, `snapshot_binding_of_a_stopped_gateway_holds_on_another_until_that_gateway_is_given_up`, `tcp_fence_survives_a_loss_of_etcd_and_of_both_gateways_disks`.
+- **Tests:** `fence_of_a_stopped_gateway_holds_on_another_after_a_loss_of_etcd`, `snapshot_binding_of_a_stopped_gateway_holds_on_another_until_that_gateway_is_given_up`, `gateway_whose_state_directory_returns_is_awaited_for_the_volumes_in_it`, `tcp_fence_survives_a_loss_of_etcd_and_of_both_gateways_disks`.
 - **Cost:** With TCP clients, each rebuild needs `--lost-gateway` for every retired gateway.
 - **Limit:** A Unix process that changes to a second gateway of its host counts as a new client while the first is down.

@@ -128,8 +128,10 @@ async fn update_own_entry(gateway: &Gateway) -> Result<(), Error> {
         metadata.add_known_gateway(name.clone()).await?;
     }
     let Some(Stored { revision, value }) = stored else { return Ok(()) };
+    // A report without the former `state_dir` lacks that directory's volumes.
+    let reported_volumes = value.pending_volumes.as_ref().filter(|_| !value.is_state_missing);
     let pending_volumes: BTreeSet<_> = (gateway.volumes.lock().iter())
-        .filter(|(volume, _)| value.pending_volumes.as_ref().is_none_or(|it| it.contains(volume)))
+        .filter(|(volume, _)| reported_volumes.is_none_or(|it| it.contains(volume)))
         .filter(|(_, handle)| !handle.poll_restoration(rebuilt_at_ms))
         .map(|(volume, _)| volume.clone())
         .collect();

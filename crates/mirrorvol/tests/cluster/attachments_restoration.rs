@@ -11,7 +11,7 @@ use crate::{
     },
     harness::{
         Disk, Guest, MIB, TestCluster,
-        scenario::{VOLUME, assert_contains},
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains},
         wait_until,
     },
     metadata_loss::{REBUILD, back_up_etcd, rebuild_metadata},
@@ -162,4 +162,47 @@ fn interrupted_anonymous_reader_does_not_reach_a_later_volume_after_a_loss_of_et
         let result = try_start_reader(&format_tcp_uri(&cluster, "gateway-0", VOLUME));
         assert_contains(&result.err().expect("the reader reached a later volume"), "is fenced");
     }
+}
+
+#[test]
+fn gateway_whose_state_directory_returns_is_awaited_for_the_volumes_in_it() {
+    let cluster = start_tcp_cluster();
+    let format_uri = |gateway| format_tcp_uri(&cluster, gateway, "vm/former");
+    Guest::start(&format_uri("gateway-0")).write_block(1);
+    let images = [NODE_A, NODE_B, NODE_C].map(|node| cluster.get_image_path(VOLUME, node));
+    // An image is created after its replica, so only its removal shows the replica's deletion.
+    wait_until("the images exist", || images.iter().find(|it| !it.exists()).map_or(Ok(()), Err));
+    cluster.run(&["volume", "delete", VOLUME, "--yes", "--force"]);
+    for node in [NODE_A, NODE_B, NODE_C] {
+        cluster.wait_until_images_are_deleted(node);
+    }
+    cluster.stop(&["gateway-0"]);
+    let (directory, moved) =
+        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
+    fs::rename(&directory, &moved).unwrap();
+    remove_runtime_files(&cluster, "gateway-0");
+    rebuild_metadata(&cluster, None);
+    let (client, name) = (cluster.connect_etcd(), "gateway-0".parse().unwrap());
+    let run_until_report = |is_state_missing: bool| {
+        cluster.start_processes(&["gateway-0"]);
+        wait_until("gateway-0 has reported", || {
+            match Disk::block_on(client.get_entry::<AwaitedGateway>(&name)) {
+                Ok(None) => Ok(()),
+                Ok(Some(it))
+                    if it.value.pending_volumes.is_some()
+                        && it.value.is_state_missing == is_state_missing =>
+                {
+                    Ok(())
+                }
+                result => Err(result),
+            }
+        });
+        cluster.stop(&["gateway-0"]);
+    };
+    run_until_report(true);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&moved, &directory).unwrap();
+    run_until_report(false);
+    cluster.create_volume(VOLUME, MIB);
+    Guest::assert_refused(&format_uri("gateway-1"), "gateway-0");
 }

@@ -260,7 +260,7 @@ impl AttachmentManager {
             known.is_some_and(|known| get_epoch(known) == get_epoch(&stored.record));
         self.handover_deadline.take_if(|_| !is_same_epoch);
         self.adopt_record(Arc::new(stored.record.clone()));
-        self.restored_rebuild_ms = observation.rebuilt_at_ms;
+        self.restored_rebuild_ms = observation.rebuilt_at_ms.or(self.restored_rebuild_ms);
         let plan = match self.ownership {
             Ownership::None => self.plan_takeover(&stored.record, &observation, now),
             Ownership::Serving { .. } if is_same_epoch => Plan::KeepOwnership,
