@@ -254,10 +254,10 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
-| 94416446 disk-faults S | d9b1db7 | open | `LostWrite`, also at 9a7fa2a. By one unchecked trace, the oracle resets to sequence 0 instead of the forced generation's `start_sequence`, because the promoting owner's answers predate that generation | `open_seeds.rs` |
-| 94536083 restores S | 0473c5f | open | `LostWrite`, also at addd751. By one unchecked trace, a restore erases a promotion, and the former owner commits before etcd is marked as outdated | `open_seeds.rs` |
+| 94416446 disk-faults S | d9b1db7 | simulator | `LostWrite`. The promoting owner's answers predate its generation, so the oracle reset to sequence 0. It now takes at least the head's `start_sequence`, which narrows the exemption. Two models read the trace independently | `rollback_of_a_promoted_replica_excuses_no_write_before_the_promotion` |
+| 94536083 restores S | 0473c5f | open | `LostWrite`. A restore erases a promotion that has acknowledged no write, and the former owner commits before etcd is marked as outdated. Two models read the trace independently | `former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion` |
 | 94536094 restores S | 0473c5f | open | `LostWrite`, also at addd751. By one unchecked trace, a promoted replica is rolled back and etcd lost, and the oracle counts a copy that an earlier promotion gave up | `generation_starts_with_every_acknowledged_write_after_the_loss_of_a_second_promotion` |
-| 94512606 disk-faults | 0473c5f | open | Unavailable; it passes at 74dce54. By one unchecked trace, the only holder of `min_takeover_position` was wiped, as in [this limit](gap-during-generation-change.md) | `open_seeds.rs` |
+| 94512606 disk-faults | 0473c5f | open | Unavailable. The only holder of `min_takeover_position` was wiped, as in [this limit](gap-during-generation-change.md). Two models read the trace independently | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
 | 94401344 | d9b1db7 | product, [fixed](generation-omitted-unverified-member.md) | A generation omitted a member that awaited verification | `generation_does_not_omit_a_member_that_awaits_verification` |
 | 90589572 | 9a7fa2a | product, [fixed](erased-owner-replaced-entry.md) | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
 | 90566608 restores | 9a7fa2a | product, [fixed](rebuild-could-not-select-promotion.md) | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |

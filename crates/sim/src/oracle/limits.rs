@@ -297,6 +297,8 @@ impl Oracle {
         });
         let traces = answered.chain(floor).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
+        // The answers precede the head if this owner has promoted it.
+        let sequence = sequence.max(record.head.as_ref().map(|head| head.start_sequence));
         let position = Position { generation: head, sequence: sequence.unwrap_or(Sequence::ZERO) };
         knowledge.restore_former_answers(position);
         knowledge.is_exempt = if head == self.record.get_head_id() {

@@ -7,7 +7,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     naming::get_node_name,
-    simulation::Fault,
+    simulation::{Fault, switch_quorum},
 };
 use mirrorvol_storage::FileId;
 
@@ -159,4 +159,49 @@ fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
     let branch = branches.iter().find(|it| it.has_replica && it.nodes.contains(&get_node_name(A)));
     let rebuilt = cluster.derive_selected_record(&[B], &[branch.unwrap().generation_id]).unwrap();
     assert_eq!(rebuilt.head, expected);
+}
+
+/// With `min_write_replicas` 1, A may have acknowledged writes alone before it lost its history.
+#[test]
+fn two_replicas_confirm_no_restored_record_if_the_third_may_have_written_alone() {
+    for (min_write_replicas, is_confirmed) in [(2, true), (1, false)] {
+        let mut script = Script::start_with(1, min_write_replicas, 3);
+        script.inject_fault(Fault::BackUpDisk(A));
+        let stamp = script.write_block(BLOCKS[0]);
+        script.release_writer();
+        let backup = script.simulation.cluster.read_record(0);
+        script.restart_from_backup(A);
+
+        script.simulation.cluster.restore_record(0, backup);
+        script.attach_writer();
+        script.run_for(20 * SECOND);
+        let expected = is_confirmed.then_some(stamp);
+        assert_eq!(
+            script.read_block(BLOCKS[0]),
+            expected,
+            "min_write_replicas={min_write_replicas}"
+        );
+    }
+}
+
+/// Known issue: a restore erases the promotion of A. The former owner still has B and C, and commits a
+/// generation of them before any process marks etcd as outdated.
+#[test]
+#[should_panic(expected = "starts with Stamp(1) in sector 0 of block 0")]
+fn former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion() {
+    let mut script = Script::start(1);
+    script.update_record(switch_quorum);
+    script.wait_until("the quorum change", |script| script.get_record().has_majority_head());
+    script.run_for(SECOND);
+    let (former_host, backup) = (script.host, script.simulation.cluster.read_record(0));
+    script.cut_off_host(former_host, &[Process::Node(A), Process::Metadata]);
+    script.write_block(BLOCKS[0]);
+    script.cut_off_host(former_host + 1, &[B, C].map(Process::Node));
+    script.force_promote(A);
+    script.run_for(SECOND);
+    script.crash_writer();
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.reconnect_host(former_host, &[Process::Metadata]);
+    script.run_for(20 * SECOND);
 }

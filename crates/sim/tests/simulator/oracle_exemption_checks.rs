@@ -475,3 +475,19 @@ fn rollback_is_not_excused_while_the_owner_that_acknowledged_the_write_runs() {
         assert_eq!(find_failed_check(&mut script), expected, "has_crashed={has_crashed}");
     }
 }
+
+/// The answer of A precedes its promotion, so no answer names the head when the owner adopts it.
+#[test]
+fn rollback_of_a_promoted_replica_excuses_no_write_before_the_promotion() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.force_promote(A);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.cut_off_host(script.host, &[Process::Node(A)]);
+    script.restart_from_backup(A);
+    script.run_for(SECOND / 100);
+    script.reconnect_host(script.host, &[Process::Node(A)]);
+    assert!(!script.simulation.cluster.get_oracle(0).has_reached_limit(), "the oracle was reset");
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
