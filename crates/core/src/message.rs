@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    attachment::RevocationNotice,
     bitmap::{BitmapSummary, BlockSet, Changes},
     block::{Blocks, Checksums, Extent},
     counter::{Epoch, Sequence},
@@ -296,6 +297,8 @@ pub enum OwnerReply {
     FenceChecked {
         id: u64,
     },
+    /// From `AdminRequest::RelayRevocations`.
+    Revocations(RevocationNotice),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -401,6 +404,12 @@ pub enum AdminRequest {
     ListKnownNodes,
     /// The same for gateways. Its reply is `KnownGateways`.
     ListKnownGateways,
+    /// Sends `notice` to the owner `owner_id`, if that has the replica's session.
+    RelayRevocations {
+        volume: VolumeId,
+        owner_id: OwnerId,
+        notice: RevocationNotice,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -432,6 +441,7 @@ pub enum AdminReply {
     Deferred,
     KnownNodes(Vec<Name>),
     KnownGateways(Vec<Name>),
+    RevocationsRelayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

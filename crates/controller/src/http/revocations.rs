@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     attachment::{Enforcement, Revocation},
@@ -60,8 +61,21 @@ pub async fn enforce_revocations(
             break;
         }
     }
-    let pending = stored.record.iter_pending_revocations(id).next();
-    Ok(pending.map_or(Ok(()), |revocation| Err(explain_pending_revocation(name, revocation))))
+    let Some(pending) = stored.record.iter_pending_revocations(id).next() else {
+        return Ok(Ok(()));
+    };
+    relay_revocations(context, &stored.record).await;
+    Ok(Err(explain_pending_revocation(name, pending)))
+}
+
+/// Tells the owner through its nodes, which it reaches while it serves any client. That confirms
+/// nothing, because the gateway does not store the notice.
+async fn relay_revocations(context: &Context, record: &VolumeRecord) {
+    let Some(owner) = &record.owner else { return };
+    let (volume, notice) = (record.volume.id, record.build_revocation_notice());
+    let request = AdminRequest::RelayRevocations { volume, owner_id: owner.id, notice };
+    let calls = record.assignments.iter().map(|it| call_node(context, &it.node, request.clone()));
+    tokio::time::timeout(SHORT_CONFIRMATION_TIMEOUT, join_all(calls)).await.ok();
 }
 
 /// Takes the volume over if it has no owner and still has `epoch`. After a loss of etcd, only a later

@@ -35,7 +35,7 @@ pub use manager::{
 pub use migration::WriteEvidence;
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
 pub use restoration::PendingRestoration;
-pub use revocation::{Enforcement, Revocation};
+pub use revocation::{Enforcement, Revocation, RevocationNotice};
 pub use table::{
     Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, SocketState,
 };

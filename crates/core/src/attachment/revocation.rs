@@ -27,6 +27,26 @@ pub struct Revocation {
     pub(super) epoch: Epoch,
 }
 
+/// The attachments that have ended, for an owner that cannot read the record. The nodes relay it.
+#[derive(Clone, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+pub struct RevocationNotice {
+    /// The epoch and the version of the record.
+    record_age: (Epoch, u64),
+    ids: Vec<AttachmentId>,
+}
+
+impl RevocationNotice {
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        self.record_age > other.record_age
+    }
+
+    /// Returns whether attachment `id` of `record` has ended since. In a later record,
+    /// `volume attach --id` may have created it again.
+    pub(super) fn has_ended(&self, record: &VolumeRecord, id: AttachmentId) -> bool {
+        (record.epoch, record.version) < self.record_age && self.ids.contains(&id)
+    }
+}
+
 /// What a command must do before it reports that its clients have lost the volume.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Enforcement {
@@ -86,6 +106,12 @@ impl VolumeRecord {
         let revocations = self.attachments.revocations.iter();
         revocations
             .filter(move |it| id.is_none_or(|id| it.id == id) && self.is_revocation_pending(it))
+    }
+
+    pub fn build_revocation_notice(&self) -> RevocationNotice {
+        let is_active = |id| self.attachments.find_by_id(id).is_some_and(Attachment::is_active);
+        let ids = self.iter_pending_revocations(None).map(|it| it.id).filter(|&id| !is_active(id));
+        RevocationNotice { record_age: (self.epoch, self.version), ids: ids.collect() }
     }
 
     /// Returns whether a client could have writes acknowledged after the volume's deletion. Removed

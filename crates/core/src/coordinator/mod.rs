@@ -58,6 +58,7 @@ use self::{
     volume_access::VolumeAccess,
 };
 use crate::{
+    attachment::RevocationNotice,
     continuity::Continuity,
     health::Health,
     id::Name,
@@ -77,6 +78,7 @@ pub struct Coordinator {
     io: Io,
     health_reporter: HealthReporter,
     last_tick: Duration,
+    revocation_notice: RevocationNotice,
 }
 
 impl Coordinator {
@@ -95,6 +97,7 @@ impl Coordinator {
             io: Io::default(),
             health_reporter: HealthReporter::default(),
             last_tick: now,
+            revocation_notice: RevocationNotice::default(),
         };
         if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
         {
@@ -125,6 +128,11 @@ impl Coordinator {
     /// unless it is `FloorVerdict::Obsolete`.
     pub fn set_saved_floor(&mut self, position: Option<Position>) {
         self.takeover.set_saved_floor(position);
+    }
+
+    /// Returns the newest notice that a node has relayed.
+    pub fn get_revocation_notice(&self) -> &RevocationNotice {
+        &self.revocation_notice
     }
 
     /// Returns a position that includes every write that this owner has acknowledged, if it can have.
@@ -393,6 +401,11 @@ impl Coordinator {
             OwnerReply::FenceChecked { id } => {
                 let session = self.volume.sessions[index].id;
                 self.takeover.handle_fence_checked(&mut self.volume, session, id);
+            }
+            OwnerReply::Revocations(notice) => {
+                if notice.is_newer_than(&self.revocation_notice) {
+                    self.revocation_notice = notice;
+                }
             }
             OwnerReply::Contended => self.set_contended(true),
             OwnerReply::Prepared(id) => {

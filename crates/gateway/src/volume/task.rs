@@ -281,8 +281,9 @@ impl VolumeTask {
 
     fn handle_owner_status(&mut self) {
         let Some((_, receiver)) = &mut self.ownership else { return };
-        let VolumeStatus { record, availability, close_reason, .. } =
+        let VolumeStatus { record, availability, close_reason, revocation_notice, .. } =
             receiver.borrow_and_update().clone();
+        self.manager.handle_revocation_notice(revocation_notice);
         if let Some(reason) = close_reason {
             self.ownership = None;
             let has_answered_read = self.handle.clients.recall_requests();

@@ -324,7 +324,6 @@ fn consecutive_fio_jobs_write_as_processes_and_as_threads() {
 }
 
 #[test]
-#[should_panic(expected = "the detached client is still served")]
 fn client_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
@@ -333,5 +332,28 @@ fn client_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
     let id = cluster.get_status("vm").attachments[1].id.clone();
     is_reachable.store(false, Ordering::SeqCst);
     cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &id], "may still use");
+    wait_until("the detached client is not served", || {
+        read_first_byte(&reader).map_or(Ok(()), Err)
+    });
+    assert!(cluster.try_attach("gateway-0", "vm").is_err(), "the detached client has reconnected");
+    guest.write_block(2);
+}
+
+/// Known issue: no process that knows of the detach reaches the gateway or its nodes.
+#[test]
+#[should_panic(expected = "the detached client is still served")]
+fn client_of_an_isolated_gateway_is_not_served_after_an_interrupted_detach() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    let reader = cluster.attach("vm");
+    let status = cluster.wait_for_status("vm", "has the reader", |it| it.attachments.len() == 2);
+    is_reachable.store(false, Ordering::SeqCst);
+    std::thread::scope(|scope| {
+        let id = &status.attachments[1].id;
+        scope.spawn(|| cluster.run_command(&["volume", "detach", "vm", "--attachment", id]).ok());
+        cluster.wait_for_status("vm", "has lost the reader", |it| it.attachments.len() == 1);
+        cluster.kill(&["controller"]);
+    });
     assert_eq!(read_first_byte(&reader), None, "the detached client is still served");
 }

@@ -158,6 +158,11 @@ impl Connections {
         !self.accepted.is_empty()
     }
 
+    pub fn list_accepted(&self, is_selected: impl Fn(AttachmentId) -> bool) -> Vec<ConnectionId> {
+        let selected = self.accepted.iter().filter(|(_, it)| is_selected(it.attachment_id));
+        selected.map(|(&connection, _)| connection).collect()
+    }
+
     pub fn is_connected(&self, attachment: &Attachment) -> bool {
         self.accepted.values().any(|accepted| accepted.attachment_id == attachment.id)
             || self.openings.values().any(|opening| opening.client == attachment.client)

@@ -25,6 +25,7 @@ use self::{
 };
 use super::{
     Access, Attachment, Attachments, ClientIdentity, ProcessIdentity, Refusal, Revocation,
+    RevocationNotice,
     admission::{check_selection, get_owning_gateway, is_handover_requested},
 };
 use crate::{
@@ -69,6 +70,8 @@ pub struct AttachmentManager {
     saved_clients: SavedClients,
     /// The unsaved revocations of the cached record that the caller's files have.
     saved_revocations: Vec<Revocation>,
+    /// It only ends connections. The cache changes when the metadata store answers.
+    revocation_notice: RevocationNotice,
     connections: Connections,
     ownership: Ownership,
     /// The present owner has had a generation of its own.
@@ -99,6 +102,7 @@ impl AttachmentManager {
             read_time: (!saved_clients.attachments.is_empty()).then_some(Duration::ZERO),
             saved_clients,
             saved_revocations: Vec::new(),
+            revocation_notice: RevocationNotice::default(),
             connections,
             ownership: Ownership::None,
             was_writable: false,
@@ -230,6 +234,18 @@ impl AttachmentManager {
             }
             Ownership::Serving { availability: present, .. } => *present = availability,
             _ => {}
+        }
+    }
+
+    /// `notice` is the owner's `Coordinator::get_revocation_notice`.
+    pub fn handle_revocation_notice(&mut self, notice: RevocationNotice) {
+        self.revocation_notice = notice;
+        let Some(record) = self.cache.get_record() else { return };
+        let has_ended = |id| self.revocation_notice.has_ended(record, id);
+        for connection in self.connections.list_accepted(has_ended) {
+            self.connections.remove_connection(connection, CloseCause::Gateway);
+            self.actions.push_back(Action::Close { connection, refusal: Refusal::Detached });
+            self.read_time = Some(Duration::ZERO);
         }
     }
 
@@ -455,6 +471,11 @@ impl AttachmentManager {
         now: Duration,
     ) -> Option<Result<&Attachment, Refusal>> {
         let attachment = self.find_attachment(opening)?;
+        if matches!(self.ownership, Ownership::Serving { .. })
+            && self.revocation_notice.has_ended(self.cache.get_record()?, attachment.id)
+        {
+            return Some(Err(Refusal::Detached));
+        }
         // The cached record lets an attached client reconnect while the metadata store is down.
         let is_refreshed = opening.stage == Stage::Admitted || opening.refresh_deadline <= now;
         match &self.ownership {
