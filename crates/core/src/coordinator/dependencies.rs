@@ -43,8 +43,9 @@ impl Dependencies {
             Self::Unchecked | Self::Checking | Self::Readable => None,
             Self::OnlyDirectory(id) => Some(format!(
                 "it has the only intact copy of a snapshot ({}), because the other replicas have \
-                 lost the snapshot directory; its resync waits for `mirrorvol snapshot delete`, \
-                 or for a promotion of this replica",
+                 lost the snapshot directory, or their disks fail to read it; unless such errors \
+                 end, its resync waits for `mirrorvol snapshot delete`, or for a promotion of \
+                 this replica",
                 format_name(id)
             )),
             Self::UnsettledLoss(id) => Some(format!(

@@ -286,6 +286,9 @@ impl Reads {
         let read = self.running.remove(&token).expect("the store returns known tokens");
         let job = &read.job;
         if job.should_find_data(&result) && job.check_start(context, sessions).is_ok() {
+            if let (Some(_), ReadResult::Blocks { blocks, .. }) = (&read.permit, &result) {
+                context.scheduler.refund_zero_blocks(blocks);
+            }
             let token = context.allocate_read_token();
             context.store.find_data(token, job.volume, job.extents[0].get_end());
             self.running.insert(token, read);

@@ -5,9 +5,11 @@ use mirrorvol_core::{
     counter::{Epoch, Sequence},
     id::VolumeId,
     message::OwnerRequest,
+    node::Pacing,
     rebuild::{RebuildInput, rebuild_record},
     record::Availability,
     replica::ReplicaRecord,
+    snapshot::{SnapshotArea, request_creation},
     store::Store,
 };
 use mirrorvol_sim::{
@@ -505,4 +507,30 @@ fn assert_second_member_is_awaited_after_rebuild(mut script: Script) {
     script.cut_power(&[B, C]);
     script.attach_writer();
     script.assert_awaited(&[B, C]);
+}
+
+/// Each snapshot's map is one page, followed by a hole of 4 GiB.
+#[test]
+fn paced_scrub_is_not_charged_for_the_holes_between_the_maps_of_snapshots() {
+    const SNAPSHOT_COUNT: u64 = 16;
+    let mut script = Script::start(1);
+    (0..SNAPSHOT_COUNT).for_each(|block| _ = script.write_block(block));
+    for index in 0..SNAPSHOT_COUNT {
+        let name = format!("s{index}").parse().unwrap();
+        script.update_record(|it| request_creation(it, name, 0, SnapshotArea::DEFAULT).unwrap());
+        script.wait_for_snapshot_count(index as usize + 1);
+        script.write_block(index);
+    }
+    script.simulation.cluster.node_config.pacing = Pacing::FixedRate { bytes_per_second: 1 << 20 };
+    // Restarts the nodes with that rate.
+    script.corrupt_copies(&[], Corruption::DataBit);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.update_record(|record| record.scrub_request += 1);
+    let elapsed_seconds = (1..120).find(|_| {
+        script.run_for(SECOND);
+        script.get_record().last_scrub.request == script.get_record().scrub_request
+    });
+    // An inspection with data costs 256 KiB, so the maps need 4 s.
+    assert!(matches!(elapsed_seconds, Some(4..=10)), "the scrub took {elapsed_seconds:?} s");
 }
