@@ -6,12 +6,12 @@
 use crate::{id::SnapshotId, record::VolumeRecord, replica::ReplicaSummary};
 
 /// Whether other replicas can read what the snapshots of an outdated replica would need after a resync.
-#[derive(Clone, Copy, PartialEq, Hash)]
+#[derive(Clone, PartialEq, Hash)]
 pub enum Dependencies {
     Unchecked,
     Checking,
-    /// It has the only copy of blocks of this snapshot, and the sources cannot store them now.
-    OnlyCopy(SnapshotId),
+    /// It has the only copy of blocks of these snapshots, and the sources cannot store them now.
+    OnlyCopy(Vec<SnapshotId>),
     /// It holds this snapshot, which the members' directory has lost.
     OnlyDirectory(SnapshotId),
     /// It holds this snapshot, and an absent replica may have a write that gives up blocks of it.
@@ -21,7 +21,7 @@ pub enum Dependencies {
 
 impl Dependencies {
     /// Returns whether a resync may overwrite the replica that `summary` describes.
-    pub fn permits_overwrite(self, record: &VolumeRecord, summary: &ReplicaSummary) -> bool {
+    pub fn permits_overwrite(&self, record: &VolumeRecord, summary: &ReplicaSummary) -> bool {
         match self {
             Self::Unchecked => !may_hold_snapshots(record, summary),
             Self::Checking
@@ -33,8 +33,8 @@ impl Dependencies {
     }
 
     /// Returns the replica's reason in the volume's status, if its resync may need an operator.
-    pub fn explain_delay(self, record: &VolumeRecord) -> Option<String> {
-        let format_name = |id: SnapshotId| {
+    pub fn explain_delay(&self, record: &VolumeRecord) -> Option<String> {
+        let format_name = |&id: &SnapshotId| {
             let snapshot = record.snapshots.published.iter().find(|it| it.id == id);
             let name = snapshot.map_or_else(|| id.to_string(), |it| it.name.to_string());
             format!("{}@{name}", record.name)
@@ -54,11 +54,11 @@ impl Dependencies {
                  removed with `mirrorvol node remove`, or until that snapshot is deleted",
                 format_name(id)
             )),
-            Self::OnlyCopy(id) => Some(format!(
+            Self::OnlyCopy(ids) => Some(format!(
                 "it has the only copy of a snapshot's blocks ({}); its resync waits until the \
                  other replicas can store them, which needs a writable volume, free space and \
-                 disks without read errors, or until that snapshot is deleted",
-                format_name(id)
+                 disks without read errors, or until each named snapshot is deleted",
+                Vec::from_iter(ids.iter().map(format_name)).join(") and of another's (")
             )),
         }
     }

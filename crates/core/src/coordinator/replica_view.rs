@@ -165,7 +165,7 @@ impl ReplicaView<'_> {
 /// The snapshots that a resync of the replica would overwrite.
 impl ReplicaView<'_> {
     pub fn needs_dependency_check(&self) -> bool {
-        self.get_idle_dependencies() == Some(Dependencies::Unchecked)
+        self.get_idle_dependencies() == Some(&Dependencies::Unchecked)
             && !self.may_be_overwritten()
             && resync::is_resync_possible(self.volume, self.session)
     }
@@ -195,9 +195,9 @@ impl ReplicaView<'_> {
         })
     }
 
-    fn get_idle_dependencies(&self) -> Option<Dependencies> {
+    fn get_idle_dependencies(&self) -> Option<&Dependencies> {
         let open = self.session.get_open()?;
-        open.is_idle().then_some(open.dependencies)
+        open.is_idle().then_some(&open.dependencies)
     }
 
     fn may_be_overwritten(&self) -> bool {

@@ -153,7 +153,7 @@ impl VolumeAccess<'_> {
     /// Returns whether the replica's session is open and had another value.
     pub fn set_dependencies(&mut self, index: usize, dependencies: Dependencies) -> bool {
         (self.volume.sessions[index].get_open_mut()).is_some_and(|open| {
-            std::mem::replace(&mut open.dependencies, dependencies) != dependencies
+            std::mem::replace(&mut open.dependencies, dependencies) != open.dependencies
         })
     }
 }

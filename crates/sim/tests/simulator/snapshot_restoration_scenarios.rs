@@ -965,6 +965,26 @@ fn status_names_all_snapshots_that_block_a_write_and_no_other() {
     script.assert_snapshots_are_whole();
 }
 
+/// Seed 312003184 of `disk-faults`. Only C has the newest map's page, which both snapshots need.
+#[test]
+fn status_names_all_snapshots_for_whose_lost_page_a_resync_waits() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.write_block(0);
+    script.lose_blocks_without_c(&[script.get_area().get_map_block(1, 0)]);
+    script.start_nodes(&[A, C]);
+    script.attach_writer();
+    script.assert_only_copy_is_kept();
+    let replicas = &script.get_record().report.replicas;
+    let reasons = String::from_iter(replicas.iter().flat_map(|it| it.reason.clone()));
+    assert!(reasons.contains("@second)"), "{reasons}");
+    ["first", "second"].into_iter().for_each(|name| script.request_snapshot_deletion(name));
+    script.wait_until_in_sync(&[A, C]);
+}
+
 /// Known issue: the write would replace the snapshot's last copy of the block, which C has.
 #[test]
 #[should_panic(expected = "the write waits for the absent replica")]

@@ -133,18 +133,19 @@ impl DependencyCheck {
                     Some(()) => (self.endangered_snapshots.iter().copied())
                         .find(|&id| io.may_inherit_writes() && is_kept(io, id))
                         .map_or(Dependencies::Readable, Dependencies::UnsettledLoss),
-                    None => {
-                        let snapshot = restorer.get_blocking_snapshot();
-                        snapshot.map_or(Dependencies::Checking, Dependencies::OnlyCopy)
-                    }
+                    None => match restorer.list_blocking_snapshots() {
+                        [] => Dependencies::Checking,
+                        ids => Dependencies::OnlyCopy(ids.into()),
+                    },
                 }
             }
             _ => Dependencies::Checking,
         };
+        let has_work = state != Dependencies::Readable;
         if io.volume.set_dependencies(index, state) {
             io.volume.get_context().request_control();
         }
-        state != Dependencies::Readable
+        has_work
     }
 
     fn poll_next_stage(

@@ -101,8 +101,8 @@ pub struct Restorer {
     skipped_blocks: BTreeMap<SnapshotId, BlockSet>,
     /// The outdated replicas on account of which blocks were skipped.
     other_holders: Vec<SessionId>,
-    /// The last plan that reached `Step::Writing`, and how often it did so in sequence.
-    last_attempt: Option<(Plan, u32)>,
+    /// Each snapshot's last plan that reached `Step::Writing`, and how often it did so in sequence.
+    last_attempts: BTreeMap<SnapshotId, (Plan, u32)>,
     /// The completed repairs at the present page index.
     page_repair_count: u32,
     /// The replica's copies of the pages that the last `SourceRepair` could not repair.
@@ -110,8 +110,10 @@ pub struct Restorer {
     /// The snapshot area, unless it was written or a source has lacked a write to it since the last pause.
     /// Every read of the sources since then has seen the same directory and maps.
     unchanged_area: Option<Extent>,
-    /// No method could store the last plan's blocks of this snapshot.
-    blocking_snapshot: Option<SnapshotId>,
+    /// No method could store their blocks of the present page, in this round or the last one.
+    blocking_snapshots: Vec<SnapshotId>,
+    /// Those of this round. It continues with the other snapshots, so that the status names all.
+    postponed_snapshots: Vec<SnapshotId>,
     step: Step,
 }
 
@@ -160,17 +162,22 @@ impl Restorer {
             is_source_directory_corrupt: false,
             skipped_blocks: BTreeMap::new(),
             other_holders: Vec::new(),
-            last_attempt: None,
+            last_attempts: BTreeMap::new(),
             page_repair_count: 0,
             replica_pages: BlockMap::new(),
             unchanged_area: None,
-            blocking_snapshot: None,
+            blocking_snapshots: Vec::new(),
+            postponed_snapshots: Vec::new(),
             step: RESUME,
         }
     }
 
-    pub fn get_blocking_snapshot(&self) -> Option<SnapshotId> {
-        self.blocking_snapshot
+    pub fn list_blocking_snapshots(&self) -> &[SnapshotId] {
+        &self.blocking_snapshots
+    }
+
+    fn count_attempts(&self, snapshot: SnapshotId) -> u32 {
+        self.last_attempts.get(&snapshot).map_or(1, |it| it.1)
     }
 
     pub fn handle_reply(&mut self, session: SessionId, id: u64, reply: &OwnerReply) {
@@ -266,10 +273,13 @@ impl Restorer {
                 let directory = std::mem::take(directory);
                 let Some(plan) = self.plan_restoration(io, &directory, page_index, &contents)
                 else {
-                    self.first_page_index = page_index + 1;
-                    self.skipped_blocks.clear();
-                    self.page_repair_count = 0;
-                    (self.last_attempt, self.blocking_snapshot) = (None, None);
+                    self.blocking_snapshots = std::mem::take(&mut self.postponed_snapshots);
+                    if self.blocking_snapshots.is_empty() {
+                        self.first_page_index = page_index + 1;
+                        self.skipped_blocks.clear();
+                        self.page_repair_count = 0;
+                        self.last_attempts.clear();
+                    }
                     return Some(RESUME);
                 };
                 if plan.corrupt_pages.is_empty() || self.page_repair_count == MAX_PAGE_REPAIR_COUNT
@@ -316,8 +326,9 @@ impl Restorer {
                 if !has_read_error && self.skip_blocks(plan.snapshot, unreadable.copied()) {
                     return Some(RESUME);
                 }
-                let previous = self.last_attempt.take().filter(|it| it.0 == plan);
-                self.last_attempt = Some((plan.clone(), previous.map_or(0, |it| it.1) + 1));
+                let previous = self.last_attempts.get(&plan.snapshot).filter(|it| it.0 == plan);
+                let attempt = (plan.clone(), previous.map_or(0, |it| it.1) + 1);
+                self.last_attempts.insert(plan.snapshot, attempt);
                 match restored.is_empty() {
                     true => self.read_other_replica(io, index, 0, plan),
                     false => Step::Writing(plan, restored),
@@ -335,9 +346,9 @@ impl Restorer {
                         pages.retain(|&block, _| is_comparable && !changed_blocks.contains(block));
                         copier.start_restoration(io, layers, page_index, pages, restored.clone());
                     }
-                    if self.last_attempt.as_ref().is_some_and(|it| it.1 <= MAX_WRITE_ATTEMPT_COUNT)
-                    {
-                        return Some(self.start_backoff(io));
+                    let snapshot = plan.snapshot;
+                    if self.last_attempts[&snapshot].1 <= MAX_WRITE_ATTEMPT_COUNT {
+                        return Some(self.start_backoff(io, snapshot));
                     }
                 } else if io.volume.has_enough_followers() {
                     return None;
@@ -361,7 +372,7 @@ impl Restorer {
                 // A disk that keeps failing to read a rewritten block needs the last method too.
                 let is_repaired = repair.poll_result(io)?.unwrap_or(false);
                 let plan = plan.clone();
-                match is_repaired && self.last_attempt.as_ref().is_some_and(|it| it.1 == 1) {
+                match is_repaired && self.count_attempts(plan.snapshot) == 1 {
                     true => RESUME,
                     false => self.read_other_replica(io, index, 0, plan),
                 }
@@ -393,8 +404,8 @@ impl Restorer {
         blocks.inspect(|&block| skipped_blocks.insert_range(block..block + 1)).count() > 0
     }
 
-    fn start_backoff(&self, io: &SnapshotIo) -> Step {
-        let attempt_count = self.last_attempt.as_ref().map_or(1, |it| it.1);
+    fn start_backoff(&self, io: &SnapshotIo, snapshot: SnapshotId) -> Step {
+        let attempt_count = self.count_attempts(snapshot);
         let pause = STEP_PAUSE.saturating_mul(2u32.saturating_pow(attempt_count - 1));
         Step::Paused { resume_time: io.volume.get_time() + pause.min(MAX_RETRY_PAUSE) }
     }
@@ -409,8 +420,11 @@ impl Restorer {
     ) -> Step {
         let is_other = |&it: &usize| it != index && io.volume.get_replica(it).is_retained();
         let Some(other_index) = (first_index..io.volume.count_replicas()).find(is_other) else {
-            self.blocking_snapshot = Some(plan.snapshot);
-            return self.start_backoff(io);
+            self.postponed_snapshots.push(plan.snapshot);
+            if !self.blocking_snapshots.contains(&plan.snapshot) {
+                self.blocking_snapshots.push(plan.snapshot);
+            }
+            return self.start_backoff(io, plan.snapshot);
         };
         let read = ReplicaRead::start(io, other_index, plan.snapshot, plan.list_blocks());
         Step::ReadingOtherReplica(plan, read)
@@ -433,7 +447,7 @@ impl Restorer {
             let is_needed = directory.find_layers(entry.id).is_some() && is_kept(io, entry.id);
             let may_be_held = self.is_replica_directory_unknown
                 || self.replica_directory.as_ref()?.find_layers(entry.id).is_some();
-            if !is_needed || !may_be_held {
+            if !is_needed || !may_be_held || self.postponed_snapshots.contains(&entry.id) {
                 continue;
             }
             let is_available = |&block: &u64| {
