@@ -1,6 +1,13 @@
 //! The growth and deletion of volumes.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Json,
@@ -157,13 +164,13 @@ async fn wait_for_stored_size(
         }
         let record = &stored.record;
         let required_count = record.min_write_replicas;
-        let queries = record.assignments.iter().map(|assignment| async {
-            let answer = query_replica(context, &assignment.node, record.volume.id).await;
+        let has_stored_size = |index: usize| async move {
+            let answer =
+                query_replica(context, &record.assignments[index].node, record.volume.id).await;
             answer.get_details().is_some_and(|details| details.volume.size_bytes >= size_bytes)
-        });
-        let confirmations =
-            FuturesUnordered::from_iter(queries).filter(|&is_stored| ready(is_stored));
-        let stored_count = confirmations.take(required_count).count().await;
+        };
+        let stored_count =
+            count_confirmations(record.assignments.len(), required_count, has_stored_size).await;
         if stored_count == required_count {
             return Ok(());
         }
@@ -178,6 +185,28 @@ async fn wait_for_stored_size(
         sleep_until(deadline.min(Instant::now() + retry_delay)).await;
         retry_delay *= 2;
     }
+}
+
+/// Returns the number of nodes, up to `required_count`, for which `query` returns true. It repeats the
+/// others' queries while any node has yet to answer, so that a silent node delays no confirmation.
+async fn count_confirmations<F: Future<Output = bool>>(
+    node_count: usize,
+    required_count: usize,
+    query: impl Fn(usize) -> F,
+) -> usize {
+    let (query, answer_count) = (&query, &AtomicUsize::new(0));
+    let polls = (0..node_count).map(|index| async move {
+        let mut is_confirmed = query(index).await;
+        answer_count.fetch_add(1, Relaxed);
+        while !is_confirmed && answer_count.load(Relaxed) < node_count {
+            sleep(MIN_RESIZE_RETRY_DELAY).await;
+            is_confirmed = query(index).await;
+        }
+        is_confirmed
+    });
+    let confirmations =
+        FuturesUnordered::from_iter(polls).filter(|&is_confirmed| ready(is_confirmed));
+    confirmations.take(required_count).count().await
 }
 
 /// Deletes a volume. Its space is freed in the background.
@@ -312,4 +341,23 @@ pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_node_delays_no_confirmation_of_a_resize() {
+        let query_counts = &[0, 0].map(AtomicUsize::new);
+        let query = |index: usize| async move {
+            match query_counts.get(index) {
+                Some(query_count) => query_count.fetch_add(1, Relaxed) > 0,
+                None => std::future::pending().await,
+            }
+        };
+        let result = tokio::time::timeout(RESIZE_TIMEOUT, count_confirmations(3, 2, query)).await;
+        assert_eq!(result, Ok(2), "the confirmations wait for the silent node");
+        assert_eq!(count_confirmations(3, 2, |index| ready(index == 0)).await, 1);
+    }
 }
