@@ -116,6 +116,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     tasks.spawn(context.metadata.clone().maintain_format());
+    tasks.spawn(context.metadata.clone().follow_member_processes());
     let changes = http::RunningChanges::default();
     tasks.spawn(server.serve(context.clone(), verifier, changes.clone()));
     notify_ready();

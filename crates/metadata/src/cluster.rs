@@ -5,6 +5,7 @@
 //! and the mark stays until `finish_rebuild`. The record also lists the gaps in etcd's history, in
 //! which a restore could have happened without evidence.
 
+mod member_processes;
 mod monitor;
 mod node_checks;
 mod record;

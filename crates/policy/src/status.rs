@@ -67,7 +67,7 @@ fn explain_node_checks(view: &View, record: &VolumeRecord, status: &mut VolumeSt
     }
     let option = format!(
         "Start {names}. Any node may hold later writes if etcd was restored from a copy. If you know \
-         that etcd has only restarted, run `mirrorvol cluster rebuild --not-restored --yes`, once for \
+         that etcd has only restarted or lost its network, run `mirrorvol cluster rebuild --not-restored --yes`, once for \
          all volumes."
     );
     status.options.insert(0, option);

@@ -16,7 +16,7 @@ use mirrorvol_wire::{
     credentials::{Credentials, Revocations, Serial},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     time::timeout,
 };
@@ -27,6 +27,7 @@ use tonic::transport::Uri;
 use super::connections::enable_keepalive;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_METRICS_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -39,6 +40,8 @@ pub struct RevokedMember;
 pub struct Connector {
     address: (String, u16),
     tls_connector: TlsConnector,
+    /// Offers no ALPN protocol, which selects HTTP/1.
+    metrics_connector: TlsConnector,
     revocations: Arc<Revocations>,
     /// The last attempt to connect ended with a revoked certificate.
     is_revoked: Arc<AtomicBool>,
@@ -55,6 +58,7 @@ impl Connector {
         Some(Self {
             address: (uri.host()?.trim_matches(['[', ']']).to_owned(), uri.port_u16()?),
             tls_connector: Arc::new(tls_config).into(),
+            metrics_connector: Arc::new(credentials.build_client_config()).into(),
             revocations: credentials.get_revocations().clone(),
             is_revoked: Arc::default(),
         })
@@ -66,7 +70,7 @@ impl Connector {
     }
 
     pub async fn open_stream(&self) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-        let result = self.complete_handshake().await;
+        let result = self.complete_handshake(&self.tls_connector).await;
         let is_revoked =
             result.as_ref().is_ok_and(|(_, serial)| self.revocations.is_revoked(serial));
         self.is_revoked.store(is_revoked, Relaxed);
@@ -86,15 +90,35 @@ impl Connector {
 
     /// Returns the serial number that the member presents to a new connection, if it accepts one.
     pub async fn read_serial(&self) -> Option<Serial> {
-        let (_, serial) = timeout(CONNECT_TIMEOUT, self.complete_handshake()).await.ok()?.ok()?;
+        let (_, serial) = timeout(CONNECT_TIMEOUT, self.complete_handshake(&self.tls_connector))
+            .await
+            .ok()?
+            .ok()?;
         Some(serial)
     }
 
-    async fn complete_handshake(&self) -> io::Result<(TlsStream<TcpStream>, Serial)> {
+    /// Returns the member's HTTP response to `GET /metrics`, from a new connection.
+    pub async fn read_metrics(&self) -> io::Result<String> {
+        let (mut stream, serial) = self.complete_handshake(&self.metrics_connector).await?;
+        if self.revocations.is_revoked(&serial) {
+            return Err(io::Error::other(RevokedMember));
+        }
+        // The response to HTTP/1.0 is not chunked, and ends with the connection.
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        stream.flush().await?;
+        let mut response = String::new();
+        stream.take(MAX_METRICS_BYTES).read_to_string(&mut response).await?;
+        Ok(response)
+    }
+
+    async fn complete_handshake(
+        &self,
+        connector: &TlsConnector,
+    ) -> io::Result<(TlsStream<TcpStream>, Serial)> {
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
         enable_keepalive(&stream)?;
-        let stream = self.tls_connector.connect(Role::Etcd.get_server_name(), stream).await?;
+        let stream = connector.connect(Role::Etcd.get_server_name(), stream).await?;
         let serial = Serial::from_peer(stream.get_ref().1).ok_or(io::ErrorKind::InvalidData)?;
         Ok((stream, serial))
     }

@@ -41,6 +41,25 @@ impl TermTracker {
         connections[member_index].insert(first..=last.max(term)).clone()
     }
 
+    /// Adds the terms from `first_term` on to the member's connection. Returns false unless `is_current`
+    /// confirms that the caller's evidence is about the present connection.
+    pub fn extend_connection(
+        &self,
+        member_index: usize,
+        first_term: u64,
+        is_current: impl FnOnce() -> bool,
+    ) -> bool {
+        let mut connections = self.connections.lock();
+        let Some(terms) = connections[member_index].as_mut().filter(|_| is_current()) else {
+            return false;
+        };
+        if first_term < *terms.start() {
+            *terms = first_term..=*terms.end();
+            self.change_count.send_modify(|count| *count += 1);
+        }
+        true
+    }
+
     /// While this count is unchanged, no answer has come from a restored etcd.
     pub fn get_change_count(&self) -> u64 {
         *self.change_count.borrow()

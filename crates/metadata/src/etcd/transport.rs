@@ -334,6 +334,14 @@ impl Transport {
         self.members.iter().map(|member| &member.endpoint)
     }
 
+    pub fn get_connection_number(&self, member_index: usize) -> Option<u64> {
+        self.connection_counts.get_connection_number(member_index)
+    }
+
+    pub async fn read_member_metrics(&self, member_index: usize) -> io::Result<String> {
+        self.members[member_index].connector.read_metrics().await
+    }
+
     pub fn get_mean_latency(&self) -> Duration {
         Duration::from_micros(self.mean_latency_micros.load(Relaxed))
     }

@@ -284,7 +284,7 @@ fn rebuild_waits_for_an_absent_node_until_it_is_declared_lost() {
 #[test]
 fn rebuild_is_repeated_if_a_record_changes_after_its_survey() {
     const LISTING_METRIC: &str = r#"mirrorvol_etcd_requests_total{method="Range"}"#;
-    const LISTINGS_PER_SURVEY: u64 = 3;
+    const LISTINGS_PER_SURVEY: u64 = 2;
     let (cluster, backup) = start_with_stale_replica_and_backup();
     replace_etcd(&cluster, Some(&backup));
     cluster.start_processes(&[NODE_C]);

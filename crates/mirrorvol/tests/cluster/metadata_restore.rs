@@ -1,6 +1,12 @@
 //! A restored etcd serves no old data, also if no process has seen its revision decrease.
 
-use std::process::Command;
+use std::{
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use mirrorvol_api::{ClusterStatus, NodeState, NodeStatus};
 use mirrorvol_core::record::{Assignment, Availability, ReplicaState, SwapOutcome, VolumeRecord};
@@ -506,4 +512,44 @@ fn statement_that_etcd_was_not_restored_ends_the_wait_for_other_nodes() {
     cluster.run(&[&REBUILD[..], &["--not-restored"]].concat());
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.attach(VOLUME).verify_writes();
+}
+
+#[test]
+fn election_during_a_network_outage_is_a_gap_only_if_etcd_has_restarted() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    // No connection of the test may outlast an election.
+    let read_terms = || {
+        wait_until("etcd answers", || Disk::block_on(cluster.connect_etcd().check_cluster())).terms
+    };
+    let is_link_up = Arc::new(AtomicBool::new(true));
+    let endpoint = cluster.start_etcd_proxy({
+        let is_link_up = is_link_up.clone();
+        move || is_link_up.load(Ordering::SeqCst)
+    });
+    cluster.stop(&DAEMONS);
+    cluster.redirect_etcd_endpoint("controller-0", &endpoint);
+
+    let term = read_terms().last;
+    is_link_up.store(false, Ordering::SeqCst);
+    // Each member leads a later term, so none still reports `term`.
+    for member in ["etcd-0", "etcd-1", "etcd-2", "etcd-0"] {
+        cluster.move_etcd_leader(member);
+    }
+    assert!(read_terms().first > term, "a connection has outlasted the election");
+    is_link_up.store(true, Ordering::SeqCst);
+    let term = wait_until("the controller closes the gap", || {
+        let terms = read_terms();
+        if terms.first <= term { Ok(terms.last) } else { Err(terms) }
+    });
+
+    cluster.kill(&["etcd"]);
+    let previous_count = cluster.count_identifications("controller-0");
+    cluster.start_processes(&["etcd"]);
+    cluster.wait_for_identification("controller-0", previous_count);
+    // A deletion begins with a check of the cluster, which stores the controller's terms.
+    wait_until("the controller checks the cluster", || {
+        let error = cluster.run_failing(&["volume", "delete", "missing", "--yes"]);
+        if error.contains("missing") { Ok(()) } else { Err(error) }
+    });
+    assert!(read_terms().first > term, "the restart of all members is no gap");
 }

@@ -190,7 +190,24 @@ impl TestCluster {
         self.edit_config(process, |config| {
             config.insert("etcd_endpoints".into(), vec![endpoint].into());
         });
+        let previous_count = self.count_identifications(process);
         self.start_processes(&[process]);
+        // A `RequestCapture` would take the handshake of that extra connection for a record.
+        if process.starts_with("controller") {
+            self.wait_for_identification(process, previous_count);
+        }
+    }
+
+    /// Returns how often `controller` has read the process start time of an etcd member.
+    pub fn count_identifications(&self, controller: &str) -> usize {
+        let log = std::fs::read(&self.get_process(controller).log_file).unwrap();
+        String::from_utf8_lossy(&log).matches("identified the process of an etcd member").count()
+    }
+
+    pub fn wait_for_identification(&self, controller: &str, previous_count: usize) {
+        wait_until("the controller identifies an etcd process", || {
+            (self.count_identifications(controller) > previous_count).then_some(()).ok_or(())
+        });
     }
 }
 
