@@ -21,7 +21,10 @@ use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
-use crate::{context::Context, failure::Failure, ownership::STEP_TIMEOUT, replicas::list_replicas};
+use crate::{
+    allocation::lock_allocations, context::Context, failure::Failure, ownership::STEP_TIMEOUT,
+    replicas::list_replicas,
+};
 
 /// A node that is registered, but silent for this long, counts as stopped.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -73,7 +76,7 @@ async fn set_drain(
     Json(request): Json<SetEnabled>,
 ) -> Reply<NodeStatus> {
     context.metadata.check_cluster().await?;
-    update_drain(&context, &name, request.is_enabled).await?;
+    update_drains(&context, &BTreeSet::from([name.clone()]), request.is_enabled).await?;
     describe_node(&context, &name).map(Json)
 }
 
@@ -85,7 +88,7 @@ async fn set_target_drain(
     Json(request): Json<SetEnabled>,
 ) -> Reply<Vec<NodeStatus>> {
     let names = find_nodes(&context.watcher.read_state().view, &target)?;
-    try_join_all(names.iter().map(|name| update_drain(&context, name, request.is_enabled))).await?;
+    update_drains(&context, &names, request.is_enabled).await?;
     get_target_drain(State(context), Path(target)).await
 }
 
@@ -100,9 +103,19 @@ async fn get_target_drain(
     Ok(Json(nodes.filter(|node| names.contains(&node.name)).collect()))
 }
 
-async fn update_drain(context: &Context, name: &Name, is_draining: bool) -> Result<(), Failure> {
+async fn update_drains(
+    context: &Context,
+    names: &BTreeSet<Name>,
+    is_draining: bool,
+) -> Result<(), Failure> {
     let message = if is_draining { "drain started" } else { "drain cancelled" };
-    update_node(context, name, message, |record| record.is_draining = is_draining).await
+    let change = |record: &mut NodeRecord| record.is_draining = is_draining;
+    try_join_all(names.iter().map(|name| update_node(context, name, message, change))).await?;
+    if is_draining {
+        // A creation that has selected these nodes is then in the view, or must select again.
+        lock_allocations(context).await?;
+    }
+    Ok(())
 }
 
 /// Declares a node lost for good. Its replicas are replaced at once.
@@ -131,7 +144,10 @@ async fn remove_node(
     };
     update_node(&context, &name, "removed", remove).await?;
     // A request for its rack stays open, and covers the new node.
-    context.metadata.leave_maintenance_queue(&name, &BTreeSet::from([name.clone()])).await?;
+    let nodes = BTreeSet::from([name.clone()]);
+    if context.watcher.read_state().view.find_target_nodes(&name) == nodes {
+        context.metadata.leave_maintenance_queue(&name, &nodes).await?;
+    }
     // The elected controller unassigns it.
     let is_assigned = |record: &VolumeRecord| {
         record.find_assignment(&name).is_some() && !is_marked_outdated(record)

@@ -1,6 +1,9 @@
 //! `mirrorvol volume`: the options of its commands, and the commands that are one API call.
 
-use std::collections::HashSet;
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
@@ -12,7 +15,7 @@ use mirrorvol_api::{
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
 use super::{
-    Context,
+    Context, POLL_INTERVAL,
     attachment::{self, AttachmentCommand},
     choice::{self, ForcePromoteOptions, ResolveOptions},
     format::{
@@ -27,6 +30,7 @@ use super::{
 };
 
 const PAGE_VOLUME_COUNT: usize = 250;
+const CREATION_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]
 pub enum VolumeCommand {
@@ -298,13 +302,7 @@ async fn create_volumes(
     skip_existing: bool,
 ) -> Result<()> {
     if skip_existing {
-        let minimum = request.min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
-        let volumes = list_volumes(context, VolumeQuery::default()).await?;
-        let existing_names: HashSet<_> = (volumes.into_iter())
-            .filter(|it| (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum))
-            .filter(|volume| volume.limits == request.limits && !volume.is_importing)
-            .map(|volume| volume.name)
-            .collect();
+        let existing_names = wait_for_existing_volumes(context, &request).await?;
         request.names.retain(|name| !existing_names.contains(name));
     }
     let created = if request.names.is_empty() {
@@ -316,6 +314,45 @@ async fn create_volumes(
         let volumes = format_count(created.volume_count, "volume");
         format!("Created {volumes} of {}.", format_bytes(request.size_bytes))
     })
+}
+
+/// Returns the names of the volumes that match `request`, once each has a generation. Until then, the
+/// request that is creating it may still delete it.
+async fn wait_for_existing_volumes(
+    context: &Context,
+    request: &CreateVolumes,
+) -> Result<HashSet<Name>> {
+    let minimum = request.min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
+    let requested_names: HashSet<_> = request.names.iter().collect();
+    let (mut last_count, mut progress_time) = (None, Instant::now());
+    loop {
+        let (unfinished, finished): (Vec<_>, Vec<_>) =
+            (list_volumes(context, VolumeQuery::default()).await?.into_iter())
+                .filter(|volume| requested_names.contains(&volume.name))
+                .filter(|it| {
+                    (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum)
+                })
+                .filter(|volume| volume.limits == request.limits && !volume.is_importing)
+                .partition(|volume| volume.generation == 0);
+        let Some(VolumeStatus { name, .. }) = unfinished.first() else {
+            return Ok(finished.into_iter().map(|volume| volume.name).collect());
+        };
+        if last_count.is_none() {
+            eprintln!(
+                "Waiting for an earlier creation of {}.",
+                format_count(unfinished.len(), "volume")
+            );
+        }
+        if last_count.replace(unfinished.len()) != Some(unfinished.len()) {
+            progress_time = Instant::now();
+        }
+        ensure!(
+            progress_time.elapsed() < CREATION_STALL_TIMEOUT,
+            "an earlier creation of volume {name} has not finished within \
+             {CREATION_STALL_TIMEOUT:?}; see `mirrorvol volume status {name}`, and try again"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn delete_volume(

@@ -20,6 +20,7 @@ mod control_plane;
 mod corruption;
 mod crashes;
 mod creation;
+mod creation_overlap;
 mod disk_faults;
 mod divergence;
 mod ended_owners;
