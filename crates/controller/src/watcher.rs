@@ -226,10 +226,8 @@ impl WatchedState {
             is_in_maintenance: record.is_some_and(|record| record.is_in_maintenance),
             is_removed: record.is_some_and(|record| record.is_removed),
         };
-        // A target that is a node's name does not refer to the rack of that name.
-        node.is_in_maintenance |= !node.is_removed
-            && self.maintenance_queue.has_request(&node.rack)
-            && !self.node_records.contains_key(&node.rack);
+        node.is_in_maintenance |=
+            !node.is_removed && self.maintenance_queue.has_request(&node.rack);
         if node.get_live_process().is_none() {
             node.down_since = previous.and_then(|previous| previous.down_since).or(Some(now));
         } else if previous.as_ref().and_then(NodeView::get_live_process) != node.get_live_process()

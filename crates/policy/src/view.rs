@@ -136,12 +136,10 @@ impl View {
         selected
     }
 
-    /// Returns the node named `target` or, if there is none, the nodes of the rack of that name.
+    /// Returns the node named `target`, and the nodes of the rack of that name.
     pub fn find_target_nodes(&self, target: &Name) -> BTreeSet<Name> {
-        if self.nodes.contains_key(target) {
-            return BTreeSet::from([target.clone()]);
-        }
-        let nodes = self.nodes.iter().filter(|(_, node)| node.rack == *target && !node.is_removed);
+        let nodes = (self.nodes.iter())
+            .filter(|&(name, node)| name == target || (node.rack == *target && !node.is_removed));
         nodes.map(|(name, _)| name.clone()).collect()
     }
 }

@@ -1,8 +1,8 @@
 //! `mirrorvol node drain`.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::Args;
-use mirrorvol_api::{NodeStatus, SetEnabled, routes};
+use mirrorvol_api::{NodeState, NodeStatus, SetEnabled, routes};
 use mirrorvol_core::id::Name;
 
 use super::{
@@ -20,15 +20,21 @@ pub struct DrainOptions {
     /// End the drain, so that the nodes take replicas again
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
+    /// Select only the node, if a rack has the same name
+    #[arg(long)]
+    node_only: bool,
 }
 
 /// The JSON result is a node's status, or an array of them for a rack.
 pub async fn drain_nodes(context: &Context, options: DrainOptions) -> Result<()> {
-    let DrainOptions { target, wait, cancel } = options;
+    let DrainOptions { target, wait, cancel, node_only } = options;
     let request = SetEnabled { is_enabled: !cancel };
-    let mut nodes = context.api.call_route(routes::SET_TARGET_DRAIN, &[&target], &request).await?;
+    let mut nodes = match node_only {
+        true => vec![context.api.call_route(routes::SET_DRAIN, &[&target], &request).await?],
+        false => context.api.call_route(routes::SET_TARGET_DRAIN, &[&target], &request).await?,
+    };
     if wait {
-        nodes = wait_for_drain(context, &target, nodes).await?;
+        nodes = wait_for_drain(context, &target, node_only, nodes).await?;
     }
     match &nodes[..] {
         [node] if node.name == target => context.print_result(node, describe_drain),
@@ -51,6 +57,7 @@ fn describe_drain(node: &NodeStatus) -> String {
 async fn wait_for_drain(
     context: &Context,
     target: &Name,
+    is_node_only: bool,
     mut nodes: Vec<NodeStatus>,
 ) -> Result<Vec<NodeStatus>> {
     let count_replicas =
@@ -59,8 +66,7 @@ async fn wait_for_drain(
     let bar = start_progress_bar(initial_count, "{pos} of {len} replicas moved");
     let mut printed_reason = None;
     while count_replicas(&nodes) > 0 {
-        for NodeStatus { name, is_draining, drain_blocked_reason, .. } in &nodes {
-            ensure!(is_draining, "the drain of {name} was cancelled: repeat it to continue");
+        for NodeStatus { name, drain_blocked_reason, .. } in &nodes {
             if let Some(reason) = drain_blocked_reason {
                 bail!(
                     "the drain of {name} cannot finish: {reason}\nIt resumes when that changes. To \
@@ -76,6 +82,15 @@ async fn wait_for_drain(
         bar.set_position(initial_count.saturating_sub(count_replicas(&nodes)));
         tokio::time::sleep(POLL_INTERVAL).await;
         nodes = context.api.poll_value(routes::GET_TARGET_DRAIN, &[target]).await?;
+        nodes.retain(|node| !is_node_only || node.name == *target);
+        if let Some(NodeStatus { name, .. }) =
+            nodes.iter().find(|node| !node.is_draining && node.state != NodeState::Removed)
+        {
+            bail!(
+                "the drain of {name} was cancelled, or that node has joined its rack since: repeat \
+                 the command to continue"
+            );
+        }
     }
     Ok(nodes)
 }

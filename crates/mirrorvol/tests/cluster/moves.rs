@@ -297,3 +297,53 @@ fn assert_joins_maintenance(cluster: &TestCluster, node: &str, rack: &str) {
 fn query_nodes(cluster: &TestCluster) -> Vec<NodeStatus> {
     wait_until("the nodes are listed", || cluster.query_json(&["node", "list"]))
 }
+
+fn move_node_to_rack(cluster: &TestCluster, node: &str, rack: &str) {
+    cluster.stop(&[node]);
+    cluster.edit_config(node, |config| drop(config.insert("rack".into(), rack.into())));
+    cluster.start_processes(&[node]);
+    wait_until(&format!("{node} is in {rack}"), || {
+        let has_joined = |it: &NodeStatus| (it.name.as_str(), it.rack.as_str()) == (node, rack);
+        query_nodes(cluster).into_iter().find(has_joined).ok_or(())
+    });
+}
+
+#[test]
+fn name_of_both_a_node_and_its_rack_covers_the_rack() {
+    const TARGET: &str = "node-0-0";
+    let cluster = TestCluster::start(TWO_PER_RACK);
+    let rack_nodes = [TARGET, "node-0-1"];
+    rack_nodes.iter().for_each(|node| move_node_to_rack(&cluster, node, TARGET));
+    let select_nodes = |predicate: fn(&NodeStatus) -> bool| -> Vec<_> {
+        query_nodes(&cluster).into_iter().filter(predicate).map(|it| it.name.to_string()).collect()
+    };
+    cluster.run(&["node", "maintenance", "start", TARGET, "--wait"]);
+    assert_eq!(select_nodes(|node| node.is_in_maintenance), rack_nodes);
+    cluster.run(&["node", "drain", TARGET, "--node-only", "--wait"]);
+    assert_eq!(select_nodes(|node| node.is_draining), [TARGET]);
+    cluster.run(&["node", "drain", TARGET, "--wait"]);
+    assert_eq!(select_nodes(|node| node.is_draining), rack_nodes);
+
+    cluster.stop(&[TARGET]);
+    cluster.run(&["node", "remove", TARGET, "--yes"]);
+    cluster.assert_refused(&["node", "maintenance", "end", "node-0-1"], "started for node-0-0");
+    cluster.run(&["node", "maintenance", "end", TARGET]);
+    assert!(select_nodes(|node| node.is_in_maintenance).is_empty());
+}
+
+#[test]
+fn wait_for_the_drain_of_a_rack_names_a_node_that_joins_it() {
+    let topology = Topology { racks: 5, ..Topology::default() };
+    let cluster = TestCluster::start_with_settings(topology, &[SLOW_RESYNC]);
+    cluster.stop(&["rack-3", "rack-4"]);
+    cluster.create_filled_volume(64 * MIB);
+    cluster.start_processes(&["rack-3"]);
+    std::thread::scope(|scope| {
+        scope
+            .spawn(|| cluster.assert_refused(&["node", "drain", "rack-0", "--wait"], "has joined"));
+        wait_until("the drain starts", || {
+            query_nodes(&cluster)[0].is_draining.then_some(()).ok_or(())
+        });
+        move_node_to_rack(&cluster, "node-4-0", "rack-0");
+    });
+}
