@@ -18,7 +18,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, BlockHasher, Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
     id::{Name, VolumeId},
     message::{AdminReply, AdminRequest, ReplicaDetails},
-    record::Branch,
+    record::{Branch, VolumeRecord},
 };
 use mirrorvol_policy::{choice::has_same_content, lineage::Answer};
 use tokio::sync::mpsc;
@@ -44,7 +44,7 @@ async fn export_replica(
     State(context): State<Arc<Context>>,
     Path((name, node)): Path<(Name, Name)>,
 ) -> Result<impl IntoResponse, Failure> {
-    let volume = context.read_volume(&name).await?.record.volume;
+    let VolumeRecord { volume, is_importing, .. } = context.read_volume(&name).await?.record;
     if !context.watcher.read_state().view.nodes.contains_key(&node) {
         return Err(Failure::from_unknown_name("node", &node));
     }
@@ -60,7 +60,7 @@ async fn export_replica(
     tokio::spawn(async move {
         tokio::select! {
             () = export.sender.closed() => {}
-            result = export.send_image(volume.size_bytes) => {
+            result = export.send_image(volume.size_bytes, is_importing) => {
                 let fail = |failure: Failure| ExportFrame::Failed { message: failure.to_string() };
                 export.send_frame(result.map_or_else(fail, |()| ExportFrame::End)).await;
             }
@@ -108,11 +108,17 @@ impl Export {
     }
 
     /// `size_bytes` is the record's, which a replica that missed a resize has not reached.
-    async fn send_image(&self, size_bytes: u64) -> Result<(), Failure> {
+    async fn send_image(&self, size_bytes: u64, is_importing: bool) -> Result<(), Failure> {
         let ReplicaDetails { member, volume, summary, .. } = &*self.details;
-        let warning = summary.resync_epoch.map(|_| {
-            "the replica is partly resynced or damaged: its blocks are from different points in time".into()
-        });
+        let mut warnings = Vec::from_iter(summary.resync_epoch.map(|_| {
+            "the replica is partly resynced or damaged: its blocks are from different points in time"
+        }));
+        // A replica that has missed the end of the import shows that in its last generation.
+        if is_importing || summary.lineage.get_last().is_some_and(|last| last.is_importing) {
+            warnings
+                .push("the import has not finished on this replica: missing data reads as zeros");
+        }
+        let warning = (!warnings.is_empty()).then(|| warnings.join("; "));
         let size_bytes = size_bytes.max(volume.size_bytes);
         self.send_frame(ExportFrame::Start { size_bytes, warning }).await;
         let (sender, receiver) = mpsc::channel(WINDOW_COUNT);

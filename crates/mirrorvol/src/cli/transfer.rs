@@ -13,7 +13,8 @@ use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{
-    ApiError, CreateVolumes, DeleteVolume, DetachVolume, Empty, ErrorCode, VolumeStatus, routes,
+    ApiError, AttachmentStatus, CreateVolumes, DeleteVolume, DetachVolume, Empty, ErrorCode,
+    VolumeStatus, routes,
 };
 use mirrorvol_bench::{
     client::{Address, Client, ClientError, NbdUri},
@@ -332,12 +333,19 @@ async fn wait_until_detached(context: &Context, name: &Name) -> Result<VolumeSta
     let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
     loop {
         let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
-        let gateway = status.iter_clients().last().map(|entry| &entry.gateway);
+        let client = status.iter_clients().last();
+        // A gateway cannot observe the exit of a TCP client, such as a killed export.
+        let advice = client.map_or_else(String::new, |AttachmentStatus { id, client, .. }| {
+            format!(
+                ". If {client} has exited, run `mirrorvol volume detach {name} --attachment {id}`"
+            )
+        });
+        let gateway = client.map(|entry| &entry.gateway);
         let Some(owner) = gateway.or(status.owner.as_ref()) else { return Ok(status) };
         ensure!(
             tokio::time::Instant::now() < deadline,
             "{name} is attached at {owner}, so an image could mix old and new writes: disconnect \
-             its clients first, or export a snapshot"
+             its clients first, or export a snapshot{advice}"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }

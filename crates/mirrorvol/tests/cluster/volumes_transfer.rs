@@ -18,8 +18,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{
+    attachments_rebuild::{format_tcp_uri, start_tcp_cluster},
     clients::write_random_image,
-    harness::{BINARY, MIB, NODES, TestCluster, Topology, VolumeState, run_program, wait_until},
+    harness::{
+        BINARY, MIB, NODES, TestCluster, Topology, VolumeState, run_program,
+        scenario::assert_contains, wait_until,
+    },
     metadata_loss::rebuild_metadata,
 };
 
@@ -305,4 +309,46 @@ fn rebuild_keeps_the_state_of_an_import() {
     cluster.run(&["volume", "confirm-import", "vm", "--yes"]);
     rebuild_metadata(&cluster, None);
     assert!(!cluster.get_status("vm").is_importing, "the confirmation is lost");
+}
+
+#[test]
+fn replica_export_warns_of_an_unfinished_import() {
+    let cluster = TestCluster::start(Topology::default());
+    let [input, output] = ["input.raw", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    write_random_image(&input, MIB);
+    let mut import =
+        DelayedTransfer::start_transfer(&cluster, &["import", "vm", "--input", &input]);
+    import.process.kill().unwrap();
+    import.process.wait().unwrap();
+    let arguments = ["replica", "export", "vm", "--node", NODES[0], "--output", &output];
+    let stderr = wait_until("the replica is exported", || {
+        let result = cluster.build_command(&arguments).output().unwrap();
+        if result.status.success() { Ok(result.stderr) } else { Err(result) }
+    });
+    assert_contains(&String::from_utf8_lossy(&stderr), "import has not finished");
+}
+
+#[test]
+fn repetition_of_a_killed_tcp_export_names_the_command_that_ends_its_attachment() {
+    let cluster = start_tcp_cluster();
+    cluster.write_detached(0..8 * MIB);
+    // The limit keeps the export running until the signal arrives.
+    cluster.run(&["volume", "limits", "vm", "--bandwidth=1KiB"]);
+    let output = cluster.get_scratch_path("output.raw");
+    let uri = format_tcp_uri(&cluster, "gateway-0", "vm").to_string();
+    let arguments = ["volume", "export", "vm", "--output", &output, "--gateway-uri", &uri];
+    let mut export = cluster.build_command(&arguments).spawn().unwrap();
+    wait_until("the export has sized its output", || {
+        let mut files = fs::read_dir(Path::new(&output).parent().unwrap()).unwrap().flatten();
+        files.any(|it| it.metadata().is_ok_and(|it| it.len() == 16 * MIB)).then_some(()).ok_or(())
+    });
+    export.kill().unwrap();
+    export.wait().unwrap();
+    cluster.run(&["volume", "limits", "vm", "--bandwidth=1GiB"]);
+
+    let error = cluster.run_failing(&arguments);
+    let command = error.split('`').nth(1).unwrap_or_else(|| panic!("no command in {error}"));
+    cluster.run(&Vec::from_iter(command.split(' ').skip(1)));
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    cluster.run(&arguments);
 }
