@@ -154,7 +154,8 @@ impl Export for SnapshotExport {
 }
 
 impl Source {
-    /// Sets `is_deleted` while a trusted record shows the deletion. It never returns.
+    /// Passes each record to `reader`, and sets `is_deleted` while a trusted one shows the deletion.
+    /// It never returns.
     async fn follow_record(&self, metadata: &Client, name: &Name, id: VolumeId) {
         let may_exist = |record: Option<&VolumeRecord>| {
             record.is_some_and(|VolumeRecord { volume, snapshots, report, .. }| {
@@ -173,6 +174,9 @@ impl Source {
             // The watch ends only when the runtime stops.
             let Some(stored) = watch.recv().await else { return std::future::pending().await };
             let mut is_deleted = !may_exist(stored.as_ref().map(|stored| &stored.value));
+            if let Some(stored) = stored {
+                self.reader.store_watched_record(stored.value);
+            }
             while is_deleted {
                 if let Ok(is_confirmed) = confirm_deletion().await {
                     is_deleted = is_confirmed;

@@ -13,6 +13,7 @@ use std::{
 use mirrorvol_core::{
     coordinator::{Event, IoRequest},
     id::Name,
+    message::AdminRequest,
     record::VolumeRecord,
     snapshot::{
         QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotReadError,
@@ -40,6 +41,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub struct SnapshotReader {
     pool: OwnerPool,
     record: Arc<Mutex<Arc<VolumeRecord>>>,
+    /// Replaces a read of the record while etcd does not answer.
+    watched_record: Mutex<Option<Arc<VolumeRecord>>>,
     next_refresh_time: Mutex<Instant>,
     /// For how long a query is repeated after its first failed round.
     retry_duration: Duration,
@@ -60,12 +63,34 @@ impl SnapshotReader {
         Self {
             pool,
             record: Arc::new(Mutex::new(record.into())),
+            watched_record: Mutex::default(),
             next_refresh_time: Mutex::new(Instant::now() + REFRESH_INTERVAL),
             retry_duration,
             preferred_index,
             permits: Semaphore::new(MAX_RUNNING_QUERIES),
             report_times: Mutex::default(),
         }
+    }
+
+    /// Also contacts each newly assigned node, so that its link caches the address while etcd works.
+    pub fn store_watched_record(&self, record: VolumeRecord) {
+        let record = Arc::new(record);
+        let previous = self.watched_record.lock().replace(record.clone());
+        for node in record.assignments.iter().map(|assignment| assignment.node.clone()) {
+            if previous.as_ref().is_none_or(|it| it.find_assignment(&node).is_none()) {
+                let links = self.pool.get_links().clone();
+                let request = AdminRequest::QueryHeartbeat { volume: record.volume.id };
+                tokio::spawn(async move { links.call_admin(&node, request).await });
+            }
+        }
+    }
+
+    /// A watch can lag behind the read that returned `known`.
+    fn find_later_record(&self, known: &VolumeRecord) -> RecordRead {
+        let watched = self.watched_record.lock().clone();
+        let later =
+            watched.filter(|it| it.volume.id == known.volume.id && it.version > known.version);
+        later.map_or(RecordRead::Failed, RecordRead::Found)
     }
 
     /// Runs the query that `create_query` returns, which reads `snapshots`.
@@ -99,7 +124,7 @@ impl SnapshotReader {
                     let read = match metadata.read_record(&runner.get_record().name).await {
                         Ok(Some(stored)) => RecordRead::Found(stored.record.into()),
                         Ok(None) => RecordRead::Missing,
-                        Err(_) => RecordRead::Failed,
+                        Err(_) => self.find_later_record(runner.get_record()),
                     };
                     let step = runner.handle_record(read, Instant::now() >= deadline);
                     *self.record.lock() = runner.get_record().clone();

@@ -16,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     harness::{
-        BINARY, Disk, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
+        BINARY, Disk, Guest, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
         data_directory::corrupt_block,
         run_program,
         scenario::{
@@ -487,4 +487,22 @@ fn failed_incremental_backup_leaves_no_copy() {
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     cluster.run(&["snapshot", "create", "vm@last"]);
     script.assert_failure("./backup vm last nightly", "No such file");
+}
+
+#[test]
+fn idle_reader_follows_moved_replicas_while_etcd_is_down() {
+    let cluster = TestCluster::start(Topology { nodes_per_rack: 2, ..Topology::default() });
+    cluster.create_volume(VOLUME, 16 * MIB);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", "vm@first"]);
+    let reader = Guest::start_reader(&cluster.get_uri("gateway-0", "vm@first"));
+    reader.verify_block(1);
+    for replica in cluster.get_status(VOLUME).replicas {
+        cluster.run(&["node", "drain", replica.node.as_str(), "--wait"]);
+        cluster.stop(&[replica.node.as_str()]);
+    }
+    // The gateway has received the moves once it serves the volume.
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.kill(&["etcd"]);
+    reader.verify_block(1);
 }
