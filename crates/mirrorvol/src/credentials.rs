@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::File,
     io::{self, Write, stdout},
+    os::unix::fs::OpenOptionsExt,
     path::{self, Path, PathBuf},
     time::Duration,
 };
@@ -146,6 +147,10 @@ pub async fn run_command(global: GlobalOptions, command: Command) -> Result<()> 
     let (root, dir) = (path::absolute(dir)?, dir.display().to_string());
     let existing_ancestor = root.ancestors().find(|path| path.exists()).unwrap_or(&root);
     let is_revocation = matches!(command, Command::Revoke { .. });
+    let _tree_lock = match command {
+        Command::Create { .. } => None,
+        _ => Some(lock_tree(&root)?),
+    };
     let directories = match command {
         Command::Create { subjects, .. } => {
             let validity = subjects.validity.get_duration();
@@ -179,6 +184,14 @@ pub async fn run_command(global: GlobalOptions, command: Command) -> Result<()> 
         )?;
     }
     Ok(())
+}
+
+/// Waits for other commands on the tree, since each copies a revocation list that it has read earlier.
+fn lock_tree(root: &Path) -> Result<File> {
+    let path = CredentialsTree::open(root)?.get_authority_directory().join("lock");
+    let file = File::options().append(true).create(true).mode(0o600).open(&path);
+    let result = file.and_then(|file| file.lock().map(|()| file));
+    result.with_context(|| format!("cannot lock {path:?}"))
 }
 
 fn renew_credentials(

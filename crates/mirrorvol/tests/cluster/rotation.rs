@@ -426,3 +426,24 @@ fn check_event_of_interrupted_change(interrupt: impl Fn(&TestCluster, &mut std::
         (events.len() == 2).then_some(()).ok_or(events)
     });
 }
+
+#[test]
+fn delayed_revocation_does_not_revert_a_later_one_in_the_tree() {
+    let cluster = TestCluster::start(Topology::default());
+    let root = cluster.get_credentials_dir("");
+    let [first_serial, second_serial] = ["1", "2"].map(|digit| digit.repeat(32));
+    let mut command = Command::new("strace");
+    command.args(["-f", "-qq", "-o", "/dev/null", "-e", "inject=/^rename:delay_exit=3s:when=1"]);
+    command.args([BINARY, "--cluster"]).arg(cluster.get_directory());
+    command.args(["credentials", "revoke", "--yes", "--serial", &first_serial, "--dir"]).arg(&root);
+    let mut delayed = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    wait_until("the cluster has the first revocation", || {
+        let events = cluster.run(&["cluster", "events"]);
+        if events.contains("revoked 1 certificates") { Ok(()) } else { Err(events) }
+    });
+    cluster.run_credentials_command(&["revoke", "--yes", "--serial", &second_serial]).unwrap();
+    let exit_status = delayed.wait().unwrap();
+    let tree = CredentialsTree::open(&root).unwrap();
+    let serial_count = tree.read_revocation_list().unwrap().get_serials().len();
+    assert_eq!((serial_count, exit_status.success()), (2, true), "a revocation was reverted");
+}
