@@ -8,7 +8,16 @@ use std::{
 use mirrorvol_core::id::{Name, join_names};
 use tokio::time::sleep;
 
-use crate::{Client, Error, Leadership, etcd::survey::survey_members};
+use crate::{
+    Client, Error, Leadership,
+    etcd::{
+        messages::DeleteRangeRequest,
+        probe::{MemberFault, find_member_faults},
+        survey::survey_members,
+        transport::Priority,
+        watch_stream::build_probe_read,
+    },
+};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// History is kept for this many maintenance intervals.
@@ -23,6 +32,10 @@ pub struct EtcdHealth {
     pub unreachable_members: Vec<String>,
     /// The reason for each of `unreachable_members` that is revoked or in a separate etcd cluster.
     refusals: BTreeMap<String, String>,
+    /// The faults of the members that do answer.
+    faults: Vec<MemberFault>,
+    /// Why the write of `probe_etcd_health` failed.
+    write_error: Option<String>,
     /// etcd takes no writes while it has an alarm.
     pub alarms: BTreeSet<String>,
 }
@@ -36,6 +49,9 @@ impl EtcdHealth {
                 "etcd has raised the alarm {alarm}, so no replica can be ejected"
             ));
         }
+        if let Some(error) = &self.write_error {
+            return Some(format!("a write to etcd failed ({error}), so no replica can be ejected"));
+        }
         let absent_count = self.unreachable_members.len();
         let is_quorum_at_risk = |lost_count| 2 * (lost_count + 1) >= self.member_count;
         if absent_count > 0 && is_quorum_at_risk(absent_count) {
@@ -44,6 +60,10 @@ impl EtcdHealth {
                 "the etcd member at {} {cause}, so stopping another would end etcd's quorum",
                 self.unreachable_members.join(", ")
             ));
+        }
+        let absent_count = absent_count + self.faults.len();
+        if let Some(fault) = self.faults.first().filter(|_| is_quorum_at_risk(absent_count)) {
+            return Some(format!("{fault}, so stopping another member would end etcd's quorum"));
         }
         // With fewer than three members, no order of stops preserves the quorum.
         let is_blocked =
@@ -78,13 +98,29 @@ impl EtcdHealth {
             .iter()
             .map(describe_alarm)
             .chain(self.unreachable_members.iter().map(describe_member))
+            .chain(
+                self.faults
+                    .iter()
+                    .map(|it| format!("etcd is degraded: {it}. {}.", it.get_remedy())),
+            )
     }
 }
 
 impl Client {
+    /// Like `read_etcd_health`, and also finds a disk that has hung since etcd's last write.
+    pub async fn probe_etcd_health(&self) -> EtcdHealth {
+        // The key never exists, so this adds a log entry and no revision.
+        let request = DeleteRangeRequest { key: build_probe_read().key };
+        let result = self.transport.call(request, Priority::Background).await;
+        let mut health = self.read_etcd_health().await;
+        health.write_error = result.err().map(|error| error.to_string());
+        health
+    }
+
     pub async fn read_etcd_health(&self) -> EtcdHealth {
-        let answers =
+        let mut answers =
             survey_members(&self.transport, SURVEY_GRACE_PERIOD).await.unwrap_or_default();
+        answers.sort_by_key(|answer| answer.member_index);
         let is_silent =
             |&(index, _): &(usize, _)| answers.iter().all(|it| it.member_index != index);
         let silent_members = self.transport.iter_endpoints().enumerate().filter(is_silent);
@@ -92,14 +128,21 @@ impl Client {
         let find_refusal = |(index, endpoint): (usize, &String)| {
             Some((endpoint.clone(), self.transport.find_refusal(index)?))
         };
+        let member_count = self.transport.iter_endpoints().len();
         EtcdHealth {
+            // Every request shows the fault of a single member.
+            faults: match member_count {
+                1 => Vec::new(),
+                _ => find_member_faults(&self.transport, &answers).await,
+            },
+            write_error: None,
             refusals: self
                 .transport
                 .iter_endpoints()
                 .enumerate()
                 .filter_map(find_refusal)
                 .collect(),
-            member_count: self.transport.iter_endpoints().len(),
+            member_count,
             unreachable_members: silent_members.map(|(_, endpoint)| endpoint.clone()).collect(),
             alarms: errors
                 .filter_map(|error| Some(error.split_once("alarm:")?.1.trim().into()))

@@ -52,7 +52,7 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     // A node that has left the queue may have stopped or restarted, so the queries follow that read.
     context.synchronize_view().await?;
     let (incarnations, etcd_health) =
-        tokio::join!(query_substitutes(context, &nodes), context.metadata.read_etcd_health());
+        tokio::join!(query_substitutes(context, &nodes), context.metadata.probe_etcd_health());
     context.refresh_view().await?;
     let view = &context.watcher.read_state().view;
     let nodes = list_target_nodes(view, target)?;

@@ -45,6 +45,8 @@ pub const MEMBER_LIST_PATH: &str = "/etcdserverpb.Cluster/MemberList";
 
 #[derive(Clone, Copy, Message)]
 pub struct ResponseHeader {
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
     #[prost(int64, tag = 3)]
     pub revision: i64,
     #[prost(uint64, tag = 4)]
@@ -301,6 +303,8 @@ pub struct StatusRequest {}
 pub struct StatusResponse {
     #[prost(message, required, tag = 1)]
     pub header: ResponseHeader,
+    #[prost(uint64, tag = 4)]
+    pub leader_id: u64,
     /// The member's last committed log entry. etcd reads it after the header's revision.
     #[prost(int64, tag = 5)]
     pub raft_index: i64,

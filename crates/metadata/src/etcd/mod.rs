@@ -6,6 +6,7 @@ pub mod connector;
 pub mod membership;
 pub mod messages;
 pub mod precondition;
+pub mod probe;
 pub mod regression;
 pub mod survey;
 pub mod terms;
