@@ -8,4 +8,5 @@
   3. A gateway that had missed an owner fenced every cached client, although it had seen some of them disconnect.
 - **Fix:** The rebuild marks the backup's unfenced entries. A gateway saves each client before it serves it, so it removes the marked entries that it does not know, unless its `state_dir` is [new](fence-of-absent-gateway-unknown.md). It adds no fence for a client that has disconnected.
 - **Tests:** `restored_attachment_of_a_client_that_has_disconnected_leaves_no_fence`, `gateway_that_missed_an_owner_fences_only_interrupted_clients_after_a_rebuild`. `restored_attachment_stays_fenced_if_its_gateway_has_lost_its_state_directory` guards the fence.
+- **Result:** In one run each of that load, 17 fences in 7 restores without the fix, and none in 5 with it.
 - **Cost:** None known.

@@ -10,8 +10,8 @@ use crate::{
         format_tcp_uri, get_state_directory, remove_runtime_files, start_tcp_cluster,
     },
     harness::{
-        Disk, Guest, MIB, TestCluster,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains},
+        Disk, Guest, MIB, TestCluster, VolumeState,
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
     metadata_loss::{REBUILD, back_up_etcd, rebuild_metadata},
@@ -205,4 +205,39 @@ fn gateway_whose_state_directory_returns_is_awaited_for_the_volumes_in_it() {
     run_until_report(false);
     cluster.create_volume(VOLUME, MIB);
     Guest::assert_refused(&format_uri("gateway-1"), "gateway-0");
+}
+
+/// Known issue: only TCP clients are refused while a gateway is down.
+#[test]
+#[should_panic(expected = "the fenced process is served")]
+fn unix_fence_of_a_stopped_gateway_holds_on_a_second_gateway_of_its_host() {
+    let cluster = start_tcp_cluster();
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, None);
+    wait_until("gateway-1 refuses the process", || match cluster.try_attach("gateway-1", VOLUME) {
+        Ok(_) => panic!("the fenced process is served"),
+        Err(error) => error.to_string().contains("fence").then_some(()).ok_or(error),
+    });
+}
+
+/// Known issue: the replicas show the controller's epoch, but not whether it enforced a detach.
+#[test]
+#[should_panic(expected = "the only guest is fenced")]
+fn guest_of_a_stopped_gateway_is_attached_again_if_only_the_controller_came_between() {
+    let cluster = start_tcp_cluster();
+    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    guest.write_block(1);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["volume", "scrub", VOLUME, "--wait"]);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    let status = cluster.wait_for_status(VOLUME, "lists the guest", |it| {
+        it.attachments.len() + it.fenced_clients.len() > 0
+    });
+    assert_eq!(status.fenced_clients, [], "the only guest is fenced");
 }

@@ -77,6 +77,14 @@ fn unused_socket_preempts_no_suspended_process() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
+/// Known issue: a refused TCP writer that may have moved stays suspended, which keeps its preemption.
+#[test]
+#[should_panic(expected = "guest 7 was a writer, and got a read-only export")]
+fn refused_writer_with_another_address_preempts_no_suspended_process() {
+    let (failures, _) = run_seeds(run_attachment_seed, 94_596_304..94_596_305, 1);
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
 /// Skips the updates of the gateway's file of clients.
 fn poll_action(manager: &mut AttachmentManager, now: Duration) -> Option<Action> {
     std::iter::from_fn(|| manager.poll_action(now)).find(|it| !matches!(it, Action::SaveClients(_)))
