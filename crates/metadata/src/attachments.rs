@@ -134,13 +134,16 @@ impl Client {
         self.execute_deletion(name, stored.revision, operations).await
     }
 
-    /// Fails if `name` has no record only because volume `id` awaits a rebuild.
+    /// Fails if the caller has found no record of `name` only because volume `id` awaited a rebuild.
     pub async fn check_deletion(&self, name: &Name, id: VolumeId) -> Result<(), Error> {
         let orphaned = self.get_entry::<OrphanedFences>(name).await?;
-        match orphaned.and_then(|stored| stored.value.obsolete_id) {
-            Some(other) if other != id => Err(Error::Outdated(format!("it lacks volume {name}"))),
-            _ => Ok(()),
+        // A rebuild replaces that entry with the record, so the record must be read after it.
+        if orphaned.and_then(|stored| stored.value.obsolete_id).is_some_and(|other| other != id)
+            || self.read_record(name).await?.is_some_and(|stored| stored.record.volume.id == id)
+        {
+            return Err(Error::Outdated(format!("it lacks volume {name}")));
         }
+        Ok(())
     }
 
     pub fn watch_gateway_volumes(&self, gateway: &Name) -> GatewayVolumeWatch {

@@ -313,17 +313,19 @@ impl Driver {
         }
         let id = known.volume.id;
         let metadata = &self.pool.process.metadata;
+        // This precedes `check_deletion`, which then finds the record of a rebuild that has just ended.
+        let is_cluster_outdated = stored
+            .is_none_or(|it| it.volume.id != id || may_be_rebuilt(known, it))
+            && metadata.check_cluster().await.is_err();
         // The restored record of an earlier volume of this name keeps a rebuild from writing this one.
         let is_awaiting_rebuild = match stored {
             Some(record) => {
                 record.volume.id != id
                     && matches!(record.report.availability, Availability::MetadataOutdated { .. })
             }
-            None => metadata.check_deletion(&self.name, id).await.is_err(),
+            None => is_cluster_outdated || metadata.check_deletion(&self.name, id).await.is_err(),
         };
-        let is_lost = is_awaiting_rebuild
-            || (stored.is_none_or(|it| it.volume.id != id || may_be_rebuilt(known, it))
-                && metadata.check_cluster().await.is_err());
+        let is_lost = is_cluster_outdated || is_awaiting_rebuild;
         if is_lost {
             sleep(LOST_RECORD_RETRY_DELAY).await;
         }

@@ -504,3 +504,19 @@ fn unused_reservation_survives_a_loss_of_etcd() {
     let status = cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     assert_eq!(status.reserved_gateway, Some(expected), "the rebuild lost reserved_gateway");
 }
+
+/// These are a gateway's two reads, with a rebuild between them.
+#[test]
+fn record_that_was_missing_before_a_rebuild_does_not_count_as_deleted() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let name = VOLUME.parse().unwrap();
+    let read_record =
+        || wait_until("etcd answers", || Disk::block_on(cluster.connect_etcd().read_record(&name)));
+    let id = read_record().unwrap().record.volume.id;
+    replace_etcd(&cluster, None);
+    assert!(read_record().is_none());
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    let result = Disk::block_on(cluster.connect_etcd().check_deletion(&name, id));
+    assert!(result.is_err(), "check_deletion accepts a volume that has a record");
+}
