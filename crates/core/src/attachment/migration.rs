@@ -38,6 +38,11 @@ impl Attachments {
         self.iter_unfenced_writers().map(|entry| &entry.gateway).collect()
     }
 
+    /// Returns the writers that `revert_displacement` could suspend again.
+    fn list_displaced_ids(&self) -> Vec<AttachmentId> {
+        self.iter_all().filter(|entry| entry.displaced_by.is_some()).map(|entry| entry.id).collect()
+    }
+
     /// Asks each gateway with an active attachment for its `WriteEvidence`, and drops earlier answers.
     pub fn start_probes(&mut self) {
         self.probes = self.iter_active().map(|entry| (entry.gateway.clone(), None)).collect();
@@ -129,10 +134,13 @@ impl VolumeRecord {
     pub fn check_kept_writers(&self, gateway: &Name) -> Result<(), CommandError> {
         let needs_evidence = self.has_competing_writers()
             && self.attachments.list_writer_gateways().contains(gateway);
-        match self.attachments.find_probe_answer(gateway) {
-            None | Some(WriteEvidence::Unknown) if needs_evidence => Err(self.build_ambiguity()),
-            _ => Ok(()),
-        }
+        let has_evidence = match self.attachments.find_probe_answer(gateway) {
+            Some(WriteEvidence::LastWriter) => true,
+            // A tool that only reads may have displaced the guest, which resumes after its exit.
+            Some(WriteEvidence::NoWrites) => self.attachments.list_displaced_ids().is_empty(),
+            Some(WriteEvidence::Unknown) | None => false,
+        };
+        if needs_evidence && !has_evidence { Err(self.build_ambiguity()) } else { Ok(()) }
     }
 
     /// Returns the gateway with the only writers, or else with the last one. Among readers it is the
@@ -173,6 +181,9 @@ impl VolumeRecord {
                 has_competition && entry.is_active_writer() && Some(&entry.gateway) != kept
             });
         });
+        for id in self.attachments.list_displaced_ids() {
+            self.attachments.edit_entry(id).expect("it was just listed").displaced_by = None;
+        }
         self.attachments.probes.clear();
         self.attachments.has_departed_writer = false;
     }

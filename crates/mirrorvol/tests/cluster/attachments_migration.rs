@@ -126,3 +126,17 @@ fn shared_writer_that_resumed_and_wrote_last_outlasts_the_permit() {
     assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the last writer is fenced");
     second.write_block(7);
 }
+
+#[test]
+fn source_that_a_read_job_displaced_stays_fenced_after_the_permit() {
+    let (cluster, source, destination) = start_migration();
+    drop(source);
+    destination.disconnect();
+    wait_for_release(&cluster);
+    let job = Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", "vm/job"));
+    job.verify_block(2);
+    revoke_keeping(&cluster, "job");
+    job.disconnect();
+    wait_for_release(&cluster);
+    assert!(!can_open_writable(&cluster, "gateway-0", "vm/source"), "the source has no fence");
+}

@@ -139,3 +139,16 @@ fn end_of_sharing_fences_a_suspended_writer_whose_successor_has_left() {
     record.set_shared(false);
     assert_eq!(admit_process(&mut record, "local", 1), Err(Refusal::Fenced));
 }
+
+#[test]
+fn displacement_is_not_reverted_after_the_permit() {
+    let mut record = build_migrating_record();
+    remove_destination(&mut record, true);
+    record.attachments.edit_entry(AttachmentId(1)).unwrap().preemption = table::Preemption::Enabled;
+    record.attachments.suspend_entries(|_| true);
+    admit_process(&mut record, "local", 3).unwrap();
+    record.revoke_migration_keeping(AttachmentId(3)).unwrap();
+    record.attachments.remove_entries(Attachment::is_active);
+    record.attachments.revert_displacement(AttachmentId(3));
+    assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
+}
