@@ -16,6 +16,7 @@ use crate::{
     lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
     lost_blocks::LostBlocks,
     replica::{ReplicaSummary, VolumeDescriptor},
+    saved_floor::SavedFloor,
     snapshot::{Snapshot, SnapshotList},
 };
 
@@ -313,7 +314,7 @@ pub struct VolumeRecord {
     /// Positions that ended owners had acknowledged. Gateways add them, and an owner removes those
     /// that are `FloorVerdict::Obsolete`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub saved_floors: Vec<Position>,
+    pub saved_floors: Vec<SavedFloor>,
     /// The gateway of this generation has published its last floor, or an operator has removed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub final_floor_generation: Option<GenerationId>,

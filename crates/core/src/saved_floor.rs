@@ -1,14 +1,35 @@
 //! Saved floors: the positions that a gateway's ended owners had acknowledged.
 //!
-//! If every disk that stored a write is rolled back, a saved floor is the only evidence of that write.
+//! If every disk that stored a write is rolled back, or a restore of etcd hides the nodes that have it,
+//! a saved floor is the only evidence of that write.
 //! Its gateway adds it to `VolumeRecord::saved_floors`, and an owner compares it with the head's ancestry.
 //! A proof that is not exact waits for that.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
+    counter::{Epoch, Sequence},
     id::Name,
-    lineage::{Lineage, Position},
+    lineage::{GenerationId, Lineage, Position},
     record::{Availability, VolumeRecord},
 };
+
+/// An acknowledged position, with what orders it against a history that lacks its generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedFloor {
+    pub generation: GenerationId,
+    pub sequence: Sequence,
+    pub generation_number: u64,
+    pub epoch: Epoch,
+    /// `VolumeRecord::last_forced_epoch` in that generation.
+    pub last_forced_epoch: Epoch,
+}
+
+impl SavedFloor {
+    pub fn get_position(self) -> Position {
+        Position { generation: self.generation, sequence: self.sequence }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum FloorVerdict {
@@ -22,8 +43,28 @@ pub enum FloorVerdict {
 }
 
 /// `ancestry` ends with the head of `record`, or with a generation that a promotion would continue.
-pub fn classify_floor(record: &VolumeRecord, ancestry: &Lineage, floor: Position) -> FloorVerdict {
-    let entry = (ancestry.find_since_promotion(floor.generation))
+pub fn classify_floor(
+    record: &VolumeRecord,
+    ancestry: &Lineage,
+    floor: SavedFloor,
+) -> FloorVerdict {
+    let mut generation = floor.generation;
+    // A restore has erased that generation. Its writes survive if the members had only prepared it, so
+    // the floor applies to the last generation that can be its ancestor.
+    if ancestry.iter().rev().all(|entry| entry.id != generation) && !record.may_have_given_up(floor)
+    {
+        match ancestry
+            .iter()
+            .rfind(|it| it.number < floor.generation_number && it.epoch <= floor.epoch)
+        {
+            Some(ancestor) => generation = ancestor.id,
+            None if record.head.is_none() && floor.sequence > Sequence::ZERO => {
+                return FloorVerdict::Lost;
+            }
+            None => {}
+        }
+    }
+    let entry = (ancestry.find_since_promotion(generation))
         .filter(|entry| Some(entry.epoch) >= record.min_floor_epoch);
     match entry.map(|entry| ancestry.find_takeover(entry)) {
         Some(None) => FloorVerdict::Required,
@@ -33,6 +74,22 @@ pub fn classify_floor(record: &VolumeRecord, ancestry: &Lineage, floor: Position
 }
 
 impl VolumeRecord {
+    /// Returns whether a promotion, or a rebuild that gives up writes, may have followed `floor`. After
+    /// a restore, that promotion can have any epoch.
+    pub fn may_have_given_up(&self, floor: SavedFloor) -> bool {
+        ![Epoch::ZERO, floor.last_forced_epoch].contains(&self.last_forced_epoch)
+            || Some(floor.epoch) < self.min_floor_epoch
+    }
+
+    /// Returns whether the head can have continued from `floor`.
+    pub fn may_descend_from(&self, floor: SavedFloor) -> bool {
+        (self.head.as_ref()).is_some_and(|head| {
+            head.number > floor.generation_number
+                && head.epoch >= floor.epoch
+                && head.start_sequence >= floor.sequence
+        })
+    }
+
     /// Returns the gateway that may have acknowledged writes in the head which no floor here includes.
     pub fn find_awaited_gateway(&self) -> Option<&Name> {
         let head = self.head.as_ref()?;
@@ -49,7 +106,7 @@ impl VolumeRecord {
 
     /// Ends the wait for `gateway`, whose earlier owners have all ended, and returns whether there was
     /// one. `floor` is its saved floor.
-    pub fn add_final_floor(&mut self, gateway: &Name, floor: Option<Position>) -> bool {
+    pub fn add_final_floor(&mut self, gateway: &Name, floor: Option<SavedFloor>) -> bool {
         let is_awaited = self.find_awaited_gateway() == Some(gateway);
         if is_awaited {
             self.final_floor_generation = Some(self.get_head_id());
@@ -59,19 +116,24 @@ impl VolumeRecord {
     }
 
     /// Returns whether a takeover has yet to reach `floor`, which was given to `add_saved_floor`.
-    /// Until then its gateway keeps it, since etcd may lose the record.
-    pub fn is_floor_pending(&self, floor: Position) -> bool {
+    /// Until then its gateway adds it after each gap, since etcd may lose the record.
+    pub fn is_floor_pending(&self, floor: SavedFloor) -> bool {
         self.saved_floors.iter().any(|it| it.generation == floor.generation)
             || (self.get_head_id() == floor.generation && !self.is_sealed())
     }
 
     /// Adds `floor` to `saved_floors`, unless the record implies it. Returns whether it did.
-    pub fn add_saved_floor(&mut self, floor: Position) -> bool {
+    pub fn add_saved_floor(&mut self, floor: SavedFloor) -> bool {
         let head_start = (self.head.as_ref())
             .map(|head| Position { generation: head.parent_id, sequence: head.start_sequence });
         let head_floor = self.get_head_floor().map(|floor| floor.position);
-        let is_implied = (self.saved_floors.iter().chain(&head_start).chain(&head_floor))
-            .any(|it| it.generation == floor.generation && it.sequence >= floor.sequence);
+        let is_implied = (self
+            .saved_floors
+            .iter()
+            .map(|it| it.get_position())
+            .chain(head_start)
+            .chain(head_floor))
+        .any(|it| it.generation == floor.generation && it.sequence >= floor.sequence);
         if !is_implied {
             self.saved_floors.push(floor);
         }

@@ -17,8 +17,8 @@ use mirrorvol_core::{
     coordinator::{Action, CloseReason, Coordinator},
     counter::Epoch,
     id::{Name, OwnerId},
-    lineage::Position,
     record::{Availability, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+    saved_floor::SavedFloor,
 };
 use mirrorvol_metadata::Error as MetadataError;
 use mirrorvol_wire::PollingPolicy;
@@ -63,7 +63,7 @@ pub struct DriverState {
     owner_kind: OwnerKind,
     close_reason: Option<CloseReason>,
     /// The last position that this owner has given to `SavedFloors`, and its epoch.
-    saved_floor: Option<(Position, Epoch)>,
+    saved_floor: Option<(SavedFloor, Epoch)>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires.
@@ -177,7 +177,7 @@ impl Driver {
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
                 Action::Close(reason) => {
-                    floors.inspect(|floors| state.remove_redundant_floor(floors, &reason));
+                    floors.inspect(|floors| state.update_final_floor(floors, &reason));
                     state.requests.stop_forwarding();
                     state.close_reason = Some(reason);
                     break;
@@ -357,13 +357,15 @@ impl DriverState {
     }
 
     /// A release publishes the floor, unless a successor has acquired the record first.
-    fn remove_redundant_floor(&self, floors: &SavedFloors, reason: &CloseReason) {
+    fn update_final_floor(&self, floors: &SavedFloors, reason: &CloseReason) {
         let record = self.coordinator.get_record();
-        if let Some((position, epoch)) = self.saved_floor
-            && (*reason == CloseReason::Deleted
-                || (*reason == CloseReason::Released && record.epoch == epoch))
-        {
-            floors.remove_floor(record.volume.id, position);
+        let Some((position, epoch)) = self.saved_floor else { return };
+        match reason {
+            CloseReason::Deleted => floors.remove_floor(record.volume.id, position),
+            CloseReason::Released if record.epoch == epoch => {
+                floors.mark_recorded(record.volume.id, position)
+            }
+            _ => {}
         }
     }
 

@@ -10,8 +10,8 @@ use mirrorvol_core::{
     continuity::Continuity,
     ended_owner::build_release,
     id::Name,
-    lineage::Position,
     record::{Availability, Owner, SwapOutcome, VolumeRecord},
+    saved_floor::SavedFloor,
 };
 use mirrorvol_metadata::Stored;
 use tokio::task::JoinSet;
@@ -25,12 +25,12 @@ const MAX_CONCURRENT_CHECKS: usize = 64;
 
 #[derive(Default)]
 pub struct EndedOwners {
-    /// The volumes whose record can name an ended owner after a restore of etcd.
+    /// The volumes whose record can name an ended owner, or lack a saved floor, after a restore of etcd.
     volumes: BTreeSet<Name>,
     /// The volumes whose record is due to be read.
     unchecked_volumes: BTreeSet<Name>,
     /// The saved floors that are pending in their records, each with etcd's continuity at that time.
-    published_floors: BTreeMap<Name, (Position, Continuity)>,
+    published_floors: BTreeMap<Name, (SavedFloor, Continuity)>,
     /// The revision of each unanswered floor request.
     floor_requests: BTreeMap<Name, i64>,
 }
@@ -126,11 +126,18 @@ impl OwnerProcess {
         let Ok(stored) = self.metadata.read_record(volume).await else { return false };
         let continuity = self.metadata.get_continuity();
         let published = self.ended_owners.lock().published_floors.remove(volume);
+        let is_outdated = (stored.as_ref()).is_some_and(|it| {
+            matches!(it.record.report.availability, Availability::MetadataOutdated { .. })
+        });
+        if let Some(floors) =
+            self.saved_floors.as_ref().filter(|_| continuity.is_some() && !is_outdated)
+        {
+            floors.remove_deleted_volumes(volume, stored.as_ref().map(|it| it.record.volume.id));
+        }
         let Some(stored) = stored else { return continuity.is_some() };
         let (previous, id) = (&stored.record, stored.record.volume.id);
         // A running owner checks the floor itself, and `record_close` follows its end.
-        let may_publish = !self.has_running_owner(volume)
-            && !matches!(previous.report.availability, Availability::MetadataOutdated { .. });
+        let may_publish = !self.has_running_owner(volume) && !is_outdated;
         let (gateway, floors) =
             (&self.identity.name, self.saved_floors.as_ref().filter(|_| may_publish));
         if floors.is_none() && previous.find_requested_gateway() == Some(gateway) {
@@ -141,7 +148,10 @@ impl OwnerProcess {
         let is_release = release.is_some();
         let mut record = release
             .unwrap_or_else(|| VolumeRecord { version: previous.version + 1, ..previous.clone() });
-        let is_published = published.is_some() && published == floor.zip(continuity);
+        let is_published = (published.is_some() && published == floor.zip(continuity))
+            || (floors.is_some_and(|floors| !floors.has_unrecorded_floor(id))
+                && floor
+                    .is_some_and(|it| record.may_descend_from(it) || record.may_have_given_up(it)));
         let has_new_floor = (floors.is_some() && record.add_final_floor(gateway, floor))
             || (!is_published && floor.is_some_and(|floor| record.add_saved_floor(floor)));
         if is_release || has_new_floor {
@@ -153,12 +163,13 @@ impl OwnerProcess {
         }
         let Some((floors, floor)) = floors.zip(floor) else { return true };
         let Some(continuity) = continuity else { return false };
+        self.ended_owners.lock().volumes.insert(volume.clone());
         if record.is_floor_pending(floor) {
-            let mut ended_owners = self.ended_owners.lock();
-            ended_owners.volumes.insert(volume.clone());
-            ended_owners.published_floors.insert(volume.clone(), (floor, continuity));
-        } else {
+            self.ended_owners.lock().published_floors.insert(volume.clone(), (floor, continuity));
+        } else if record.may_have_given_up(floor) {
             floors.remove_floor(id, floor);
+        } else {
+            floors.mark_recorded(id, floor);
         }
         true
     }

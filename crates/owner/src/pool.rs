@@ -109,7 +109,7 @@ impl OwnerPool {
             let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
             let floors = pool.process.saved_floors.as_ref();
             let is_recorded = close_reason == Some(CloseReason::Released)
-                && floors.is_none_or(|floors| floors.find_floor(record.volume.id).is_none());
+                && floors.is_none_or(|floors| !floors.has_unrecorded_floor(record.volume.id));
             pool.process.ended_owners.lock().record_close(&record.name, is_recorded);
             pool.process.metrics.owned_volumes.dec();
         });

@@ -18,9 +18,10 @@ use std::{
 };
 
 use mirrorvol_core::{
-    counter::Sequence,
+    counter::{Epoch, Sequence},
     id::{MAX_NAME_LENGTH, Name, VolumeId},
-    lineage::{GenerationId, Position},
+    lineage::GenerationId,
+    saved_floor::SavedFloor,
 };
 use mirrorvol_wire::durable_file;
 use parking_lot::Mutex;
@@ -28,29 +29,39 @@ use twox_hash::XxHash3_128;
 
 const FILE_NAME: &str = "floors";
 const FILE_MODE: u32 = 0o600;
-/// Divides the sector size. An entry has the little-endian volume id (8 bytes), sequence (8),
-/// generation id (16) and version (8), the zero-padded name, and the XXH3-128 digest of those.
-/// A free slot is all zeros.
-const ENTRY_BYTES: usize = 128;
-const NAME_OFFSET: usize = 40;
-const DIGEST_OFFSET: usize = 112;
+/// Divides the sector size. An entry has the little-endian generation id (16 bytes), seven fields of
+/// 8 bytes, the zero-padded name, and the XXH3-128 digest of those. A free slot is all zeros.
+const ENTRY_BYTES: usize = 256;
+const NAME_OFFSET: usize = 72;
+const DIGEST_OFFSET: usize = 240;
 const _: () = assert!(NAME_OFFSET + MAX_NAME_LENGTH <= DIGEST_OFFSET);
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Entry {
     volume: VolumeId,
     name: Name,
-    position: Position,
+    position: SavedFloor,
     /// Orders the entries of the two files. Positions do not, since a promotion lowers the sequence.
     version: u64,
+    /// The record or its history has included `position`, so only a restore of etcd can lose it.
+    is_recorded: bool,
 }
 
 fn encode_entry(entry: &Entry) -> [u8; ENTRY_BYTES] {
     let (mut bytes, name) = ([0; ENTRY_BYTES], entry.name.as_str().as_bytes());
-    bytes[..8].copy_from_slice(&entry.volume.0.to_le_bytes());
-    bytes[8..16].copy_from_slice(&entry.position.sequence.0.to_le_bytes());
-    bytes[16..32].copy_from_slice(&entry.position.generation.0.to_le_bytes());
-    bytes[32..NAME_OFFSET].copy_from_slice(&entry.version.to_le_bytes());
+    let SavedFloor { generation, sequence, generation_number, epoch, last_forced_epoch } =
+        entry.position;
+    let fields = [
+        entry.volume.0,
+        entry.version,
+        entry.is_recorded.into(),
+        sequence.0,
+        generation_number,
+        epoch.0,
+        last_forced_epoch.0,
+    ];
+    bytes[..16].copy_from_slice(&generation.0.to_le_bytes());
+    bytes[16..NAME_OFFSET].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
     bytes[NAME_OFFSET..][..name.len()].copy_from_slice(name);
     let digest = XxHash3_128::oneshot(&bytes[..DIGEST_OFFSET]);
     bytes[DIGEST_OFFSET..].copy_from_slice(&digest.to_le_bytes());
@@ -58,18 +69,22 @@ fn encode_entry(entry: &Entry) -> [u8; ENTRY_BYTES] {
 }
 
 fn decode_entry(bytes: &[u8]) -> Option<Entry> {
-    let (volume, rest) = bytes.split_first_chunk()?;
-    let (sequence, rest) = rest.split_first_chunk()?;
-    let (generation, rest) = rest.split_first_chunk()?;
+    let (generation, rest) = bytes.split_first_chunk()?;
+    let [volume, version, is_recorded, sequence, generation_number, epoch, last_forced_epoch] =
+        rest.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
     let name = str::from_utf8(bytes.get(NAME_OFFSET..DIGEST_OFFSET)?).ok()?;
     let entry = Entry {
-        volume: VolumeId(u64::from_le_bytes(*volume)),
+        volume: VolumeId(volume),
         name: name.trim_end_matches('\0').parse().ok()?,
-        position: Position {
+        position: SavedFloor {
             generation: GenerationId(u128::from_le_bytes(*generation)),
-            sequence: Sequence(u64::from_le_bytes(*sequence)),
+            sequence: Sequence(sequence),
+            generation_number,
+            epoch: Epoch(epoch),
+            last_forced_epoch: Epoch(last_forced_epoch),
         },
-        version: u64::from_le_bytes(*rest.first_chunk()?),
+        version,
+        is_recorded: is_recorded != 0,
     };
     (encode_entry(&entry) == bytes).then_some(entry)
 }
@@ -176,18 +191,53 @@ impl SavedFloors {
         self.table.lock().iterate_entries().map(|entry| entry.name).collect()
     }
 
-    pub(crate) fn find_floor(&self, volume: VolumeId) -> Option<Position> {
+    pub(crate) fn find_floor(&self, volume: VolumeId) -> Option<SavedFloor> {
         self.table.lock().find_entry(volume).map(|entry| entry.position)
     }
 
-    pub(crate) fn save_floor(&self, volume: VolumeId, name: Name, position: Position) {
+    pub(crate) fn save_floor(&self, volume: VolumeId, name: Name, position: SavedFloor) {
         let table = &mut *self.table.lock();
         table.max_version += 1;
-        table.save_entry(&Entry { volume, name, position, version: table.max_version });
+        table.save_entry(&Entry {
+            volume,
+            name,
+            position,
+            version: table.max_version,
+            is_recorded: false,
+        });
     }
 
-    /// Removes the entry unless it has changed from `position`, which the record has made redundant.
-    pub(crate) fn remove_floor(&self, volume: VolumeId, position: Position) {
+    pub(crate) fn has_unrecorded_floor(&self, volume: VolumeId) -> bool {
+        self.table.lock().find_entry(volume).is_some_and(|entry| !entry.is_recorded)
+    }
+
+    /// Has no effect if the entry has changed from `position`.
+    pub(crate) fn mark_recorded(&self, volume: VolumeId, position: SavedFloor) {
+        let table = &mut *self.table.lock();
+        if let Some(entry) =
+            table.find_entry(volume).filter(|it| it.position == position && !it.is_recorded)
+        {
+            table.max_version += 1;
+            table.save_entry(&Entry { version: table.max_version, is_recorded: true, ..entry });
+        }
+    }
+
+    /// Removes the recorded floors of the volumes named `name`, except that of `current_id`.
+    pub(crate) fn remove_deleted_volumes(&self, name: &Name, current_id: Option<VolumeId>) {
+        // The digests take too long to verify while the shards wait for the lock.
+        let has_name = |bytes: &&[u8]| bytes[NAME_OFFSET..].starts_with(name.as_str().as_bytes());
+        let entries = Vec::from_iter(
+            self.table.lock().content.chunks(ENTRY_BYTES).filter(has_name).filter_map(decode_entry),
+        );
+        for entry in entries {
+            if entry.is_recorded && entry.name == *name && Some(entry.volume) != current_id {
+                self.remove_floor(entry.volume, entry.position);
+            }
+        }
+    }
+
+    /// Removes the entry unless it has changed from `position`.
+    pub(crate) fn remove_floor(&self, volume: VolumeId, position: SavedFloor) {
         let table = &mut *self.table.lock();
         if table.find_entry(volume).is_some_and(|entry| entry.position == position)
             && let Some(offset) = table.offsets.remove(&volume)
@@ -219,11 +269,17 @@ impl SavedFloors {
 mod tests {
     use super::*;
 
-    fn build_position(sequence: u64) -> Position {
-        Position { generation: GenerationId(7), sequence: Sequence(sequence) }
+    fn build_position(sequence: u64) -> SavedFloor {
+        SavedFloor {
+            generation: GenerationId(7),
+            sequence: Sequence(sequence),
+            generation_number: 4,
+            epoch: Epoch(3),
+            last_forced_epoch: Epoch(2),
+        }
     }
 
-    fn save_floor(floors: &SavedFloors, id: u64, position: Position) {
+    fn save_floor(floors: &SavedFloors, id: u64, position: SavedFloor) {
         floors.save_floor(VolumeId(id), "v".repeat(MAX_NAME_LENGTH).parse().unwrap(), position);
     }
 
@@ -234,7 +290,7 @@ mod tests {
             let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
             let mut paths = [&runtime_dir, &state_dir].map(|it| it.path().join(FILE_NAME));
             let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
-            let expected = Position { generation: GenerationId(8), sequence: Sequence(1) };
+            let expected = SavedFloor { generation: GenerationId(8), ..build_position(1) };
             let contents = [build_position(50), expected].map(|position| {
                 save_floor(&open_floors(), 1, position);
                 fs::read(&paths[0]).unwrap()

@@ -62,9 +62,9 @@ use crate::{
     continuity::Continuity,
     health::Health,
     id::Name,
-    lineage::Position,
     message::{MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{Availability, Owner, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
+    saved_floor::SavedFloor,
 };
 
 /// The resolution of all timeouts, while a request is overdue.
@@ -126,7 +126,7 @@ impl Coordinator {
 
     /// Makes the takeover require `position`, which `get_acked_position` returned to an earlier owner,
     /// unless it is `FloorVerdict::Obsolete`.
-    pub fn set_saved_floor(&mut self, position: Option<Position>) {
+    pub fn set_saved_floor(&mut self, position: Option<SavedFloor>) {
         self.takeover.set_saved_floor(position);
     }
 
@@ -136,10 +136,15 @@ impl Coordinator {
     }
 
     /// Returns a position that includes every write that this owner has acknowledged, if it can have.
-    pub fn get_acked_position(&self) -> Option<Position> {
-        let sequence = self.volume.window.get_acked_sequence();
-        (self.volume.owns_head() && self.takeover.is_adopted())
-            .then(|| Position { generation: self.get_record().get_head_id(), sequence })
+    pub fn get_acked_position(&self) -> Option<SavedFloor> {
+        let head = self.get_record().head.as_ref()?;
+        (self.volume.owns_head() && self.takeover.is_adopted()).then(|| SavedFloor {
+            generation: head.id,
+            sequence: self.volume.window.get_acked_sequence(),
+            generation_number: head.number,
+            epoch: head.epoch,
+            last_forced_epoch: self.get_record().last_forced_epoch,
+        })
     }
 
     pub fn get_record(&self) -> &VolumeRecord {

@@ -18,6 +18,7 @@ use crate::{
         ReplicaReport, ReplicaState, ScrubProgress, VolumeRecord,
     },
     replica::ReplicaSummary,
+    saved_floor::SavedFloor,
     snapshot::answer_area_request,
 };
 
@@ -317,10 +318,19 @@ impl Reporter<'_> {
     }
 
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {
-        let floor_sequence = self.takeover.get_floor_sequence(self.volume.record.get_stored());
-        let obstacle = if summary.sequence < floor_sequence {
+        let record = self.volume.record.get_stored();
+        let floor_sequence = self.takeover.get_floor_sequence(record);
+        let head_number = record.head.as_ref().map_or(0, |head| head.number);
+        let later_floor = (record.saved_floors.iter())
+            .find(|it| it.generation_number > head_number && it.sequence > summary.sequence);
+        let obstacle = if let Some(SavedFloor { sequence, .. }) = later_floor {
+            format!(
+                "a gateway acknowledged write {sequence} in a generation that etcd has lost: start \
+                 every node, and run `mirrorvol cluster rebuild --restored`"
+            )
+        } else if summary.sequence < floor_sequence {
             format!("write {floor_sequence} was acknowledged: its disk was rolled back")
-        } else if let Some(Position { sequence, .. }) = self.takeover.find_lost_floor() {
+        } else if let Some(SavedFloor { sequence, .. }) = self.takeover.find_lost_floor() {
             format!(
                 "it lacks the write {sequence} that a gateway acknowledged in an earlier \
                  generation: its disk was rolled back"

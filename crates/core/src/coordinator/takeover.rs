@@ -18,7 +18,7 @@ use crate::{
     proof::{Answer, Evidence, compute_floor, find_proof},
     record::VolumeRecord,
     replica::Write,
-    saved_floor::{FloorVerdict, classify_floor},
+    saved_floor::{FloorVerdict, SavedFloor, classify_floor},
 };
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,9 +50,9 @@ pub struct Takeover {
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
     floor: Position,
     /// What an earlier owner on this host had acknowledged, until it is found obsolete.
-    saved_floor: Option<Position>,
+    saved_floor: Option<SavedFloor>,
     /// For `saved_floor` and those of the record, once a replica has supplied the head's ancestry.
-    floor_verdicts: Vec<(Position, FloorVerdict)>,
+    floor_verdicts: Vec<(SavedFloor, FloorVerdict)>,
     confirmation: RecordConfirmation,
 }
 
@@ -67,16 +67,16 @@ impl Takeover {
         }
     }
 
-    pub fn set_saved_floor(&mut self, position: Option<Position>) {
+    pub fn set_saved_floor(&mut self, position: Option<SavedFloor>) {
         self.saved_floor = position;
     }
 
-    pub fn get_saved_floor(&self) -> Option<Position> {
+    pub fn get_saved_floor(&self) -> Option<SavedFloor> {
         self.saved_floor
     }
 
     /// Returns a saved floor that the head's history lacks. Only an operator gives it up.
-    pub fn find_lost_floor(&self) -> Option<Position> {
+    pub fn find_lost_floor(&self) -> Option<SavedFloor> {
         self.floor_verdicts.iter().find(|it| it.1 == FloorVerdict::Lost).map(|it| it.0)
     }
 
@@ -182,7 +182,10 @@ impl Takeover {
             return Ok(());
         }
         let is_confirmed = self.can_trust_record(volume);
-        if is_confirmed && volume.record.get_stored().head.is_none() {
+        if is_confirmed
+            && volume.record.get_stored().head.is_none()
+            && self.find_lost_floor().is_none()
+        {
             self.state = State::Adopted;
             return Ok(());
         }

@@ -137,6 +137,27 @@ fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebui
     cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
 }
 
+/// Only the gateway, which has released the volume, has a trace of the last generation.
+#[test]
+fn floor_of_a_released_volume_shows_a_restore_of_etcd_and_of_every_node() {
+    let cluster = TestCluster::start_without_ejections();
+    let processes = ["etcd-0", NODE_A, NODE_B, NODE_C];
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.pause(&processes);
+    let backups = processes.map(|process| cluster.back_up_data_dir(process));
+    cluster.resume(&processes);
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.stop(&["gateway"]);
+    cluster.kill(&["controller", "node", "etcd"]);
+    processes.iter().zip(&backups).for_each(|(process, it)| cluster.restore_data_dir(process, it));
+    cluster.start_processes(&["etcd", "gateway", "controller", "node"]);
+    cluster.wait_for_status_text("acknowledged");
+    cluster.assert_unavailable();
+    cluster.forget_clients(VOLUME);
+    cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_A, "--accept-data-loss"]);
+    cluster.assert_volume_content(&build_content(&[(0, 1)]));
+}
+
 /// The rebuilt record has no seal, and no process remembers the release.
 #[test]
 fn gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_floor() {

@@ -15,6 +15,7 @@ use mirrorvol_core::{
     lineage::Position,
     message::{OwnerRequest, Reply, Request},
     record::{Availability, Owner, OwnerKind, SwapOutcome},
+    saved_floor::SavedFloor,
     store::Store,
 };
 
@@ -73,7 +74,7 @@ pub(super) struct Host {
     call_count: u32,
     owner: Option<ActiveOwner>,
     /// The acknowledged position at the last reply to a client. It survives a crash of the process.
-    saved_floor: Option<Position>,
+    saved_floor: Option<SavedFloor>,
     /// Otherwise it answers a floor request without `saved_floor`, as after a loss of its files. Other
     /// owners' proofs then depend on the replicas' evidence alone.
     is_floor_published: bool,
@@ -112,11 +113,11 @@ impl<S: Store> Cluster<S> {
         self.hosts[host].owner.as_ref().map(|owner| &owner.coordinator)
     }
 
-    pub fn iterate_saved_floors(&self, volume: VolumeIndex) -> impl Iterator<Item = Position> {
+    pub fn iterate_saved_floors(&self, volume: VolumeIndex) -> impl Iterator<Item = SavedFloor> {
         self.hosts.iter().filter(move |host| host.volume == volume).filter_map(|it| it.saved_floor)
     }
 
-    pub fn take_saved_floor(&mut self, host: HostIndex) -> Option<Position> {
+    pub fn take_saved_floor(&mut self, host: HostIndex) -> Option<SavedFloor> {
         self.hosts[host].saved_floor.take()
     }
 
@@ -126,7 +127,10 @@ impl<S: Store> Cluster<S> {
 
     /// Returns the gateway without an owner whose saved floor the record of `volume` requests, and
     /// the floor of its answer.
-    pub fn find_floor_answer(&self, volume: VolumeIndex) -> Option<(HostIndex, Option<Position>)> {
+    pub fn find_floor_answer(
+        &self,
+        volume: VolumeIndex,
+    ) -> Option<(HostIndex, Option<SavedFloor>)> {
         let gateway = self.get_record(volume).find_requested_gateway()?;
         let index = (0..self.hosts.len()).find(|&host| get_host_name(host) == *gateway)?;
         let host = &self.hosts[index];
@@ -371,7 +375,9 @@ impl<S: Store> Cluster<S> {
                 let Host { saved_floor, is_floor_published, .. } = self.hosts[other];
                 let position =
                     self.get_coordinator(other).and_then(Coordinator::get_acked_position);
-                position.or(saved_floor.filter(|_| is_floor_published))
+                position
+                    .or(saved_floor.filter(|_| is_floor_published))
+                    .map(SavedFloor::get_position)
             })
             .collect()
     }

@@ -266,8 +266,22 @@ fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_me
     script.assert_unavailable();
 }
 
-/// Known issue: the backup does not know D, so the running processes equal a complete cluster after a
-/// power loss.
+#[test]
+fn saved_floor_shows_a_restore_that_hides_the_only_node_with_its_generation() {
+    let mut script = restore_beside_an_absent_replacement();
+    script.simulation.cluster.unchecked_nodes.remove(&D);
+    script.simulation.cluster.enable_floor_publication();
+    script.attach_writer();
+    script.assert_awaited(&[]);
+
+    script.inject_fault(Fault::WipeDisk(D));
+    script.force_promote(A);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_eq!(script.get_record().saved_floors, []);
+}
+
+/// Known issue: the backup does not know D, and no gateway has a saved floor. So the running processes
+/// equal a complete cluster after a power loss.
 #[test]
 #[should_panic(expected = "LostWrite")]
 fn write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore() {
