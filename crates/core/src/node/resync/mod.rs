@@ -134,7 +134,7 @@ impl Resyncs {
         write: &Write,
     ) {
         if let Some(resync) = self.running.get_mut(&volume) {
-            resync.note_write(write.extent, context.get_time());
+            resync.note_write(write.extent);
         }
         if !self.running.is_empty() {
             context.scheduler.require_cost(self.catch_up.compute_required_cost(volume, write));

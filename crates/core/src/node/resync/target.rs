@@ -154,8 +154,7 @@ impl Resync {
         self.sources.set_priority(priority);
     }
 
-    pub fn note_write(&mut self, extent: Extent, now: Duration) {
-        self.sources.note_write(now);
+    pub fn note_write(&mut self, extent: Extent) {
         self.pulls.note_write(extent);
     }
 

@@ -19,6 +19,8 @@ const MIN_RATE: f64 = 8.0 * MIB;
 const MIN_SHARE: f64 = 0.125;
 /// The rate stays within this multiple of the work that starts, so that a decrease has an effect.
 const MAX_HEADROOM: f64 = 2.0;
+/// A rate that is held at its required minimum counts as overdue despite its fluctuations.
+const OVERDUE_MARGIN: f64 = 1.2;
 /// The number of intervals that the mean of the background cost covers, and the other means.
 const FAST_MEAN_LENGTH: f64 = 4.0;
 const SLOW_MEAN_LENGTH: f64 = 20.0;
@@ -129,7 +131,7 @@ impl Feedback {
 
     /// Returns whether less work starts than `require_cost` has asked for, or only just as much.
     pub fn is_overdue(&self) -> bool {
-        self.background_rate < self.required_rate * MAX_HEADROOM
+        self.background_rate < self.required_rate * OVERDUE_MARGIN
     }
 
     fn get_time_in_period(&self, time: Duration) -> Duration {

@@ -33,6 +33,9 @@ const MAX_REPORTED_WRITE_COUNT: u64 = 64;
 const BURST_SECONDS: f64 = 0.005;
 /// The work in flight takes this long at the present rate.
 const IN_FLIGHT_SECONDS: f64 = 0.03;
+/// Earlier requests, from up to twice the rate, may be waiting at a source. They must not block those
+/// that keep the minimum rate.
+const OVERDUE_IN_FLIGHT_SECONDS: f64 = 3.0 * IN_FLIGHT_SECONDS;
 const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
 /// Urgent work is exempt from the rate. Its cost delays other work for at most this long.
 const MAX_URGENT_DELAY_SECONDS: f64 = 0.1;
@@ -148,16 +151,9 @@ impl Scheduler {
 
     /// Returns the priority with which a source must serve a resync that has `priority` here.
     ///
-    /// The writes of a volume carry its sources' latency to this node, whose rate therefore protects
-    /// the sources of a volume with a recent `last_write_time`.
-    pub fn choose_request_priority(
-        &self,
-        priority: Priority,
-        last_write_time: Option<Duration>,
-        now: Duration,
-    ) -> Priority {
-        let is_measured = last_write_time.is_some_and(|time| now < time + IDLE_TIMEOUT);
-        if priority == Priority::Normal && (is_measured || self.feedback.is_overdue()) {
+    /// A source serves several targets, so it paces too, unless this node is near its minimum rate.
+    pub fn choose_request_priority(&self, priority: Priority) -> Priority {
+        if priority == Priority::Normal && self.feedback.is_overdue() {
             Priority::Paced
         } else {
             priority
@@ -229,7 +225,11 @@ impl Scheduler {
             let delay = Duration::from_secs_f64(-self.credit / rate);
             self.deadline = Some(now + delay + Duration::from_micros(1));
         }
-        let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * IN_FLIGHT_SECONDS;
+        let is_overdue = matches!(direction, Direction::Incoming)
+            && self.fixed_rate.is_none()
+            && self.choose_request_priority(priority) == Priority::Paced;
+        let seconds = if is_overdue { OVERDUE_IN_FLIGHT_SECONDS } else { IN_FLIGHT_SECONDS };
+        let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * seconds;
         self.feedback.record_demand(!can_start, now);
         can_start
     }
@@ -297,13 +297,51 @@ mod tests {
         assert!(scheduler.can_start(Direction::Outgoing, Priority::Paced, now));
     }
 
+    /// Returns the cost per second that a target without latency pulls from a source that misses its
+    /// latency target, and is faster during its pauses.
+    fn measure_rate_from_slow_source(required_rate: u64) -> u64 {
+        const COST: u64 = 64 << 10;
+        const SECOND_COUNT: u64 = 20;
+        let [mut target, mut source] = [(); 2].map(|()| Scheduler::new(&NodeConfig::default()));
+        let (mut requests, mut total_cost, mut last_read_millis) = (Vec::new(), 0, 0);
+        for millis in 0..SECOND_COUNT * 1000 {
+            let now = Duration::from_millis(millis);
+            let source_latency_millis = if millis < last_read_millis + 30 { 30 } else { 2 };
+            for (scheduler, latency_millis) in
+                [(&mut target, 1), (&mut source, source_latency_millis)]
+            {
+                scheduler.update_rate(now);
+                scheduler.record_latency(Duration::from_millis(latency_millis), now);
+            }
+            target.require_cost(required_rate / 1000);
+            while target.can_start(Direction::Incoming, Priority::Normal, now) {
+                let priority = target.choose_request_priority(Priority::Normal);
+                requests.push((priority, target.take_permit(Direction::Incoming, COST)));
+            }
+            requests.sort_by_key(|request| request.0);
+            while requests
+                .first()
+                .is_some_and(|it| source.can_start(Direction::Outgoing, it.0, now))
+            {
+                let (priority, target_permit) = requests.remove(0);
+                let source_permit = source.take_read_permit(priority, COST);
+                source.return_permit(source_permit);
+                target.return_permit(target_permit);
+                (total_cost, last_read_millis) = (total_cost + COST, millis);
+            }
+        }
+        total_cost / SECOND_COUNT
+    }
+
     #[test]
-    fn source_paces_the_resync_of_a_volume_without_recent_writes() {
-        let scheduler = Scheduler::new(&NodeConfig::default());
-        let choose_priority =
-            |now| scheduler.choose_request_priority(Priority::Normal, Some(Duration::ZERO), now);
-        assert_eq!(choose_priority(IDLE_TIMEOUT / 2), Priority::Paced);
-        assert_eq!(choose_priority(IDLE_TIMEOUT), Priority::Normal);
+    fn slow_source_limits_a_resync_to_no_less_than_its_minimum_rate() {
+        for required_rate in [16 << 20, 64 << 20, 256 << 20] {
+            let rate = measure_rate_from_slow_source(required_rate);
+            assert!(
+                (required_rate * 95 / 100..2 * required_rate).contains(&rate),
+                "rate={rate}, required_rate={required_rate}"
+            );
+        }
     }
 
     #[test]

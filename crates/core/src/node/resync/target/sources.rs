@@ -51,8 +51,6 @@ pub struct Sources {
     volume: VolumeId,
     stream_start: Sequence,
     priority: Priority,
-    /// When the stream last delivered a write.
-    last_write_time: Option<Duration>,
     /// The least recently used first.
     sources: Vec<Source>,
     replies: VecDeque<SourceReply>,
@@ -76,7 +74,6 @@ impl Sources {
             volume,
             stream_start: plan.stream_start,
             priority: plan.priority,
-            last_write_time: None,
             sources: sources.collect(),
             replies: VecDeque::new(),
             failure: None,
@@ -89,10 +86,6 @@ impl Sources {
 
     pub fn set_priority(&mut self, priority: Priority) {
         self.priority = priority;
-    }
-
-    pub fn note_write(&mut self, now: Duration) {
-        self.last_write_time = Some(now);
     }
 
     pub fn has_source_except(&self, nodes: &[Name]) -> bool {
@@ -131,11 +124,7 @@ impl Sources {
         source.requests.insert(id, request);
         // The source's answer must cover every write that the stream does not deliver.
         let (volume, min_sequence) = (self.volume, self.stream_start);
-        let priority = context.scheduler.choose_request_priority(
-            self.priority,
-            self.last_write_time,
-            context.get_time(),
-        );
+        let priority = context.scheduler.choose_request_priority(self.priority);
         let ResyncSource { node, session } = source.address.clone();
         context.send_request(
             node,
