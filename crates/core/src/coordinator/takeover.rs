@@ -21,7 +21,9 @@ use crate::{
     saved_floor::{FloorVerdict, SavedFloor, classify_floor},
 };
 
-const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_LOAD_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_LOAD_TIMEOUT: Duration = Duration::from_secs(128);
+const LOAD_TIMEOUT_MULTIPLE: u32 = 4;
 
 #[derive(Clone, PartialEq, Hash)]
 enum State {
@@ -54,6 +56,9 @@ pub struct Takeover {
     /// For `saved_floor` and those of the record, once a replica has supplied the head's ancestry.
     floor_verdicts: Vec<(SavedFloor, FloorVerdict)>,
     confirmation: RecordConfirmation,
+    /// It grows with each expiry, since the reply may share a slow link with those of other volumes,
+    /// and with the abandoned ones.
+    load_timeout: Duration,
 }
 
 impl Takeover {
@@ -64,6 +69,7 @@ impl Takeover {
             saved_floor: None,
             floor_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
+            load_timeout: MIN_LOAD_TIMEOUT,
         }
     }
 
@@ -262,7 +268,8 @@ impl Takeover {
             if !volume.context.poll_deadline(deadline) {
                 return true;
             }
-            volume.fail_session(index, SessionFailure::Lagged(LOAD_TIMEOUT));
+            volume.fail_session(index, SessionFailure::Lagged(self.load_timeout));
+            self.load_timeout = MAX_LOAD_TIMEOUT.min(self.load_timeout * LOAD_TIMEOUT_MULTIPLE);
         }
         self.abandon_load(was_adopted, volume.context.get_time());
         false
@@ -282,7 +289,7 @@ impl Takeover {
             return;
         }
         let session = &volume.sessions[selection.index];
-        let deadline = volume.context.get_time() + LOAD_TIMEOUT;
+        let deadline = volume.context.get_time() + self.load_timeout;
         volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
         self.state = State::Loading {
             session: session.id,

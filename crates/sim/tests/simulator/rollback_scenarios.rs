@@ -1,9 +1,12 @@
 //! Members lose their last writes in a crash of the whole cluster, and one surviving copy has them.
 
-use std::time::Duration;
+use std::{cell::RefCell, collections::HashMap, rc::Rc, time::Duration};
 
 use mirrorvol_core::{
-    counter::Sequence, lineage::WriteQuorum, message::OwnerRequest, record::ReplicaState,
+    counter::Sequence,
+    lineage::WriteQuorum,
+    message::{OwnerReply, OwnerRequest, Reply},
+    record::ReplicaState,
     store::Store,
 };
 use mirrorvol_sim::{
@@ -432,6 +435,29 @@ fn member_that_fails_during_the_load_of_its_later_write_is_awaited() {
     script.assert_awaited(&[C]);
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn takeover_finishes_although_each_load_of_retained_writes_is_slow() {
+    const TRANSFER_TIME: Duration = Duration::from_secs(5);
+    let mut script = Script::start(1);
+    script.hold_messages(|channel, _| matches!(channel, Channel::Replies(_)));
+    let id = script.submit_write(BLOCKS[0]);
+    script.run_for(Duration::from_millis(10));
+    script.abandon_writer();
+    script.attach_writer();
+    let start_times = Rc::new(RefCell::new(HashMap::new()));
+    for _ in 0..300 {
+        let (start_times, now) = (start_times.clone(), script.simulation.get_time());
+        script.hold_messages(move |_, message| {
+            matches!(message, Message::Reply(Reply::Owner { session, body: OwnerReply::RetainedWrites(_), .. })
+                if now < *start_times.borrow_mut().entry(*session).or_insert(now) + TRANSFER_TIME)
+        });
+        script.run_for(SECOND / 10);
+    }
+    assert!(!start_times.borrow().is_empty());
+    assert!(script.are_in_sync(&[A, B, C]), "the takeover repeats its load without progress");
+    script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
 }
 
 #[test]
