@@ -173,7 +173,10 @@ pub async fn follow_etcd_health(context: Arc<Context>) {
         let health = context.metadata.read_etcd_health().await;
         if context.watcher.read_state().etcd_health != health {
             health.list_warnings().for_each(|warning| tracing::warn!("{warning}"));
-            context.watcher.edit_state(|state| state.etcd_health = health);
+            context.watcher.edit_state(|state| {
+                state.view.has_metadata_alarm = !health.alarms.is_empty();
+                state.etcd_health = health;
+            });
         }
         tokio::time::sleep(HEALTH_INTERVAL).await;
     }

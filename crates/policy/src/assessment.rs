@@ -32,7 +32,11 @@ impl<'a> Assessment<'a> {
         let may_be_restored = is_outdated || !view.continuity.covers_record(record);
         let states = record.assignments.iter().map(|assignment| {
             match assess_replica(view, record, has_live_owner, &assignment.node) {
-                ReplicaState::InSync if may_be_restored => ReplicaState::Unproven,
+                ReplicaState::InSync
+                    if may_be_restored || may_have_unreported_lag(view, record) =>
+                {
+                    ReplicaState::Unproven
+                }
                 state => state,
             }
         });
@@ -171,6 +175,11 @@ impl<'a> Assessment<'a> {
             _ => VolumeState::Degraded,
         }
     }
+}
+
+/// Returns whether a majority may be acknowledging writes while its owner cannot report who lacks them.
+pub fn may_have_unreported_lag(view: &View, record: &VolumeRecord) -> bool {
+    view.has_metadata_alarm && record.has_majority_head() && record.owner.is_some()
 }
 
 pub fn is_quarantined(record: &VolumeRecord, node: &Name) -> bool {
@@ -389,6 +398,16 @@ mod tests {
         record.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
         record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
         assert_eq!(assess_first(&fleet), (Degraded, vec![Behind; 3]));
+    }
+
+    #[test]
+    fn members_of_an_owned_majority_are_unproven_while_etcd_takes_no_report() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        fleet.view.has_metadata_alarm = true;
+        assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
+        fleet.edit_record().head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
     }
 
     #[test]

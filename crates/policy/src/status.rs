@@ -18,6 +18,7 @@ use super::{
         Assessment, can_confirm_record, find_absent_gateway, find_current_report, find_report,
         find_unanswered_report, has_changed_disk, is_discarded, is_metadata_outdated,
         is_quarantined, is_scrub_pending, iter_absent_nodes, may_await_node_checks,
+        may_have_unreported_lag,
     },
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
@@ -301,6 +302,9 @@ fn explain_replica(
             reported.unwrap_or("it is not a member of the head generation")
         }
         (ReplicaState::Resyncing, _) => return reported.map(str::to_owned),
+        (ReplicaState::Unproven, _) if may_have_unreported_lag(view, record) => {
+            reported.unwrap_or("etcd has an alarm, so the owner cannot report a member that lags")
+        }
         (ReplicaState::Unproven, _) => {
             reported.unwrap_or("no live owner has confirmed it in the head generation")
         }

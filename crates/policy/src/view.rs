@@ -101,6 +101,8 @@ pub struct View {
     /// Why the metadata store cannot be trusted, if it was lost or restored from a backup.
     pub outdated_reason: Option<String>,
     pub continuity: Continuity,
+    /// The metadata store takes no writes, but still renews leases.
+    pub has_metadata_alarm: bool,
 }
 
 impl View {
