@@ -37,6 +37,14 @@ fn start_with_backup() -> (TestCluster, [String; 3], String) {
     (cluster, [0, 1, 2].map(|index| replicas[index].node.to_string()), backup)
 }
 
+/// Also deletes the gateways' saved floors, so that only the nodes can show a restore.
+fn kill_daemons(cluster: &TestCluster) {
+    cluster.kill(&DAEMONS);
+    for gateway in cluster.select_processes("gateway") {
+        cluster.list_floor_files(&gateway.name).iter().for_each(|it| _ = std::fs::remove_file(it));
+    }
+}
+
 fn start_daemons_except(cluster: &TestCluster, excluded: &[&str]) {
     let processes = DAEMONS.iter().flat_map(|role| cluster.select_processes(role));
     let names = processes.map(|process| process.name.as_str());
@@ -53,7 +61,7 @@ fn lone_stale_replica_is_not_served_after_a_restore_that_nothing_detects() {
     let (cluster, [a, b, c], backup) = start_with_backup();
     cluster.kill(&[&a]);
     cluster.write_detached(get_region(0));
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, Some(&backup));
     for node in cluster.select_processes("node") {
         std::fs::remove_file(node.get_data_dir().join("etcd-witness.json")).unwrap();
@@ -78,7 +86,7 @@ fn writes_on_a_wiped_member_and_an_absent_replacement_block_the_rebuild() {
     disk.write(get_region(0));
     cluster.detach(VOLUME, disk);
     let replacement = cluster.get_status(VOLUME).replicas[3].node.to_string();
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, Some(&backup));
     cluster.wipe_data_dir(&c);
     start_daemons_except(&cluster, &[&replacement]);
@@ -106,7 +114,7 @@ fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
     cluster.write_detached(get_region(0));
     let replicas = cluster.get_status(VOLUME).replicas;
     let new_nodes = Vec::from_iter(replicas.iter().map(|replica| replica.node.as_str()));
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, Some(&etcd_backup));
     for (node, backup) in old_nodes.iter().zip(&node_backups) {
         cluster.restore_data_dir(node, backup);
@@ -331,7 +339,7 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
 fn commit_is_not_sent_to_an_etcd_that_restarted_after_the_last_check() {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.write_detached(get_region(0));
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     Disk::block_on(client.check_cluster()).unwrap();
     let stored = Disk::block_on(client.read_record(&name)).unwrap().unwrap();
@@ -352,7 +360,7 @@ fn stale_replica_and_two_blank_ones_are_served_only_after_a_promotion() {
     cluster.kill(&[NODE_A]);
     let backup = back_up_running_etcd(&cluster);
     cluster.fill_regions(&[(0, 2)]);
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, Some(&backup));
     [NODE_B, NODE_C].into_iter().for_each(|node| cluster.wipe_data_dir(node));
     cluster.start_processes(&DAEMONS);
@@ -371,13 +379,13 @@ fn lose_metadata_beside_divergent_promotion() -> TestCluster {
     cluster.kill(&[NODE_C]);
     let backup = back_up_running_etcd(&cluster);
     (0..20).for_each(|_| cluster.fill_regions(&[(1, 2)]));
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, Some(&backup));
     cluster.start_processes(&["gateway", "controller", NODE_C]);
     cluster.assert_unavailable();
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
     cluster.fill_regions(&[(1, 3)]);
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, None);
     cluster.start_processes(&DAEMONS);
     wait_for_detection(&cluster, 3);
@@ -421,7 +429,7 @@ fn majority_refuses_an_old_copy_and_a_lagging_member_beside_a_blank_one() {
     cluster.resume(&[NODE_A]);
     cluster.kill(&[NODE_C]);
     disk.write(get_region(0));
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     cluster.restore_data_dir(NODE_A, &backup);
     cluster.wipe_data_dir(NODE_B);
     cluster.start_processes(&DAEMONS);
@@ -461,7 +469,7 @@ fn stale_pair_is_not_served_after_a_restore() {
     let backup = cluster.snapshot_data_dir("etcd-0");
     cluster.resume(&["gateway"]);
     disk.write(get_region(0));
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     replace_etcd(&cluster, Some(&backup));
     cluster.start_processes(&[stale_nodes, ["controller", "gateway"]].concat());
     cluster.assert_awaited(replicas[2].node.as_str());
@@ -481,7 +489,7 @@ fn restart_without_spare_node() -> (TestCluster, String) {
     let (cluster, members, _) = start_with_backup();
     let mut nodes = cluster.select_processes("node").into_iter().map(|node| node.name.to_string());
     let spare_node = nodes.find(|node| !members.contains(node)).unwrap();
-    cluster.kill(&DAEMONS);
+    kill_daemons(&cluster);
     cluster.kill(&["etcd-0"]);
     cluster.start_processes(&["etcd-0"]);
     start_daemons_except(&cluster, &[&spare_node]);
