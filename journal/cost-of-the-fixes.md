@@ -11,7 +11,7 @@
 | longest write at the rack's failure, ms | 20, 16, 19 | 21, 21, 23 |
 | CPU time, s | 110, 112, 112 | 100, 100, 94 |
 
-The resync is shorter, but its p99 missed 10 ms in two runs, and those two had additional ejections. The single pacer is the probable cause, which was not bisected.
+The resync is shorter, but its p99 missed 10 ms in two runs, and those two had additional ejections. The cause was that [sources did not pace](sources-did-not-pace.md).
 
 | earlier comparison | resync p99 there, ms | at 6563faf |
 | --- | --- | --- |
