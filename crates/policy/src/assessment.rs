@@ -32,9 +32,8 @@ impl<'a> Assessment<'a> {
         let may_be_restored = is_outdated || !view.continuity.covers_record(record);
         let states = record.assignments.iter().map(|assignment| {
             match assess_replica(view, record, has_live_owner, &assignment.node) {
-                ReplicaState::InSync
-                    if may_be_restored || may_have_unreported_lag(view, record) =>
-                {
+                ReplicaState::InSync if may_be_restored => ReplicaState::Unproven,
+                ReplicaState::InSync if may_have_unreported_lag(view, record) => {
                     ReplicaState::Unproven
                 }
                 state => state,
