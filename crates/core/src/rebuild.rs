@@ -18,7 +18,7 @@ use crate::{
     continuity::{NodeSurvey, Term},
     counter::{Epoch, Sequence},
     id::{Name, OwnerId, join_names},
-    lineage::{Generation, GenerationId, Position},
+    lineage::{Generation, GenerationId, Lineage, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
@@ -287,7 +287,10 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let owner_epochs = replicas.iter().map(|ReplicaDetails { fence, .. }| {
         Epoch(fence.epoch.0.saturating_sub(u64::from(fence.owner_id == OwnerId::NONE)))
     });
-    let owner_epoch = owner_epochs.fold(base.epoch, Epoch::max);
+    // Takeovers of the restored record can raise its epoch to the missed owner's, or beyond.
+    let min_owner_epoch = base.epoch
+        + u64::from(record.is_some_and(|record| has_missed_owner(record, history, replicas)));
+    let owner_epoch = owner_epochs.fold(min_owner_epoch, Epoch::max);
     if record.is_some_and(|record| record.epoch < owner_epoch) {
         rebuilt.attachments.fence_all();
     }
@@ -298,6 +301,21 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         rebuilt.lost_blocks.is_check_pending = true;
     }
     rebuilt
+}
+
+/// Returns whether `history` has a generation after the head of `record`, by an owner that it does not name.
+fn has_missed_owner(
+    record: &VolumeRecord,
+    history: Option<&Lineage>,
+    replicas: &[ReplicaDetails],
+) -> bool {
+    let head_epoch = record.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
+    let has_recorded_fence = record.owner.as_ref().is_some_and(|owner| {
+        replicas.iter().any(|it| (it.fence.epoch, it.fence.owner_id) == (record.epoch, owner.id))
+    });
+    (history.into_iter().flat_map(Lineage::iter)).any(|entry| {
+        entry.epoch > head_epoch && !(has_recorded_fence && entry.epoch == record.epoch)
+    })
 }
 
 /// Returns the nodes that are known to be possible members of a generation after `head`.

@@ -427,3 +427,68 @@ fn inactive_tcp_clients_refuse_only_new_tcp_clients_until_an_unfence() {
     record.remove_client_fences();
     assert_eq!(admit_tcp_client(&mut record, 1, Some("next")), Ok(Access::ReadOnly));
 }
+
+/// The backup has epoch 2. Owner 9 has committed a generation of epoch 3 since.
+#[test]
+fn rebuild_fences_the_clients_of_a_backup_whose_epoch_was_raised_after_the_restore() {
+    use std::collections::BTreeSet;
+
+    use crate::{
+        message::ReplicaDetails,
+        rebuild::{RebuildInput, rebuild_record},
+        replica::{Fence, ReplicaSummary, VolumeLabel},
+    };
+
+    let member = Member {
+        node: parse_name("node"),
+        disk_id: DiskId(1),
+        incarnation: Incarnation(1),
+        instance: InstanceId(1),
+    };
+    let build_entry = |parent: Option<&Generation>, epoch| {
+        Generation::new(
+            parent,
+            Sequence::ZERO,
+            Epoch(epoch),
+            vec![member.clone()],
+            ChangeReason::OwnerChanged,
+            0,
+        )
+    };
+    let recorded_head = build_entry(None, 2);
+    let lineage =
+        [recorded_head.clone(), build_entry(Some(&recorded_head), 3)].into_iter().collect();
+    let mut record = build_record(Some((OwnerKind::Gateway, "local", 1)));
+    admit_process(&mut record, "local", 1).unwrap();
+    record.head = Some(recorded_head);
+    let replicas = [ReplicaDetails {
+        member: member.clone(),
+        volume: record.volume,
+        label: VolumeLabel { name: record.name.clone(), min_write_replicas: 1 },
+        fence: Fence { epoch: Epoch(3), owner_id: OwnerId(9) },
+        summary: ReplicaSummary { lineage, ..ReplicaSummary::default() },
+    }];
+    for (epoch, owner_id, is_client_kept) in
+        [(2, 1, false), (3, 9, true), (3, 1, false), (4, 1, false)]
+    {
+        (record.epoch, record.owner.as_mut().unwrap().id) = (Epoch(epoch), OwnerId(owner_id));
+        let rebuilt = rebuild_record(&RebuildInput {
+            record: Some(&record),
+            replicas: &replicas,
+            answered_nodes: &[member.node.clone()].into(),
+            absent_nodes: &BTreeSet::new(),
+            lost_nodes: &BTreeSet::new(),
+            kept_generations: &[],
+            term: Default::default(),
+            min_epoch: Epoch::ZERO,
+        })
+        .unwrap();
+        let is_attached = rebuilt.attachments.iter_unfenced().next().is_some();
+        let is_restorable = rebuilt.can_restore_clients(record.epoch, record.get_head_id());
+        assert_eq!(
+            [is_attached, is_restorable],
+            [is_client_kept; 2],
+            "epoch={epoch}, owner_id={owner_id}"
+        );
+    }
+}
