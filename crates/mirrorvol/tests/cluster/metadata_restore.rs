@@ -561,3 +561,22 @@ fn election_during_a_network_outage_is_a_gap_only_if_etcd_has_restarted() {
     });
     assert!(read_terms().first > term, "the restart of all members is no gap");
 }
+
+/// Known issue: journal/network-outage-counted-as-gap.md.
+#[test]
+#[should_panic(expected = "an election without a restart is a gap")]
+fn election_that_no_controller_and_no_connection_outlasts_is_no_gap() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    let read_terms = || {
+        wait_until("etcd answers", || Disk::block_on(cluster.connect_etcd().check_cluster())).terms
+    };
+    cluster.stop(&DAEMONS);
+    let term = read_terms().last;
+    for member in ["etcd-0", "etcd-1", "etcd-2", "etcd-0"] {
+        cluster.move_etcd_leader(member);
+    }
+    let previous_count = cluster.count_identifications("controller-0");
+    cluster.start_processes(&["controller"]);
+    cluster.wait_for_identification("controller-0", previous_count);
+    assert!(read_terms().first <= term, "an election without a restart is a gap");
+}

@@ -370,6 +370,15 @@ fn rebuild_keeps_an_intact_snapshot_of_format_2_after_a_promotion() {
     assert_eq!(damaged_count, 0, "an intact snapshot is listed as damaged");
 }
 
+/// Known issue: journal/rebuild-damaged-intact-snapshot.md.
+#[test]
+#[should_panic(expected = "an intact snapshot is listed as damaged")]
+fn rebuild_before_the_first_upgraded_owner_keeps_an_intact_snapshot_of_format_2() {
+    let damaged_count =
+        count_damaged_snapshots_after_rebuild(Script::start_with_snapshot(), true, false);
+    assert_eq!(damaged_count, 0, "an intact snapshot is listed as damaged");
+}
+
 /// The first promotion precedes any `intact_snapshot_epoch`, like one of format 2.
 #[test]
 fn rebuild_follows_the_lost_record_about_a_promotion_of_format_2() {
