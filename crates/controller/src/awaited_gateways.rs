@@ -1,16 +1,18 @@
 //! Lists the gateways that must restore their clients and fences after `cluster rebuild`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{ErrorCode, RebuildCluster};
 use mirrorvol_core::{
+    attachment::PendingRestoration,
     id::Name,
     message::{AdminReply, AdminRequest},
 };
 use mirrorvol_metadata::{
     AwaitedGateway, Client, Error, GatewayRegistration, KnownGateway, WriteOutcome,
 };
+use tokio::time::{Instant, sleep};
 
 use crate::{
     context::Context,
@@ -18,6 +20,35 @@ use crate::{
     reconciler::MAX_CONCURRENT_WRITES,
     replicas::{MAX_CONCURRENT_NODES, call_node},
 };
+
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Returns once no running gateway has clients of `volume` to restore.
+pub async fn wait_for_restoration(metadata: &Client, volume: &Name) -> Result<(), Failure> {
+    let deadline = Instant::now() + RESTORATION_TIMEOUT;
+    while let Some(gateway) = find_restoring_gateway(metadata, volume).await? {
+        if deadline <= Instant::now() {
+            let message =
+                format!("cannot attach volume {volume}: {}", PendingRestoration::Running(gateway));
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn find_restoring_gateway(metadata: &Client, volume: &Name) -> Result<Option<Name>, Error> {
+    for stored in metadata.list_entries::<AwaitedGateway>().await? {
+        let AwaitedGateway { name, pending_volumes, .. } = stored.value;
+        if pending_volumes.is_none_or(|names| names.contains(volume))
+            && metadata.get_entry::<GatewayRegistration>(&name).await?.is_some()
+        {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
 
 /// Ends the wait for `request.lost_gateways`. With `is_outdated`, it awaits every other gateway that etcd
 /// or one of `nodes` knows. Returns the awaited gateways that need an operator.

@@ -215,7 +215,7 @@ impl Gateway {
             shards,
             volumes,
             snapshot_bindings: SnapshotBindings::load_bindings(&state_directory, &tasks),
-            restoration: Restoration::load_marker(&state_directory, &tasks),
+            restoration: Restoration::default(),
             state_directory,
             socket_directory,
             initial_reads,

@@ -24,9 +24,7 @@ impl HostFile {
     }
 
     pub fn load_value<T: DeserializeOwned + Default>(&self) -> T {
-        let Some(path) = &self.0 else { return T::default() };
-        let result = fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        result.inspect_err(|error| report_error("read", path, error)).unwrap_or_default()
+        self.0.as_ref().and_then(|path| read_file(path).ok()).unwrap_or_default()
     }
 
     /// The default value removes the file.
@@ -38,6 +36,17 @@ impl HostFile {
             report_error("update", path, &error);
         }
     }
+}
+
+/// Returns the default value if `path` does not exist.
+pub fn read_file<T: DeserializeOwned + Default>(path: &Path) -> io::Result<T> {
+    let result = match fs::read(path) {
+        Ok(bytes) => serde_json::from_slice(&bytes)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
+        Err(error) => Err(error),
+    };
+    result.inspect_err(|error| report_error("read", path, error))
 }
 
 pub fn replace_file(path: &Path, value: &impl Serialize) -> io::Result<()> {

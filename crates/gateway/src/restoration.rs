@@ -11,49 +11,20 @@ use std::{
 
 use mirrorvol_core::{attachment::PendingRestoration, id::Name};
 use mirrorvol_metadata::{AwaitedGateway, Error, GatewayRegistration, Stored};
-use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::sleep};
-use tokio_util::task::TaskTracker;
 
-use crate::{
-    daemon::Gateway,
-    state_directory::{StateDirectory, StateFile, StateValue},
-};
+use crate::daemon::Gateway;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Applies while no client waits for this gateway's report.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct StateMarker {
-    /// The gateway has read its clients from a trusted etcd with this `state_dir`. A new or replaced
-    /// directory lacks the marker, so its missing files prove nothing.
-    is_complete: bool,
-}
-
-impl StateValue for StateMarker {
-    fn has_tcp_client(&self) -> bool {
-        self.is_complete
-    }
-}
-
+#[derive(Default)]
 pub struct Restoration {
-    marker: StateFile<StateMarker>,
     /// The last rebuild after which no gateway was awaited any more.
     finished_rebuild_ms: AtomicU64,
     /// Notified when a volume's task has restored its clients, or has ended.
     pub progress: Notify,
-}
-
-impl Restoration {
-    pub fn load_marker(directory: &StateDirectory, tasks: &TaskTracker) -> Self {
-        let (finished_rebuild_ms, progress) = Default::default();
-        Self { marker: directory.load_file("state.marker", tasks), finished_rebuild_ms, progress }
-    }
-
-    pub fn has_complete_state(&self) -> bool {
-        self.marker.get_value().is_complete
-    }
 }
 
 /// Returns a gateway that may know a client of `volume`, or with `None` of a snapshot, which etcd lacks.
@@ -80,7 +51,7 @@ pub async fn find_pending_restoration(
         match is_pending {
             true if live_gateways.contains(&name) => Some(PendingRestoration::Running(name)),
             true => Some(PendingRestoration::Stopped(name)),
-            false if is_own && restoration.has_complete_state() => None,
+            false if is_own && gateway.state_directory.is_complete() => None,
             false => is_state_missing.then_some(PendingRestoration::StateLost(name)),
         }
     };
@@ -89,12 +60,12 @@ pub async fn find_pending_restoration(
 
 /// Requires that the tasks of the saved volumes have started. It never returns.
 pub async fn report_restoration(gateway: Arc<Gateway>) {
-    tokio::join!(follow_own_entry(&gateway), gateway.restoration.marker.retry_failed_writes());
+    tokio::join!(follow_own_entry(&gateway), gateway.state_directory.retry_marker_writes());
 }
 
 async fn follow_own_entry(gateway: &Gateway) {
     let mut watch = gateway.metadata.watch_entry::<AwaitedGateway>(&gateway.name);
-    let (mut is_awaited, mut has_failed) = (false, false);
+    let (mut is_awaited, mut needs_retry) = (false, false);
     loop {
         tokio::select! {
             entry = watch.recv() => {
@@ -102,16 +73,16 @@ async fn follow_own_entry(gateway: &Gateway) {
                 is_awaited = entry.is_some();
             }
             () = gateway.restoration.progress.notified(), if is_awaited => {}
-            () = sleep(if is_awaited { Duration::ZERO } else { RETRY_DELAY }), if has_failed => {}
+            () = sleep(if is_awaited { Duration::ZERO } else { RETRY_DELAY }), if needs_retry => {}
         }
-        has_failed = update_own_entry(gateway).await.is_err();
+        needs_retry = update_own_entry(gateway).await.unwrap_or(true);
         sleep(MIN_REPORT_INTERVAL).await;
     }
 }
 
-/// After a conflict, the watch causes another call.
-async fn update_own_entry(gateway: &Gateway) -> Result<(), Error> {
-    let Gateway { name, restoration, .. } = gateway;
+/// Returns whether the call must be repeated. After a conflict, the watch causes another call.
+async fn update_own_entry(gateway: &Gateway) -> Result<bool, Error> {
+    let name = &gateway.name;
     let metadata = gateway.metadata.create_idempotent_client();
     let (rebuilt_at_ms, stored) = loop {
         let rebuilt_at_ms = gateway.snapshot_bindings.restore_connections(&metadata).await?;
@@ -120,14 +91,19 @@ async fn update_own_entry(gateway: &Gateway) -> Result<(), Error> {
             break (rebuilt_at_ms, stored);
         }
     };
+    let mut needs_retry = false;
     if stored.as_ref().is_none_or(|stored| !stored.value.is_state_missing) {
-        if !restoration.has_complete_state() {
+        if !gateway.state_directory.is_complete() {
             gateway.initial_reads.wait().await;
-            restoration.marker.edit_value(|marker| marker.is_complete = true);
+            // Until every node has checked etcd, it may be a restored one that lacks clients.
+            needs_retry = metadata.check_cluster().await?.has_unchecked_nodes;
+            if !needs_retry {
+                gateway.state_directory.mark_complete();
+            }
         }
         metadata.add_known_gateway(name.clone()).await?;
     }
-    let Some(Stored { revision, value }) = stored else { return Ok(()) };
+    let Some(Stored { revision, value }) = stored else { return Ok(needs_retry) };
     // A report without the former `state_dir` lacks that directory's volumes.
     let reported_volumes = value.pending_volumes.as_ref().filter(|_| !value.is_state_missing);
     let pending_volumes: BTreeSet<_> = (gateway.volumes.lock().iter())
@@ -135,9 +111,9 @@ async fn update_own_entry(gateway: &Gateway) -> Result<(), Error> {
         .filter(|(_, handle)| !handle.poll_restoration(rebuilt_at_ms))
         .map(|(volume, _)| volume.clone())
         .collect();
-    let is_state_missing = value.is_state_missing && !restoration.has_complete_state();
+    let is_state_missing = value.is_state_missing && !gateway.state_directory.is_complete();
     if pending_volumes.is_empty() && !is_state_missing {
-        return metadata.delete_entry::<AwaitedGateway>(name, revision).await.map(drop);
+        return metadata.delete_entry::<AwaitedGateway>(name, revision).await.map(|_| needs_retry);
     }
     let entry = AwaitedGateway {
         name: name.clone(),
@@ -147,5 +123,5 @@ async fn update_own_entry(gateway: &Gateway) -> Result<(), Error> {
     if entry != value {
         metadata.swap_entry(revision, &entry).await?;
     }
-    Ok(())
+    Ok(needs_retry)
 }

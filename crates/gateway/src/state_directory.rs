@@ -14,7 +14,7 @@ use std::{
 
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::durable_file;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{Semaphore, watch},
     task::spawn_blocking,
@@ -22,9 +22,10 @@ use tokio::{
 };
 use tokio_util::task::TaskTracker;
 
-use crate::host_file::{self, HostFile};
+use crate::host_file;
 
 const DIRECTORY_MODE: u32 = 0o700;
+const MARKER_FILE_NAME: &str = "state.marker";
 pub const CLIENT_FILE_SUFFIX: &str = ".clients";
 /// Bounds a new connection's wait for the disk. The negotiation as a whole has 30 s.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -35,10 +36,25 @@ const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
 pub const UNSAVED_CLIENT: &str = "the gateway cannot save this client in its state_dir; see the \
     gateway's log, and repair that file system or free space on it";
 
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct StateMarker {
+    /// The gateway has read its clients from a trusted etcd with this `state_dir`. A new or damaged
+    /// directory lacks the marker, so its missing files prove nothing.
+    is_complete: bool,
+}
+
+impl StateValue for StateMarker {
+    fn has_tcp_client(&self) -> bool {
+        self.is_complete
+    }
+}
+
 pub struct StateDirectory {
     path: PathBuf,
     is_durable: bool,
     write_permits: Arc<Semaphore>,
+    /// `None` in a runtime directory.
+    marker: Option<StateFile<StateMarker>>,
     _lock: Option<File>,
 }
 
@@ -52,28 +68,68 @@ impl StateDirectory {
         }
         let lock = File::open(path)?;
         lock.try_lock().map_err(io::Error::other)?;
-        Ok(Self { is_durable: true, _lock: Some(lock), ..Self::from_runtime_directory(path) })
+        let directory =
+            Self { is_durable: true, _lock: Some(lock), ..Self::from_runtime_directory(path) };
+        Ok(Self {
+            marker: Some(directory.load_file(MARKER_FILE_NAME, &TaskTracker::new())),
+            ..directory
+        })
     }
 
     /// `path` exists, and a restart of the host may remove it. So nothing is synced.
     pub fn from_runtime_directory(path: &Path) -> Self {
         let write_permits = Semaphore::new(MAX_CONCURRENT_WRITE_COUNT).into();
-        Self { path: path.into(), is_durable: false, write_permits, _lock: None }
+        Self { path: path.into(), is_durable: false, write_permits, marker: None, _lock: None }
+    }
+
+    /// Returns whether the files have every client of this gateway.
+    pub fn is_complete(&self) -> bool {
+        self.marker.as_ref().is_some_and(|marker| marker.get_value().is_complete)
+    }
+
+    pub fn mark_complete(&self) {
+        self.marker.iter().for_each(|marker| marker.edit_value(|it| it.is_complete = true));
+    }
+
+    pub async fn retry_marker_writes(&self) {
+        if let Some(marker) = &self.marker {
+            marker.retry_failed_writes().await;
+        }
+    }
+
+    /// It blocks, so that the removal precedes any replacement of an unreadable file. Returns whether
+    /// the removal is durable.
+    fn remove_marker(&self) -> bool {
+        let Some(marker) = &self.marker else { return false };
+        marker.edit_value(|it| it.is_complete = false);
+        write_file(&marker.path, &StateMarker::default(), true).is_ok()
     }
 
     /// A file must not be loaded again while its earlier `StateFile` is writing.
     pub fn load_file<T: StateValue>(&self, file_name: &str, tasks: &TaskTracker) -> StateFile<T> {
-        let stored: T = HostFile::new(Some(&self.path), file_name).load_value();
+        let path = self.path.join(file_name);
+        let stored: T = host_file::read_file(&path).unwrap_or_else(|error| {
+            // Otherwise the file would remove the marker again at each start.
+            if self.remove_marker() && error.kind() == ErrorKind::InvalidData {
+                fs::rename(&path, path.with_added_extension("damaged")).ok();
+            }
+            T::default()
+        });
         let state = FileState { latest: stored.clone(), stored, is_writing: false };
-        let (path, state) = (self.path.join(file_name), watch::Sender::new(state));
+        let state = watch::Sender::new(state);
         let (is_durable, write_permits) = (self.is_durable, self.write_permits.clone());
         StateFile { path, is_durable, write_permits, state, tasks: tasks.clone() }
     }
 
     /// Returns the volumes that have a file with `CLIENT_FILE_SUFFIX`.
     pub fn list_saved_volumes(&self) -> Vec<Name> {
-        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let entries: Vec<_> = fs::read_dir(&self.path).and_then(Iterator::collect).unwrap_or_else(|error| {
+            tracing::error!(path = ?self.path, %error, "cannot list the files of the gateway's clients");
+            self.remove_marker();
+            Vec::new()
+        });
         entries
+            .iter()
             .filter_map(|it| {
                 it.file_name().to_str()?.strip_suffix(CLIENT_FILE_SUFFIX)?.parse().ok()
             })

@@ -30,7 +30,10 @@ use super::{
     revocations::{end_idle_epoch, enforce_revocations, persist_revocations},
     volumes::read_status,
 };
-use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
+use crate::{
+    awaited_gateways::wait_for_restoration, context::Context, failure::Failure,
+    http::volume_pin::check_pinned_id,
+};
 
 /// How long a gateway gets to listen on a new attachment's socket.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,6 +58,7 @@ async fn attach_volume(
     Json(request): Json<AttachVolume>,
 ) -> Reply<AttachmentStatus> {
     let attachment = create_attachment(&context, &name, request).await?;
+    wait_for_restoration(&context.metadata, &name).await?;
     let (id, gateway) = (attachment.id, &attachment.gateway);
     let mut was_added = false;
     let add = |record: &mut VolumeRecord| {

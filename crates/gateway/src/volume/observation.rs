@@ -84,7 +84,7 @@ async fn read_volume(
     }
     observation.exited_processes =
         list_own_exited(gateway, &stored.record.attachments, known).await;
-    observation.has_complete_state = gateway.restoration.has_complete_state();
+    observation.has_complete_state = gateway.state_directory.is_complete();
     observation.is_registered = registration.is_registered();
     Ok((StoredVolume::Present(stored.into()), observation))
 }

@@ -3,7 +3,8 @@
 use std::fs;
 
 use mirrorvol_bench::client::NbdUri;
-use mirrorvol_metadata::AwaitedGateway;
+use mirrorvol_core::id::Name;
+use mirrorvol_metadata::{AwaitedGateway, GatewayRegistration};
 
 use crate::{
     attachments_rebuild::{
@@ -14,7 +15,10 @@ use crate::{
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
-    metadata_loss::{REBUILD, back_up_etcd, rebuild_metadata},
+    metadata_loss::{
+        DAEMONS, REBUILD, REBUILD_RESTORED, back_up_etcd, rebuild_metadata, replace_etcd,
+        wait_for_live_nodes,
+    },
 };
 
 const REBUILD_WITHOUT_GATEWAY: [&str; 5] =
@@ -240,4 +244,105 @@ fn guest_of_a_stopped_gateway_is_attached_again_if_only_the_controller_came_betw
         it.attachments.len() + it.fenced_clients.len() > 0
     });
     assert_eq!(status.fenced_clients, [], "the only guest is fenced");
+}
+
+#[test]
+fn damaged_file_of_clients_counts_as_a_lost_state_directory() {
+    let cluster = start_tcp_cluster();
+    let format_uri = || format_tcp_uri(&cluster, "gateway-0", "vm/former");
+    Guest::start(&format_uri()).write_block(1);
+    wait_for_release(&cluster);
+    write_and_disconnect(&cluster, "gateway-0", "vm/successor");
+    cluster.stop(&["gateway-0"]);
+    fs::write(get_state_directory(&cluster, "gateway-0").join("vm.clients"), "{").unwrap();
+    remove_runtime_files(&cluster, "gateway-0");
+    rebuild_metadata(&cluster, None);
+    for _ in 0..2 {
+        cluster.start_processes(&["gateway-0"]);
+        Guest::assert_refused(&format_uri(), "have both lost its fences");
+        cluster.stop(&["gateway-0"]);
+    }
+}
+
+#[test]
+fn restored_etcd_does_not_complete_a_blank_state_directory() {
+    let cluster = start_tcp_cluster();
+    let format_uri = || format_tcp_uri(&cluster, "gateway-0", "vm/former");
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    wait_until("the guest starts", || Guest::try_start(&format_uri(), |it| it)).write_block(1);
+    wait_for_release(&cluster);
+    write_and_disconnect(&cluster, "gateway-0", "vm/successor");
+    cluster.kill(&DAEMONS);
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    remove_runtime_files(&cluster, "gateway-0");
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway", "controller"]);
+    // The command marks etcd as outdated before any node can confirm it.
+    wait_until("the restore is reported", || {
+        let output = format!("{:?}", cluster.run_command(&REBUILD_RESTORED));
+        output.contains("no node answered").then_some(()).ok_or(output)
+    });
+    cluster.start_processes(&["node"]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    Guest::assert_refused(&format_uri(), "--lost-gateway");
+}
+
+#[test]
+fn attach_is_refused_until_a_running_gateway_has_restored_the_volume() {
+    let cluster = start_tcp_cluster();
+    let (client, name): (_, Name) = (cluster.connect_etcd(), "paused".parse().unwrap());
+    // Unlike a paused process's registration, this one does not expire.
+    let registration =
+        Disk::block_on(client.list_entries::<GatewayRegistration>()).unwrap().remove(0).value;
+    Disk::block_on(
+        client.create_entry(&GatewayRegistration { name: name.clone(), ..registration }),
+    )
+    .unwrap();
+    let pending_volumes = Some([VOLUME.parse().unwrap()].into());
+    Disk::block_on(client.create_entry(&AwaitedGateway {
+        name,
+        is_state_missing: false,
+        pending_volumes,
+    }))
+    .unwrap();
+    cluster.assert_refused(
+        &["volume", "attach", VOLUME, "--gateway", "gateway-1"],
+        "gateway paused is still restoring",
+    );
+    cluster.create_volume("other", MIB);
+    cluster.create_attachment("other", "gateway-1", &[]);
+}
+
+/// Known issue: the rebuild fences the backup's entry, and saved clients add only missing entries.
+#[test]
+#[should_panic(expected = "the only guest is fenced")]
+fn guest_that_reconnected_since_the_backup_is_attached_again_by_its_stopped_gateway() {
+    let cluster = start_tcp_cluster();
+    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    guest.write_block(1);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.restart_gateway("gateway-0");
+    guest.write_block(2);
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the only guest is fenced");
+}
+
+/// Known issue: the gateway's saved entry becomes a fence for that name on every gateway.
+#[test]
+#[should_panic(expected = "the running guest's name is fenced")]
+fn lost_gateway_that_returns_does_not_fence_the_name_of_a_restarted_guest() {
+    let cluster = start_tcp_cluster();
+    Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/guest")).write_block(1);
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, None);
+    cluster.run(&REBUILD_WITHOUT_GATEWAY);
+    let guest = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/guest"));
+    guest.write_block(2);
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the running guest's name is fenced");
 }
