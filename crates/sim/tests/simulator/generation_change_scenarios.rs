@@ -442,6 +442,8 @@ fn abandon_promotion_over_a_prepared_entry(
     script.wait_until("the promotion's entry", |script| {
         script.get_summary(A).prepared.as_ref().is_some_and(|entry| entry.is_forced())
     });
+    let is_activated = script.get_summary(A).lineage.contains(&entry);
+    assert_eq!(is_activated, later_generation_count == 1, "the head names only its parent");
     script.crash_writer();
     script.start_nodes(&[B, C]);
     let promoting_host = script.host;
