@@ -181,11 +181,14 @@ impl OwnedVolume {
     }
 
     /// A member that `needs_verification` cannot follow the writes, so a new generation would omit it.
+    /// Before generation 1, each blank replica counts as a member.
     pub fn has_unverified_member(&self) -> bool {
-        let members = self.sessions.iter().filter(|session| self.is_head_member(session));
+        let has_head = self.record.get_stored().head.is_some();
+        let member_verdict = if has_head { Verdict::HoldsHead } else { Verdict::Blank };
+        let members = self.sessions.iter().filter(|it| !has_head || self.is_head_member(it));
         members
             .filter_map(Session::get_open)
-            .any(|open| open.verdict == Verdict::HoldsHead && self.needs_verification(open))
+            .any(|open| open.verdict == member_verdict && self.needs_verification(open))
     }
 
     /// Has the record read until no replica `needs_verification`.

@@ -1,8 +1,10 @@
 //! What owners and rebuilds may conclude from a restored record.
 
 use mirrorvol_core::{
-    coordinator::CoordinatorConfig, message::OwnerRequest, rebuild::RebuildRefusal,
-    record::Assignment,
+    coordinator::CoordinatorConfig,
+    message::OwnerRequest,
+    rebuild::RebuildRefusal,
+    record::{Assignment, Availability},
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
@@ -204,4 +206,26 @@ fn former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion() {
     script.simulation.cluster.restore_record(0, backup);
     script.reconnect_host(former_host, &[Process::Metadata]);
     script.run_for(20 * SECOND);
+}
+
+/// The first owner crashes before its commit, so each replica awaits a read of the record.
+#[test]
+fn new_volume_is_not_unavailable_while_its_replicas_await_verification() {
+    let mut script = Script::start_detached(1, 2, 3);
+    script.hold_messages(|_, message| {
+        matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+    });
+    script.attach_writer();
+    script.run_for(SECOND / 10);
+    assert!(script.get_summary(A).prepared.is_some());
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.abandon_writer();
+
+    script.attach_writer();
+    script.wait_until("the first generation", |script| {
+        let owner = script.simulation.cluster.get_coordinator(script.host).unwrap();
+        let availability = owner.get_availability();
+        assert!(!matches!(availability, Availability::Unavailable { .. }), "{availability:?}");
+        script.are_in_sync(&[A, B, C])
+    });
 }
