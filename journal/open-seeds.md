@@ -249,11 +249,28 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 | d9b1db7 | 296,960 | 102,400 | 7 |
 | 40f9b95 | 301,600 | 104,000 | 10 |
 | 0473c5f | 64,960 | 22,400 | 6 |
+| 794e389 | 194,880 | 67,200 | 5 |
+| 8b4e4e1 | 69,600 | 24,000 | 0 |
+| 5ef724c | 97,440 | 33,600 | 1 |
+| 88c10b4 | 69,600 | 24,000 | 1 |
+| 71b547a | 69,600 | 24,000 | 1 |
+| ec0c13e | 125,280 | 43,200 | 1 |
+| b9f46fc | 180,960 | 62,400 | 6 |
+| d0870a3 | 167,040 | 57,600 | 4 |
+| 95b1625 | 61,920 | 24,000 | 3 |
 
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
+| 94867576 majority | d0870a3 | open | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives, and the modelled gateway answers without its saved floor. Why the oracle grants no exemption is not traced | None |
+| 94824404 disk-faults S | b9f46fc | open | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | None |
+| 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | None |
+| 94786029 space S | ec0c13e | open | Read-only with one faulty node, after every replica's snapshot directory was corrupted. The third replica is not resynced within 15 s, in which the operator deletes two snapshots in turn. Not traced further | None |
+| 94582619; 94705703; 94800794; 94882592; 313000485 S | 794e389; 88c10b4; b9f46fc; d0870a3; 389c2b0 | open | Unavailable. By one unchecked trace each, etcd restarts while an entry is prepared, and then each replica with the last write fails | [The refusal](gap-during-generation-change.md) |
+| 94675053 `--attachments`, and others | 5ef724c | open | A writer gets a read-only export. In three of four seeds that were read, `volume attach` directly precedes that | [The preemption](reader-preempts-suspended-process.md) |
+| 94745806; 94797151; 94899536 | 71b547a; b9f46fc; d0870a3 | product | A new volume was reported as unavailable while its replicas awaited verification | [Fixed](new-volume-reported-unavailable.md) |
+| 94594031 restores S | 794e389 | product | `--lost-node` selected a quarantined history | [Fixed](kept-history-was-quarantined.md) |
 | 94416446 disk-faults S | d9b1db7 | simulator | `LostWrite`. The promoting owner's answers predate its generation, so the oracle reset to sequence 0. It now takes at least the head's `start_sequence`, which narrows the exemption. Two models read the trace independently | `rollback_of_a_promoted_replica_excuses_no_write_before_the_promotion` |
 | 94536083 restores S | 0473c5f | open | `LostWrite`. A restore erases a promotion that has acknowledged no write, and the former owner commits before etcd is marked as outdated. Two models read the trace independently | `former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion` |
 | 94536094 restores S | 0473c5f | open | `LostWrite`, also at addd751. By one unchecked trace, a promoted replica is rolled back and etcd lost, and the oracle counts a copy that an earlier promotion gave up | `generation_starts_with_every_acknowledged_write_after_the_loss_of_a_second_promotion` |
@@ -302,3 +319,11 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 
 At d84a2d7, 14 of 288 survived. Mostly, a later rule had begun to refuse the bug's scenario first. Thirteen now have a scenario that reaches their rule.
 The rule of `surplus-removed-from-unconfirmed-record` is implemented twice, so its patch now removes both.
+
+At 5cf7c0d, 3 of 308 survived. Each was caught in a run of its own after these changes:
+
+| bug | change |
+| --- | --- |
+| `two-replicas-confirm-any-record` | A new scenario |
+| `prepared-parent-of-head-stays-unsettled` | The volume converges without that rule, so its scenario now checks the activation itself |
+| `replaced-page-is-not-merged` | The directory writes for a loss intent restart the merge, so its patch now removes both rules. A restoration writes no loss intent, and no scenario covers the first rule for it |
