@@ -14,6 +14,12 @@ fn many_scrubs_do_not_fail_a_resync() {
     );
     let names: Vec<_> = (0..40).map(|index| format!("scrubbed-{index}")).collect();
     cluster.create_volumes(&names, 4 * MIB).unwrap();
+    // The rate does not apply to holes, so each first read must find data.
+    for name in &names {
+        let disk = cluster.attach(name);
+        disk.write(0..MIB / 4);
+        cluster.detach(name, disk);
+    }
     cluster.create_volume(VOLUME, MIB);
     let disk = cluster.attach(VOLUME);
     cluster.kill(&[NODE_C]);
