@@ -263,8 +263,8 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
-| 94867576 majority | d0870a3 | open | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives, and the modelled gateway answers without its saved floor. Why the oracle grants no exemption is not traced | None |
-| 94824404 disk-faults S | b9f46fc | open | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | None |
+| 94867576 majority | d0870a3 | open | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
+| 94824404 disk-faults S | b9f46fc | open | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | `snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds` |
 | 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | None |
 | 94786029 space S | ec0c13e | open | Read-only with one faulty node, after every replica's snapshot directory was corrupted. The third replica is not resynced within 15 s, in which the operator deletes two snapshots in turn. Not traced further | None |
 | 94582619; 94705703; 94800794; 94882592; 313000485 S | 794e389; 88c10b4; b9f46fc; d0870a3; 389c2b0 | open | Unavailable. By one unchecked trace each, etcd restarts while an entry is prepared, and then each replica with the last write fails | [The refusal](gap-during-generation-change.md) |

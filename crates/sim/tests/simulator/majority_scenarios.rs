@@ -274,3 +274,20 @@ fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
         assert_eq!([1, 2].map(|block| script.read_block(block)), [Some(unchanged), None]);
     }
 }
+
+/// Known issue, from seed 94867576: a rebuild gives up the wiped B, and with it the write that A has lost
+/// by a rollback. The oracle still requires that write, because the gateway has saved its floor.
+#[test]
+#[should_panic(expected = "starts with Stamp(0) in sector 0 of block 0")]
+fn generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node() {
+    let (mut script, _) = start_with_lagging_member();
+    script.simulation.cluster.enable_floor_publication();
+    script.restart_from_backup(A);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+    let rebuilt = script.simulation.cluster.derive_record(&[B]).unwrap();
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+}

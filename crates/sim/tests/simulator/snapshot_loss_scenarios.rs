@@ -861,3 +861,30 @@ fn copy_of_the_directory_has_every_snapshot() {
     assert_eq!(script.list_damage(), [false; 2]);
     assert_eq!(script.list_readable_blocks(0), [true; 3]);
 }
+
+/// Known issue, from seed 94824404: block 0 is corrupt on A while the owner awaits the commit that adds B.
+#[test]
+#[should_panic(expected = "the snapshot has a lost range")]
+fn snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(0);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    script.cut_power(&[B, C]);
+    script.write_block(1);
+    script.run_for(60 * SECOND);
+    script.start_nodes(&[B]);
+    script.wait_until("the commit", |script| script.count_members() == 2);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    let corruption = Corruption::DataBit;
+    script.inject_fault(Fault::CorruptBlock { node: A, volume: 0, block: 0, corruption });
+    script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors: 0..1 });
+    script.run_for(SECOND / 100);
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    let deadline = script.simulation.get_time() + 5 * SECOND;
+    script.wait_until("the deadline", |script| {
+        let lost_ranges = &script.get_record().snapshots.lost_ranges;
+        assert!(lost_ranges.is_empty(), "the snapshot has a lost range: {lost_ranges:?}");
+        script.simulation.get_time() >= deadline
+    });
+}
