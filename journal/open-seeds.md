@@ -257,12 +257,14 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 | ec0c13e | 125,280 | 43,200 | 1 |
 | b9f46fc | 180,960 | 62,400 | 6 |
 | d0870a3 | 167,040 | 57,600 | 4 |
-| 95b1625 | 61,920 | 24,000 | 3 |
+| 95b1625 | 69,600 | 24,000 | 3 |
+| c3b4e07 | 48,480 | 19,200 | 0 |
 
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
+| 94934527 restores, 94934662 restores | 95b1625 | open | `UnexpectedError`. By one unchecked trace each, a restored record names a former owner, which closes because it lacks the saved floor of an erased generation. The oracle accepts that reason only after a reset | `oracle_explains_a_missing_saved_floor_after_a_restore` |
 | 94867576 majority | d0870a3 | open | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
 | 94824404 disk-faults S | b9f46fc | open | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | `snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds` |
 | 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | None |

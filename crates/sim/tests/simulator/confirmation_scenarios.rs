@@ -229,3 +229,22 @@ fn new_volume_is_not_unavailable_while_its_replicas_await_verification() {
         script.are_in_sync(&[A, B, C])
     });
 }
+
+/// Known issue, from seed 94934527: the former owner lacks the saved floor of a generation that a restore
+/// has erased, and closes. The oracle accepts that reason only after a reset.
+#[test]
+#[should_panic(expected = "host 1 closed: a gateway has acknowledged write 1")]
+fn oracle_explains_a_missing_saved_floor_after_a_restore() {
+    let mut script = Script::start(1);
+    let (former_host, backup) = (script.host, script.simulation.cluster.read_record(0));
+    script.cut_off_host(former_host, &[A, B, C].map(Process::Node));
+    script.cut_off_host(former_host, &[Process::Metadata]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.publish_saved_floors(0).unwrap();
+    script.reconnect_host(former_host, &[Process::Metadata]);
+    script.run_for(SECOND);
+}
