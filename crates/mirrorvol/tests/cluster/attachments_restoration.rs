@@ -264,8 +264,9 @@ fn damaged_file_of_clients_counts_as_a_lost_state_directory() {
     }
 }
 
-#[test]
-fn restored_etcd_does_not_complete_a_blank_state_directory() {
+/// Returns a cluster without running daemons, in which neither the restored etcd nor `gateway-0` has the
+/// fence of `vm/former`.
+fn restore_etcd_with_blank_gateway() -> TestCluster {
     let cluster = start_tcp_cluster();
     let format_uri = || format_tcp_uri(&cluster, "gateway-0", "vm/former");
     let backup = back_up_etcd(&cluster, "etcd-0");
@@ -276,6 +277,12 @@ fn restored_etcd_does_not_complete_a_blank_state_directory() {
     fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
     remove_runtime_files(&cluster, "gateway-0");
     replace_etcd(&cluster, Some(&backup));
+    cluster
+}
+
+#[test]
+fn restored_etcd_does_not_complete_a_blank_state_directory() {
+    let cluster = restore_etcd_with_blank_gateway();
     cluster.start_processes(&["gateway", "controller"]);
     // The command marks etcd as outdated before any node can confirm it.
     wait_until("the restore is reported", || {
@@ -285,7 +292,28 @@ fn restored_etcd_does_not_complete_a_blank_state_directory() {
     cluster.start_processes(&["node"]);
     wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
-    Guest::assert_refused(&format_uri(), "--lost-gateway");
+    Guest::assert_refused(&format_tcp_uri(&cluster, "gateway-0", "vm/former"), "--lost-gateway");
+}
+
+/// Known issue: the nodes confirm the restored etcd, so the gateway trusts it.
+#[test]
+#[should_panic(expected = "the fenced guest is served")]
+fn restore_that_no_witness_shows_does_not_complete_a_blank_state_directory() {
+    let cluster = restore_etcd_with_blank_gateway();
+    for node in [NODE_A, NODE_B, NODE_C] {
+        fs::remove_file(cluster.get_process(node).get_data_dir().join("etcd-witness.json")).ok();
+    }
+    cluster.start_processes(&["node", "gateway"]);
+    let path = get_state_directory(&cluster, "gateway-0").join("state.marker");
+    wait_until("gateway-0 trusts etcd", || fs::metadata(&path));
+    cluster.start_processes(&["controller"]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    wait_for_restoration(&cluster);
+    let uri = format_tcp_uri(&cluster, "gateway-0", "vm/former");
+    wait_until("the guest is refused", || match Guest::try_start(&uri, |it| it) {
+        Ok(_) => panic!("the fenced guest is served"),
+        Err(output) => output.contains("fence").then_some(()).ok_or(output),
+    });
 }
 
 #[test]
