@@ -57,6 +57,8 @@ pub enum Error {
     )]
     StateDirectory { path: PathBuf, cause: io::Error },
     #[error(transparent)]
+    SavedFloors(io::Error),
+    #[error(transparent)]
     Shard(#[from] ShardError),
     #[error(transparent)]
     Socket(#[from] SocketError),
@@ -180,8 +182,10 @@ impl Gateway {
         let path = config.resolve_state_dir();
         let state_directory =
             StateDirectory::open(&path).map_err(|cause| Error::StateDirectory { path, cause })?;
-        let saved_floors =
-            Arc::new(SavedFloors::open(socket_directory.get_path(), &config.resolve_state_dir()));
+        let saved_floors = Arc::new(
+            SavedFloors::open(socket_directory.get_path(), &config.resolve_state_dir())
+                .map_err(Error::SavedFloors)?,
+        );
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));

@@ -4,8 +4,8 @@
 //! evidence of that write. Each position is written to a runtime file before the client's reply, and
 //! copied to a durable file in the background, so that no request waits for the host's disk.
 //!
-//! Any position that was ever acknowledged is a valid floor. So a missing, old or invalid entry only
-//! loses evidence, and no error here stops I/O.
+//! Any position that was ever acknowledged is a valid floor, so a failed write only loses evidence, and
+//! stops no I/O. An unreadable file stops the start, since the gateway would report that it has no floor.
 
 use std::{
     collections::HashMap,
@@ -89,12 +89,16 @@ fn decode_entry(bytes: &[u8]) -> Option<Entry> {
     (encode_entry(&entry) == bytes).then_some(entry)
 }
 
-fn read_table(path: &Path) -> Vec<u8> {
-    fs::read(path).unwrap_or_else(|error| {
-        if error.kind() != ErrorKind::NotFound {
-            tracing::error!(?path, %error, "cannot read the acknowledged positions");
-        }
-        Vec::new()
+fn build_read_error(path: &Path, cause: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!(
+        "cannot read {path:?}: {cause}. Deleting that file gives up this gateway's record of its last writes"
+    ))
+}
+
+fn read_table(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path).or_else(|error| match error.kind() {
+        ErrorKind::NotFound => Ok(Vec::new()),
+        _ => Err(build_read_error(path, error)),
     })
 }
 
@@ -162,29 +166,35 @@ pub struct SavedFloors {
 
 impl SavedFloors {
     /// No other process may use the directories. `runtime_dir` should be in memory, as `/run` is.
-    pub fn open(runtime_dir: Option<&Path>, state_dir: &Path) -> Self {
+    pub fn open(runtime_dir: Option<&Path>, state_dir: &Path) -> io::Result<Self> {
         let mut table = Table::default();
         if let Some(path) = runtime_dir.map(|directory| directory.join(FILE_NAME)) {
             // The entries keep their slots, so that a crash during the start loses none.
-            table.content = read_table(&path);
+            table.content = read_table(&path)?;
             table.content.truncate(table.content.len() / ENTRY_BYTES * ENTRY_BYTES);
-            for (index, entry) in table.content.chunks(ENTRY_BYTES).enumerate() {
+            for (index, entry) in table.content.chunks_mut(ENTRY_BYTES).enumerate() {
                 match decode_entry(entry) {
                     Some(entry) => _ = table.offsets.insert(entry.volume, index * ENTRY_BYTES),
-                    None => table.free_offsets.push(index * ENTRY_BYTES),
+                    None => {
+                        entry.fill(0);
+                        table.free_offsets.push(index * ENTRY_BYTES);
+                    }
                 }
             }
             table.runtime_file = RuntimeFile::open(path);
         }
         let durable_path = state_dir.join(FILE_NAME);
-        let durable_content = read_table(&durable_path);
-        for entry in durable_content.chunks(ENTRY_BYTES).filter_map(decode_entry) {
+        let durable_content = read_table(&durable_path)?;
+        // Unlike the runtime file, this one is replaced atomically, so no entry is torn.
+        for bytes in durable_content.chunks(ENTRY_BYTES).filter(|it| *it != [0; ENTRY_BYTES]) {
+            let entry = decode_entry(bytes)
+                .ok_or_else(|| build_read_error(&durable_path, "an entry is corrupt"))?;
             if table.find_entry(entry.volume).is_none_or(|it| it.version < entry.version) {
                 table.save_entry(&entry);
             }
         }
         table.max_version = table.iterate_entries().map(|it| it.version).max().unwrap_or(0);
-        Self { table: Mutex::new(table), durable_path }
+        Ok(Self { table: Mutex::new(table), durable_path })
     }
 
     pub(crate) fn list_volume_names(&self) -> Vec<Name> {
@@ -283,13 +293,25 @@ mod tests {
         floors.save_floor(VolumeId(id), "v".repeat(MAX_NAME_LENGTH).parse().unwrap(), position);
     }
 
+    #[test]
+    fn unreadable_or_corrupt_durable_file_is_an_error() {
+        for is_corrupt in [false, true] {
+            let state_dir = tempfile::tempdir().unwrap();
+            let path = state_dir.path().join(FILE_NAME);
+            if is_corrupt { fs::write(path, [1; ENTRY_BYTES]) } else { fs::create_dir(path) }
+                .unwrap();
+            assert!(SavedFloors::open(None, state_dir.path()).is_err(), "is_corrupt={is_corrupt}");
+        }
+    }
+
     /// The runtime file is the older one if it is on a disk, and the host has lost power.
     #[test]
     fn later_entry_outlasts_one_from_before_a_promotion_in_either_file() {
         for is_runtime_file_older in [false, true] {
             let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
             let mut paths = [&runtime_dir, &state_dir].map(|it| it.path().join(FILE_NAME));
-            let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
+            let open_floors =
+                || SavedFloors::open(Some(runtime_dir.path()), state_dir.path()).unwrap();
             let expected = SavedFloor { generation: GenerationId(8), ..build_position(1) };
             let contents = [build_position(50), expected].map(|position| {
                 save_floor(&open_floors(), 1, position);
@@ -307,7 +329,7 @@ mod tests {
     #[test]
     fn reopened_table_has_the_valid_entries_and_reuses_the_other_slots() {
         let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path());
+        let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path()).unwrap();
         let floors = open_floors();
         (1..=3).for_each(|id| save_floor(&floors, id, build_position(id)));
         (1..=2).for_each(|id| floors.remove_floor(VolumeId(id), build_position(2)));

@@ -666,6 +666,16 @@ fn restarted_members_are_served_once_the_gateway_answers_or_is_removed() {
 }
 
 #[test]
+fn removal_of_a_gateway_ends_when_its_owner_reaches_the_record_again() {
+    let mut script = Script::start(1);
+    let gateway = get_host_name(script.host);
+    script.update_record(|record| assert!(record.add_final_floor(&gateway, None)));
+    script.run_for(SECOND);
+    let actual = script.get_record().find_awaited_gateway();
+    assert_eq!(actual, Some(&gateway), "the removal covers later writes");
+}
+
+#[test]
 fn failure_of_the_rack_with_the_gateway_and_one_member_needs_no_saved_floor() {
     for quorum in [WriteQuorum::All, WriteQuorum::Majority] {
         let mut script = Script::start(1);
