@@ -46,6 +46,9 @@ impl Reporter<'_> {
             return record;
         }
         if access.is_serving() {
+            // A `gateway remove` does not cover the writes that this owner has yet to acknowledge.
+            let head_id = record.get_head_id();
+            record.final_floor_generation.take_if(|id| *id == head_id && self.volume.owns_head());
             let entry = self.membership.get_committable_entry(self.volume);
             if let Some(entry) = entry {
                 if entry.is_forced() {
