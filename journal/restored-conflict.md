@@ -7,5 +7,5 @@
   Dropping a restored record's conflicts was rejected, because the current copy may have been lost since.
 - **Test:** `overwritten_conflict_is_readable_after_a_restore_and_a_new_disk`.
 - **Cost:** Up to 40 kB in the record.
-- **Not fixed:** Only 2,048 blocks get fingerprints, and conflicts from an earlier release have none. Over 2,048 runs still cover intact blocks, since an exact list has no bound:
+- **Not fixed:** Only 2,048 blocks get fingerprints, and conflicts from an earlier release have none. The record stores the conflicts as a Roaring bitmap, so its 100 kB hold about 45,000 scattered blocks instead of 2,048 runs. More still cover intact blocks, since an exact list has no bound:
   `conflicts_beyond_the_limit_cover_no_intact_block`. Both cases fail reads, and return no wrong data.

@@ -18,7 +18,9 @@ use crate::{
 
 /// Bounds the size of the volume record.
 pub const MAX_LOST_EXTENT_COUNT: usize = 32;
-/// Bounds `LostBlocks::exact_conflicts` to about 100 kB.
+/// Bounds the encoding of `LostBlocks::exact_conflicts`.
+pub const MAX_EXACT_CONFLICT_BYTES: usize = 100_000;
+/// Bounds `LostBlocks::conflict_fingerprints` to about 40 kB.
 pub const MAX_EXACT_CONFLICT_COUNT: usize = 2048;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,10 +30,10 @@ pub struct LostBlocks {
     /// Ascending and disjoint. They cover those blocks, and the blocks that a resync found corrupt
     /// until those are verified or rewritten. They may cover intact blocks too.
     pub extents: Vec<Extent>,
-    /// Runs of blocks with different valid copies. A new owner must know those before its first
+    /// The blocks with different valid copies. A new owner must know those before its first
     /// read, because each copy passes its checksum and one of them is old.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub exact_conflicts: Vec<Extent>,
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub exact_conflicts: BlockSet,
     /// They cover the other such blocks, and maybe intact ones. Format 3 had only these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_extents: Vec<Extent>,
@@ -53,15 +55,13 @@ impl LostBlocks {
     }
 
     pub fn has_exact_conflict(&self, extent: Extent) -> bool {
-        self.exact_conflicts.iter().any(|conflict| conflict.overlaps(extent))
+        self.exact_conflicts.count_in_range(extent.to_range()) > 0
     }
 
     pub fn collect_conflicts(&self) -> Conflicts {
-        let mut conflicts = Conflicts::default();
-        self.exact_conflicts.iter().for_each(|it| conflicts.exact.insert_range(it.to_range()));
-        let extents = self.exact_conflicts.iter().chain(&self.conflicting_extents);
-        extents.for_each(|it| conflicts.possible.insert_range(it.to_range()));
-        conflicts
+        let mut possible = self.exact_conflicts.clone();
+        self.conflicting_extents.iter().for_each(|it| possible.insert_range(it.to_range()));
+        Conflicts { exact: self.exact_conflicts.clone(), possible }
     }
 }
 

@@ -13,7 +13,9 @@ use crate::{
     bitmap::BlockSet,
     block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
     lineage::GenerationId,
-    lost_blocks::{Conflicts, LostBlocks, MAX_EXACT_CONFLICT_COUNT, cover_runs},
+    lost_blocks::{
+        Conflicts, LostBlocks, MAX_EXACT_CONFLICT_BYTES, MAX_EXACT_CONFLICT_COUNT, cover_runs,
+    },
     record::{REPLICA_COUNT, VolumeRecord},
 };
 
@@ -64,11 +66,13 @@ impl LossTracker {
         let cover_blocks =
             |blocks: &BlockSet| cover_runs(&blocks.iterate_ranges(0..u64::MAX).collect::<Vec<_>>());
         let inherited_count = self.inherited_count.min(self.suspect_blocks.get_count());
-        let exact_runs = self.conflicts.exact.iterate_ranges(0..u64::MAX);
-        let exact_conflicts =
-            Vec::from_iter(exact_runs.take(MAX_EXACT_CONFLICT_COUNT).map(Extent::from_range));
+        let mut exact_conflicts = self.conflicts.exact.clone();
+        while !exact_conflicts.compress_to(MAX_EXACT_CONFLICT_BYTES) {
+            let runs = Vec::from_iter(exact_conflicts.iterate_ranges(0..u64::MAX));
+            exact_conflicts.remove_range(runs[runs.len() * 3 / 4].start..u64::MAX);
+        }
         let mut other_conflicts = self.conflicts.possible.clone();
-        exact_conflicts.iter().for_each(|extent| other_conflicts.remove_range(extent.to_range()));
+        other_conflicts.remove_all(&exact_conflicts);
         Some(LostBlocks {
             block_count: self.count_lost_blocks().max(inherited_count),
             extents: cover_blocks(&self.suspect_blocks),
@@ -230,15 +234,18 @@ mod tests {
 
     #[test]
     fn conflicts_in_the_record_include_no_intact_block() {
-        let conflicts = summarize_conflicts((0..48).map(|index| index * 64));
-        assert_eq!((conflicts.exact.get_count(), conflicts.possible.get_count()), (48, 48));
+        let conflicts = summarize_conflicts((0..45_000).map(|index| index * 1024));
+        assert_eq!((conflicts.exact.get_count(), conflicts.possible.get_count()), (45_000, 45_000));
     }
 
     #[test]
     fn conflicts_beyond_the_limit_stay_covered() {
-        let mut blocks = (0..2 * MAX_EXACT_CONFLICT_COUNT as u64).map(|index| index * 2);
+        let mut blocks = (0..MAX_EXACT_CONFLICT_BYTES as u64).map(|index| index * 64);
         let conflicts = summarize_conflicts(blocks.clone());
-        assert_eq!(conflicts.exact.get_count(), MAX_EXACT_CONFLICT_COUNT as u64);
+        assert!(
+            (MAX_EXACT_CONFLICT_BYTES / 2..=MAX_EXACT_CONFLICT_BYTES)
+                .contains(&conflicts.exact.get_encoded_bytes())
+        );
         assert!(blocks.all(|block| conflicts.possible.contains(block)));
     }
 
@@ -246,8 +253,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "the conflicts cover intact blocks")]
     fn conflicts_beyond_the_limit_cover_no_intact_block() {
-        let block_count = 2 * MAX_EXACT_CONFLICT_COUNT as u64;
-        let conflicts = summarize_conflicts((0..block_count).map(|index| index * 2));
+        let block_count = MAX_EXACT_CONFLICT_BYTES as u64;
+        let conflicts = summarize_conflicts((0..block_count).map(|index| index * 64));
         assert_eq!(
             conflicts.possible.get_count(),
             block_count,
