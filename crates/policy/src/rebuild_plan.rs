@@ -485,6 +485,15 @@ mod tests {
         assert_eq!(list_names(&survey)[1], "volume-0.0000000000000abc");
     }
 
+    #[test]
+    fn refusal_of_a_deleted_volume_names_the_forced_deletion() {
+        let mut survey = build_survey();
+        edit_replicas(&mut survey).truncate(1);
+        survey.records.clear();
+        let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(cause.contains("delete the volume with --force"), "{cause}");
+    }
+
     /// Assigns a fourth node, which answers from `DiskId(7)` without a replica.
     fn build_survey_with_blank_node() -> (FleetSurvey, Name) {
         let (mut survey, node) = (build_survey(), "node-3-0".parse::<Name>().unwrap());
