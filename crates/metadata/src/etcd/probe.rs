@@ -78,19 +78,24 @@ pub async fn find_member_faults(
     for (index, (first, first_peers)) in followers.iter().enumerate() {
         for (second, second_peers) in &followers[index + 1..] {
             let [first_id, second_id] = [first, second].map(|it| it.status.header.member_id);
-            // A link that one side can dial carries both directions.
-            let is_connected = first_id == second_id
-                || first_peers.as_ref().is_some_and(|ids| ids.contains(&second_id))
-                || second_peers.as_ref().is_some_and(|ids| ids.contains(&first_id));
-            let endpoints = [get_endpoint(first), get_endpoint(second)];
-            match (first_peers, second_peers) {
-                _ if is_connected => {}
-                (None, None) => faults.push(MemberFault::UnknownLink { endpoints }),
-                _ => faults.push(MemberFault::Disconnected { endpoints }),
+            let reports = [(first_peers, second_id), (second_peers, first_id)]
+                .map(|(peer_ids, id)| peer_ids.as_ref().map(|ids| ids.contains(&id)));
+            if first_id != second_id {
+                faults
+                    .extend(find_link_fault([get_endpoint(first), get_endpoint(second)], reports));
             }
         }
     }
     faults
+}
+
+/// `reports` tells whether each member is connected to the other, if it has metrics. A link that only
+/// one side can dial may support no election.
+fn find_link_fault(endpoints: [String; 2], reports: [Option<bool>; 2]) -> Option<MemberFault> {
+    match reports {
+        [None, None] => Some(MemberFault::UnknownLink { endpoints }),
+        _ => reports.contains(&Some(false)).then_some(MemberFault::Disconnected { endpoints }),
+    }
 }
 
 /// Returns the ids of the peers to which the member is connected.
@@ -110,6 +115,14 @@ fn parse_connected_peer(line: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn link_that_only_one_member_reports_is_a_fault() {
+        let endpoints = || ["first", "second"].map(String::from);
+        let expected = Some(MemberFault::Disconnected { endpoints: endpoints() });
+        assert_eq!(find_link_fault(endpoints(), [Some(true), Some(false)]), expected);
+        assert_eq!(find_link_fault(endpoints(), [Some(true), None]), None);
+    }
 
     #[test]
     fn peer_counts_only_while_its_gauge_is_set() {

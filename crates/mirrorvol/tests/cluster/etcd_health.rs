@@ -41,7 +41,7 @@ fn maintenance_is_refused_while_the_disk_of_a_follower_hangs() {
 fn maintenance_is_refused_while_two_followers_have_no_link() {
     let cluster = start_three_members();
     // No peer can dial these members, and each can still dial etcd-0.
-    let [first_follower, _second_follower] = ["etcd-1", "etcd-2"].map(|member| {
+    let [first_follower, second_follower] = ["etcd-1", "etcd-2"].map(|member| {
         let process =
             cluster.restart_etcd_with_option(member, "--listen-peer-urls=https://127.0.0.1:0");
         cluster.run_etcdctl(member, &["endpoint", "health"]);
@@ -49,9 +49,18 @@ fn maintenance_is_refused_while_two_followers_have_no_link() {
         process
     });
     assert_fault_is_reported(&cluster, "are not connected to each other");
-    // A link that one side can dial carries both directions.
     drop(first_follower);
     cluster.start_processes(&["etcd-1"]);
+    cluster.run_etcdctl("etcd-1", &["endpoint", "health"]);
+    cluster.move_etcd_leader("etcd-0");
+    wait_until("a link that only one side can dial is refused", || {
+        match cluster.run_command(&CHECK_COMMAND) {
+            Err(error) if error.to_string().contains("are not connected to each other") => Ok(()),
+            result => Err(result),
+        }
+    });
+    drop(second_follower);
+    cluster.start_processes(&["etcd-2"]);
     wait_for_approval(&cluster);
     cluster.stop(&["etcd-0"]);
     cluster.run_etcdctl("etcd-2", &["del", "absent-key"]);
