@@ -379,13 +379,13 @@ fn lose_metadata_beside_divergent_promotion() -> TestCluster {
     cluster.kill(&[NODE_C]);
     let backup = back_up_running_etcd(&cluster);
     (0..20).for_each(|_| cluster.fill_regions(&[(1, 2)]));
-    kill_daemons(&cluster);
+    cluster.kill(&DAEMONS);
     replace_etcd(&cluster, Some(&backup));
     cluster.start_processes(&["gateway", "controller", NODE_C]);
     cluster.assert_unavailable();
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
     cluster.fill_regions(&[(1, 3)]);
-    kill_daemons(&cluster);
+    cluster.kill(&DAEMONS);
     replace_etcd(&cluster, None);
     cluster.start_processes(&DAEMONS);
     wait_for_detection(&cluster, 3);
@@ -489,7 +489,7 @@ fn restart_without_spare_node() -> (TestCluster, String) {
     let (cluster, members, _) = start_with_backup();
     let mut nodes = cluster.select_processes("node").into_iter().map(|node| node.name.to_string());
     let spare_node = nodes.find(|node| !members.contains(node)).unwrap();
-    kill_daemons(&cluster);
+    cluster.kill(&DAEMONS);
     cluster.kill(&["etcd-0"]);
     cluster.start_processes(&["etcd-0"]);
     start_daemons_except(&cluster, &[&spare_node]);
