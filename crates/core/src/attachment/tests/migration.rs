@@ -152,3 +152,35 @@ fn displacement_is_not_reverted_after_the_permit() {
     record.attachments.revert_displacement(AttachmentId(3));
     assert_eq!(admit_process(&mut record, "local", 1), Ok(Access::ReadOnly));
 }
+
+#[test]
+fn every_end_of_a_permit_fences_the_source_after_the_destinations_write() {
+    let commands: [fn(&mut VolumeRecord); 5] = [
+        |record| record.set_migration_permit(Vec::new()).unwrap(),
+        |record| record.set_migration_permit(["local", "third"].map(parse_name).into()).unwrap(),
+        |record| record.revoke_migration_keeping(AttachmentId(2)).unwrap(),
+        |record| record.reserve_for_gateway(&parse_name("other"), false),
+        VolumeRecord::remove_revocable_access,
+    ];
+    for (index, end_permit) in commands.into_iter().enumerate() {
+        for is_suspended in [false, true] {
+            let mut record = build_migrating_record();
+            record.attachments.suspend_entries(|it| is_suspended && it.id == AttachmentId(1));
+            record.attachments.answer_probe(&parse_name("other"), LastWriter);
+            end_permit(&mut record);
+            let access = admit_process(&mut record, "local", 1);
+            assert_eq!(access, Err(Refusal::Fenced), "index={index} is_suspended={is_suspended}");
+        }
+    }
+}
+
+#[test]
+fn permit_does_not_end_with_a_suspended_writer_whose_successor_wrote_and_left() {
+    let mut record = build_migrating_record();
+    record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1));
+    remove_destination(&mut record, true);
+    record.attachments.start_probes();
+    assert_eq!(replace_permit(&record, &[]), None);
+    assert_eq!(replace_permit(&record, &["local", "third"]), None);
+    assert!(record.check_kept_writers(&parse_name("local")).is_err());
+}
