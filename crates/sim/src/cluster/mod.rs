@@ -90,7 +90,7 @@ pub struct Cluster<S: Store> {
     pub network: Network,
     /// For the scheduler to drain.
     pub notifications: Vec<(HostIndex, Notification)>,
-    coordinator_config: CoordinatorConfig,
+    pub coordinator_config: CoordinatorConfig,
     pub continuity: Continuity,
     /// Some process has found that the store was restored, and no rebuild has finished since.
     pub is_marked_outdated: bool,

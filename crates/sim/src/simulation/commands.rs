@@ -22,7 +22,7 @@ use crate::{
 
 /// The connection id of `execute_operation`.
 pub const SCRIPT_CLIENT: u64 = 0;
-const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn switch_quorum(record: &mut VolumeRecord) {
     record.write_quorum = match record.write_quorum {

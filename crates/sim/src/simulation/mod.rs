@@ -23,7 +23,7 @@ use mirrorvol_storage::{Engine, StorageConfig};
 
 use self::machine::Machine;
 pub use self::{
-    commands::{SCRIPT_CLIENT, switch_quorum},
+    commands::{REPLY_TIMEOUT, SCRIPT_CLIENT, switch_quorum},
     coverage::Coverage,
     damage::Corruption,
     faults::Fault,

@@ -22,7 +22,7 @@ use crate::{
     content::{BLOCK_SECTORS, SECTOR_BYTES},
     naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
-    simulation::{Fault, Timing},
+    simulation::{Fault, REPLY_TIMEOUT, Timing},
     trace::describe_record,
     violation::{Check, CheckResult, Violation, ensure},
 };
@@ -532,12 +532,15 @@ impl Run {
             }
         });
         let write = Operation::from_block(OperationKind::Write, extents[0].first_block);
+        // `FormerDiskNeeded` is a known issue, which fails the runs with a longer `io_timeout`.
+        let may_remove_disks = cluster.coordinator_config.io_timeout < REPLY_TIMEOUT;
         for operation in reads.chain([write]) {
             let mut result = self.simulation.execute_operation(host, operation.clone())?;
             if matches!(
                 (&operation.kind, &result),
                 (OperationKind::Write, Some(Err(IoError::FormerDiskNeeded { .. })))
-            ) && self.remove_blocking_disks(volume)?
+            ) && may_remove_disks
+                && self.remove_blocking_disks(volume)?
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;
             }
