@@ -149,3 +149,28 @@ The verdicts "simulator" on seeds 90672157, 90941126 and 200005483 are right, an
 | [A restore that an absent node hides](restore-hidden-by-absent-node.md) | Right if the writing gateway is absent too. Otherwise an epoch in its saved floor could show the restore |
 | [An old block that format 2 saved](format-2-saved-old-block.md), [a gap during a generation change](gap-during-generation-change.md), [a forking forwarder](forking-forwarder-not-fenced.md), [an unproven returning block](limits-of-resyncs.md) | Right |
 | [A mixed last copy](limits-of-resyncs.md), [conflicts beyond their bound](restored-conflict.md) | These show a cost, and no impossibility |
+
+## Fifth check
+
+Another model that wrote none of the changes read those to existing tests, harnesses, planted bugs, oracle checks and the simulator's operator from 5cf7c0d to **ee33440**.
+The verdicts are model-labelled. Changes that are not listed are as strict, or stricter. It ran no planted bug.
+
+| weaker change | state |
+| --- | --- |
+| 389c2b0: `remove_blocking_disks` followed `FormerDiskNeeded`, so it also hid that known issue in the runs whose `io_timeout` is 30 s | Narrowed. It needs that error and, as before, an `io_timeout` below 5 s |
+| 9d40ea0: the unit tests that replaced six others did not require `Fenced` after the end of a permit | Restored in `every_end_of_a_permit_fences_the_source_after_the_destinations_write`. `permit_does_not_end_with_a_suspended_writer_whose_successor_wrote_and_left` has the case that is now refused |
+| eef7f9da deleted the saved floors in the tests of `metadata_restore.rs` | Five tests of a recovery keep them again. The others need a refusal without that evidence. With the floors, three of them end at the refusal that a floor causes, so their later steps are untested in that state |
+| 9d40ea0: seven cluster tests expect `--revoke` to fail where it used to select a writer | Accepted as that fix's cost. Their final assertions remain |
+| f9c1023: in three quarters of the runs, even an isolated gateway answers a floor request, without a floor | Remains. It excuses no more losses than before, but only the other runs and the scenarios can show a needless wait for a gateway |
+| 5579677: `quarantine_by_the_owner_of_an_erased_record_does_not_revert_a_promotion` expects a refusal | Accepted. The promotion is still not reverted |
+| `start_tcp_cluster` waits until a node has saved both gateways' names | Remains. Its tests do not cover a loss of etcd before that |
+| 3c9f005: `LISTINGS_PER_SURVEY` is 2 | Accepted. The record still changes during three surveys |
+| a8c7c7f added a second patch to a planted bug of `snapshot-history.toml` | Remains. It does not cover the loss of only one of the two rules |
+
+The scenarios that replaced `open_seeds.rs` keep an expected failure for each open cause, and 6055c585 narrows the oracle's reset. `ToggleMigration` uses `--keep` as a disruption, and excuses nothing.
+The scrubs of `many_scrubs_do_not_fail_a_resync` are charged the same bytes as before 26707c0c.
+
+| argument that no fix exists | verdict |
+| --- | --- |
+| [A writer that leaves without a write](sibling-disconnect-ended-attachment.md), [a paused guest of 0.1.0](paused-guest-of-0-1-0.md) | Right. The gateway receives the same bytes from a client that needs the opposite result |
+| [A reverted `snapshot unfence`](rebuild-reverted-snapshot-unfence.md) | No impossibility. The command could also store the unfence on the nodes, or fail while that gateway is stopped. The result is a refusal, and no wrong data |

@@ -13,6 +13,7 @@ The write still cannot succeed. A wiped disk and an unmounted one give the same 
 [prove its copy](overwrite-of-lost-blocks.md) after the overwrite. `final_write_needs_no_former_disk` stays as an expected failure.
 
 **Test.** `overwrite_of_a_lost_block_is_refused_until_an_unmounted_disk_returns_or_is_removed`. The simulator's operator used to give up a former disk after any timeout
-of the final write. It now does so only after this error, and the oracle accepts the error only if faults explain the loss of that block or its page. No deadline has changed.
+of the final write. It now does so only after this error, and as before only if `io_timeout` is below 5 s. So the other runs still fail, now with this error.
+The oracle accepts the error only if faults explain the loss of that block or its page.
 
 **Cost.** A disk that returns within `io_timeout` of such a write, but after its replacement's resync, no longer saves that write from EIO.
