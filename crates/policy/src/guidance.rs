@@ -429,15 +429,14 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     });
     // A resync starts only if it leads to a generation with `min_write_replicas` members.
     let usable = list_nodes(assessment, |node, state| is_usable(state) && !awaited.contains(node));
-    if !returning.is_empty() && usable.len() >= assessment.record.min_write_replicas {
-        return vec![format!("Wait for the resync of {}.", join_names(&returning))];
-    }
     let mut options = list_remedies(view, assessment, awaited);
     if assessment.record.head.as_ref().is_some_and(Generation::is_forced) {
         let warning = " A replica with writes that the promoted one lacks is quarantined.";
         options.iter_mut().for_each(|option| option.push_str(warning));
     }
-    if has_spare_node(view, assessment) {
+    if !returning.is_empty() && usable.len() >= assessment.record.min_write_replicas {
+        options.insert(0, format!("Wait for the resync of {}.", join_names(&returning)));
+    } else if has_spare_node(view, assessment) {
         options.push("Wait for a new replica, which the controller adds in another rack.".into());
     }
     options
@@ -748,5 +747,17 @@ mod tests {
         let options = join_options(&fleet);
         assert!(options.contains("Start or reconnect node-2-0 first"), "{options}");
         assert!(!options.contains("--node node-2-0") && !options.contains("--keep node-2-0"));
+    }
+
+    #[test]
+    fn read_only_volume_names_its_stopped_node_beside_a_pending_resync() {
+        let fleet = Fleet::with_one_volume(3, 1);
+        let mut assessment = Assessment::new(&fleet.view, fleet.get_record());
+        assessment.replica_states[0] = ReplicaState::Behind;
+        assessment.replica_states[1] = ReplicaState::Offline;
+        let awaited = [fleet.get_record().assignments[1].node.clone()];
+        let options = list_read_only_options(&fleet.view, &assessment, &awaited).join(" ");
+        assert!(options.starts_with("Wait for the resync"), "{options}");
+        assert!(options.contains(&format!("Start or reconnect {}", awaited[0])), "{options}");
     }
 }

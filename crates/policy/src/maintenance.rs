@@ -238,4 +238,17 @@ mod tests {
         fleet.edit_record().report.replicas[1].state = record::ReplicaState::Offline;
         assert!(check_target(&fleet, &[], "node-1-0").is_safe_to_stop);
     }
+
+    /// Known issue: journal/node-named-like-other-rack.md.
+    #[test]
+    #[should_panic(expected = "the stop of one healthy node is refused")]
+    fn node_with_the_name_of_another_rack_is_safe_to_stop() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        assert!(check_target(&fleet, &[], "node-0-0").is_safe_to_stop);
+        fleet.edit_node("node-1-0").rack = "node-0-0".parse().unwrap();
+        assert!(
+            check_target(&fleet, &[], "node-0-0").is_safe_to_stop,
+            "the stop of one healthy node is refused"
+        );
+    }
 }

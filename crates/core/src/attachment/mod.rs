@@ -19,6 +19,8 @@ mod commands;
 mod durability;
 mod manager;
 mod migration;
+#[cfg(test)]
+mod rebuild_tests;
 mod requests;
 mod restoration;
 mod revocation;

@@ -97,4 +97,15 @@ mod tests {
         assert_eq!((tracker.record_term(0, 5), tracker.record_term(1, 5)), (5..=5, 5..=5));
         assert!(tracker.get_change_count() > change_count);
     }
+
+    /// Known issue: journal/partial-restore-unnoticed.md.
+    #[test]
+    #[should_panic(expected = "a surviving minority hides the gap")]
+    fn simultaneous_restart_of_a_majority_is_a_gap() {
+        let tracker = TermTracker::new(3);
+        (0..3).for_each(|index| _ = tracker.record_term(index, 2));
+        (0..2).for_each(|index| tracker.record_connection(index));
+        (0..3).for_each(|index| _ = tracker.record_term(index, 3));
+        assert_eq!(tracker.record_term(0, 3), 3..=3, "a surviving minority hides the gap");
+    }
 }
