@@ -258,7 +258,8 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 | b9f46fc | 180,960 | 62,400 | 6 |
 | d0870a3 | 167,040 | 57,600 | 4 |
 | 95b1625 | 69,600 | 24,000 | 3 |
-| c3b4e07 | 48,480 | 19,200 | 0 |
+| c3b4e07 | 83,520 | 28,800 | 1 |
+| 9c6bedc | 125,280 | 43,200 | 5 |
 
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
