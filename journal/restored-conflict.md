@@ -8,4 +8,4 @@
 - **Test:** `overwritten_conflict_is_readable_after_a_restore_and_a_new_disk`.
 - **Cost:** Up to 40 kB in the record.
 - **Not fixed:** Only 2,048 blocks get fingerprints, and conflicts from an earlier release have none. The record stores the conflicts as a Roaring bitmap, so its 100 kB hold about 45,000 scattered blocks instead of 2,048 runs. More still cover intact blocks, since an exact list has no bound:
-  `conflicts_beyond_the_limit_cover_no_intact_block`. Both cases fail reads, and return no wrong data.
+  `conflicts_beyond_the_limit_cover_no_intact_block`, and `overwrite_ends_a_conflict_beyond_the_fingerprint_limit` for the fingerprints. Both cases fail reads, and return no wrong data.

@@ -37,6 +37,16 @@ fn start_with_lagging_member() -> (Script, Stamp) {
     (script, stamp)
 }
 
+/// Known issue: without further requests, nothing ends the silent member's session.
+#[test]
+#[should_panic(expected = "the head keeps its silent member")]
+fn idle_majority_omits_a_silent_member() {
+    let mut script = start_with_majority();
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    script.run_for(40 * SECOND);
+    assert_eq!(script.count_members(), 2, "the head keeps its silent member");
+}
+
 /// Known issue: status trusts the last report until the owner's lease expires.
 #[test]
 #[should_panic(expected = "a member without an acknowledged write is reported in sync")]

@@ -439,6 +439,18 @@ fn member_that_fails_during_the_load_of_its_later_write_is_awaited() {
 
 #[test]
 fn takeover_finishes_although_each_load_of_retained_writes_is_slow() {
+    check_takeover_with_slow_loads(false);
+}
+
+/// Known issue: a gateway releases a volume whose client it has refused, and the next owner starts
+/// with the shortest timeout.
+#[test]
+#[should_panic(expected = "the takeover repeats its load without progress")]
+fn successive_takeovers_finish_although_each_load_of_retained_writes_is_slow() {
+    check_takeover_with_slow_loads(true);
+}
+
+fn check_takeover_with_slow_loads(is_owner_replaced: bool) {
     const TRANSFER_TIME: Duration = Duration::from_secs(5);
     let mut script = Script::start(1);
     script.hold_messages(|channel, _| matches!(channel, Channel::Replies(_)));
@@ -447,7 +459,12 @@ fn takeover_finishes_although_each_load_of_retained_writes_is_slow() {
     script.abandon_writer();
     script.attach_writer();
     let start_times = Rc::new(RefCell::new(HashMap::new()));
-    for _ in 0..300 {
+    for index in 0..300 {
+        if is_owner_replaced && index % 60 == 59 && index < 299 && !script.are_in_sync(&[A, B, C]) {
+            script.release_writer();
+            start_times.take();
+            script.attach_writer();
+        }
         let (start_times, now) = (start_times.clone(), script.simulation.get_time());
         script.hold_messages(move |_, message| {
             matches!(message, Message::Reply(Reply::Owner { session, body: OwnerReply::RetainedWrites(_), .. })
@@ -673,6 +690,22 @@ fn removal_of_a_gateway_ends_when_its_owner_reaches_the_record_again() {
     script.run_for(SECOND);
     let actual = script.get_record().find_awaited_gateway();
     assert_eq!(actual, Some(&gateway), "the removal covers later writes");
+}
+
+/// Known issue: etcd is lost again before the gateway has deleted the floor that a rebuild gave up.
+#[test]
+#[should_panic(expected = "a floor that was given up stops the volume")]
+fn floor_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_etcd() {
+    let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
+    let gateway = script.host;
+    script.update_record(|record| record.min_floor_epoch = Some(record.epoch.get_next()));
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.release_writer();
+    script.update_record(|record| record.min_floor_epoch = None);
+    publish_saved_floor(&mut script, gateway);
+    script.attach_writer();
+    assert!(script.read_block(BLOCKS[0]).is_some(), "a floor that was given up stops the volume");
 }
 
 #[test]

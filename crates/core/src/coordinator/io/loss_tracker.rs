@@ -249,6 +249,18 @@ mod tests {
         assert!(blocks.all(|block| conflicts.possible.contains(block)));
     }
 
+    /// Known issue: after a restore, only a fingerprint lets two members show that a write ended a conflict.
+    #[test]
+    #[should_panic(expected = "the overwritten block stays unreadable")]
+    fn overwrite_ends_a_conflict_beyond_the_fingerprint_limit() {
+        let (mut tracker, last_block) = (LossTracker::default(), MAX_EXACT_CONFLICT_COUNT as u64);
+        (0..=last_block)
+            .for_each(|it| tracker.mark_conflicting(it, [2, 3].map(Checksum).into_iter()));
+        tracker.note_agreement(last_block, Checksum(4));
+        let is_conflicting = tracker.get_conflicting_blocks().contains(last_block);
+        assert!(!is_conflicting, "the overwritten block stays unreadable");
+    }
+
     /// Known issue: the record has a size limit, so a new owner must also refuse the blocks in between.
     #[test]
     #[should_panic(expected = "the conflicts cover intact blocks")]
