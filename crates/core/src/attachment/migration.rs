@@ -86,8 +86,10 @@ impl VolumeRecord {
     ) {
         let list_ids = |it: &Attachments| it.iter_unfenced_writers().map(|it| it.id).collect();
         let [previous_ids, ids]: [BTreeSet<_>; 2] = [previous, &self.attachments].map(list_ids);
+        let has_remaining_writer =
+            !ids.is_empty() || !self.attachments.list_displaced_ids().is_empty();
         self.attachments.has_departed_writer = !self.migration_gateways.is_empty()
-            && !ids.is_empty()
+            && has_remaining_writer
             && (previous.has_departed_writer
                 || previous_ids.difference(&ids).any(|&id| may_have_written(id)));
     }

@@ -492,3 +492,45 @@ fn rebuild_fences_the_clients_of_a_backup_whose_epoch_was_raised_after_the_resto
         );
     }
 }
+
+/// Returns a record with a permit, the TCP source 1 on `local` and the destination 2 on `other`.
+fn build_tcp_migration() -> VolumeRecord {
+    let mut record = VolumeRecord { version: 0, ..build_record(None) };
+    record.set_migration_permit(["local", "other"].map(parse_name).into()).unwrap();
+    admit_through_gateway(&mut record, "local", 1, Some("source"), false).unwrap();
+    admit_through_gateway(&mut record, "other", 2, Some("destination"), false).unwrap();
+    record
+}
+
+#[test]
+fn reader_of_a_third_gateway_does_not_hide_the_departed_destination() {
+    let mut record = build_tcp_migration();
+    let changes: [fn(&mut VolumeRecord); 4] = [
+        |record| record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1)),
+        |record| record.attachments.remove_entries(Attachment::is_active),
+        |record| _ = admit_through_gateway(record, "third", 3, None, false).unwrap(),
+        |record| {
+            record.attachments.remove_entries(Attachment::is_active);
+            record.attachments.revert_displacement(AttachmentId(3));
+        },
+    ];
+    for apply_change in changes {
+        let previous = record.attachments.clone();
+        apply_change(&mut record);
+        record.note_departed_writers(&previous, |id| id == AttachmentId(2));
+    }
+    let result = record.set_migration_permit(Vec::new());
+    assert!(result.is_err(), "the source can overwrite the destination's write");
+}
+
+/// Known issue: a half-open connection of a dead source still gives `WriteEvidence::LastWriter`.
+#[test]
+#[should_panic(expected = "the idle destination is fenced")]
+fn end_of_a_migration_does_not_fence_the_idle_destination_of_a_dead_source() {
+    let mut record = build_tcp_migration();
+    record.attachments.answer_probe(&parse_name("local"), WriteEvidence::LastWriter);
+    record.attachments.answer_probe(&parse_name("other"), WriteEvidence::NoWrites);
+    // A refusal of the command is correct too.
+    let _ = record.set_migration_permit(Vec::new());
+    assert!(!record.has_attachment_ended(AttachmentId(2)), "the idle destination is fenced");
+}
