@@ -328,7 +328,8 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
         CommandError::WriterExists(attachment) => suggest_detach(attachment, "share"),
         CommandError::AmbiguousMigration(_) => format!(
             "if the guest that ran last is listed, run `mirrorvol volume migration {name} --revoke \
-             --keep ID` with its attachment; any other guest may overwrite its data. Otherwise run \
+             --keep ID` with its attachment; any other guest may overwrite its data. If a listed job \
+             that only reads has displaced that guest, end the job and repeat this command. Otherwise run \
              `mirrorvol volume detach {name}`, and repeat this command"
         ),
         _ => format!("see `mirrorvol volume status {name}`"),

@@ -534,3 +534,44 @@ fn end_of_a_migration_does_not_fence_the_idle_destination_of_a_dead_source() {
     let _ = record.set_migration_permit(Vec::new());
     assert!(!record.has_attachment_ended(AttachmentId(2)), "the idle destination is fenced");
 }
+
+/// Ends attachment 3, whose client has sent no write, and reconnects the source.
+fn resume_source_after_job(record: &mut VolumeRecord) -> Result<Access, Refusal> {
+    record.attachments.remove_entries(|entry| entry.id == AttachmentId(3));
+    record.attachments.revert_displacement(AttachmentId(3));
+    admit_through_gateway(record, "local", 1, Some("source"), false)
+}
+
+/// Known issue: `end_permit` makes every displacement final.
+#[test]
+#[should_panic(expected = "the only guest stays fenced")]
+fn end_of_a_permit_during_a_read_job_does_not_fence_the_only_guest() {
+    let mut record = build_tcp_migration();
+    record.attachments.remove_entries(|entry| entry.id == AttachmentId(2));
+    record.attachments.suspend_entries(|_| true);
+    admit_through_gateway(&mut record, "third", 3, None, false).unwrap();
+    assert_eq!(resume_source_after_job(&mut record.clone()), Ok(Access::ReadWrite));
+    // A refusal of the command is correct too.
+    let _ = record.set_migration_permit(Vec::new());
+    assert_eq!(
+        resume_source_after_job(&mut record),
+        Ok(Access::ReadWrite),
+        "the only guest stays fenced"
+    );
+}
+
+/// Known issue: `fence_displaced_entries` clears `displaced_by` for a writer that the permit allows.
+#[test]
+#[should_panic(expected = "the source stays fenced")]
+fn read_job_beside_an_idle_destination_does_not_fence_the_suspended_source() {
+    let mut record = build_tcp_migration();
+    record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1));
+    admit_through_gateway(&mut record, "local", 3, Some("job"), false).unwrap();
+    assert_eq!(resume_source_after_job(&mut record.clone()), Ok(Access::ReadWrite));
+    record.attachments.fence_displaced_entries(&record.migration_gateways);
+    assert_eq!(
+        resume_source_after_job(&mut record),
+        Ok(Access::ReadWrite),
+        "the source stays fenced"
+    );
+}
