@@ -225,6 +225,11 @@ async fn delete_volume(
             }
             context.read_volume(&name).await?
         } else {
+            let record = context.read_volume(&name).await?.record;
+            check_record_current(&context, &record).map_err(|mut failure| {
+                failure.0.message += ". If this volume was deleted before, use --force";
+                failure
+            })?;
             read_detached_volume(&context, &name).await?
         };
         if stored.record.attachments.may_lack_clients() && !request.force {

@@ -490,6 +490,10 @@ fn write_quorum_of_a_refused_volume_cannot_be_changed() {
     cluster.stop(&[NODE_C]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
     cluster.assert_refused(&["volume", "quorum", VOLUME, "all"], "cluster rebuild");
+    wait_until("the refusal of a deletion names --force", || {
+        let error = cluster.run_failing(&["volume", "delete", VOLUME, "--yes"]);
+        if error.contains("deleted before, use --force") { Ok(()) } else { Err(error) }
+    });
 }
 
 /// Known issue: journal/reservation-lost-with-etcd.md.
