@@ -374,3 +374,34 @@ fn lost_gateway_that_returns_does_not_fence_the_name_of_a_restarted_guest() {
     wait_for_restoration(&cluster);
     assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the running guest's name is fenced");
 }
+
+/// Returns a rebuilt cluster that refuses new TCP clients because `gateway-0` is stopped.
+fn rebuild_with_stopped_gateway() -> TestCluster {
+    let cluster = start_tcp_cluster();
+    write_and_disconnect(&cluster, "gateway-0", "vm/guest");
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, None);
+    let uri = format_tcp_uri(&cluster, "gateway-1", "vm/other");
+    Guest::assert_refused(&uri, &REBUILD_WITHOUT_GATEWAY.join(" "));
+    cluster
+}
+
+/// Known issue: the rebuild does not compare `lost_gateways` with the known gateways.
+#[test]
+#[should_panic(expected = "--lost-gateway accepted the unknown name gatewya-0")]
+fn lost_gateway_option_rejects_an_unknown_name() {
+    let cluster = rebuild_with_stopped_gateway();
+    let result = cluster.run_command(&[&REBUILD[..], &["--lost-gateway", "gatewya-0"]].concat());
+    assert!(result.is_err(), "--lost-gateway accepted the unknown name gatewya-0: {result:?}");
+}
+
+/// Known issue: the cluster summary does not read the `AwaitedGateway` entries.
+#[test]
+#[should_panic(expected = "no warning names the awaited gateway-0")]
+fn cluster_status_warns_about_a_stopped_gateway_that_blocks_new_tcp_clients() {
+    let output = rebuild_with_stopped_gateway().run(&["cluster", "status"]);
+    assert!(
+        output.lines().any(|line| line.contains("Warning:") && line.contains("gateway-0")),
+        "no warning names the awaited gateway-0: {output}"
+    );
+}
