@@ -261,6 +261,8 @@ Seeds from 83,000,000 on ran at b1edb37: 5 of 180,000 failed, in all eleven mode
 | c3b4e07 | 83,520 | 28,800 | 1 |
 | 9c6bedc | 125,280 | 43,200 | 5 |
 
+From 794e389 on, these runs had a wider modelled operator, which hid the writes that fail for a former disk: about 1 in 4,000 seeds with snapshots. [988c188 undid that](checked-test-changes.md#fifth-check).
+
 The causes are model-labelled. Each seed reproduces at the commit that its row names.
 
 | seeds | commit | fault | cause | scenario or fix |
@@ -268,8 +270,9 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | 94934527 restores, 94934662 restores | 95b1625 | open | `UnexpectedError`. By one unchecked trace each, a restored record names a former owner, which closes because it lacks the saved floor of an erased generation. The oracle accepts that reason only after a reset | `oracle_explains_a_missing_saved_floor_after_a_restore` |
 | 94867576 majority | d0870a3 | open | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
 | 94824404 disk-faults S | b9f46fc | open | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | `snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds` |
-| 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | None |
-| 94786029 space S | ec0c13e | open | Read-only with one faulty node, after every replica's snapshot directory was corrupted. The third replica is not resynced within 15 s, in which the operator deletes two snapshots in turn. Not traced further | None |
+| 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | `open_seeds.rs` |
+| 94972848 disk-faults | c3b4e07 | open | `ContentMismatch`. After the final power loss, a node whose checkpoint writes were misdirected recovers from its older checkpoint, and one block is unreadable there. The other members hold it. The cause is not traced further | `open_seeds.rs` |
+| 94786029 space S | ec0c13e | open | Read-only with one faulty node, after every replica's snapshot directory was corrupted. The third replica is not resynced within 15 s, in which the operator deletes two snapshots in turn. Not traced further | None. The seed passes at 2e5c876, without a known fix |
 | 94582619; 94705703; 94800794; 94882592; 313000485 S | 794e389; 88c10b4; b9f46fc; d0870a3; 389c2b0 | open | Unavailable. By one unchecked trace each, etcd restarts while an entry is prepared, and then each replica with the last write fails | [The refusal](gap-during-generation-change.md) |
 | 94675053 `--attachments`, and others | 5ef724c | open | A writer gets a read-only export. In three of four seeds that were read, `volume attach` directly precedes that | [The preemption](reader-preempts-suspended-process.md) |
 | 94745806; 94797151; 94899536 | 71b547a; b9f46fc; d0870a3 | product | A new volume was reported as unavailable while its replicas awaited verification | [Fixed](new-volume-reported-unavailable.md) |
