@@ -184,3 +184,43 @@ fn permit_does_not_end_with_a_suspended_writer_whose_successor_wrote_and_left() 
     assert_eq!(replace_permit(&record, &["local", "third"]), None);
     assert!(record.check_kept_writers(&parse_name("local")).is_err());
 }
+
+/// Known issue: journal/stale-probe-answer-keeps-source.md.
+#[test]
+#[should_panic(expected = "the read job's NoWrites answer keeps the source")]
+fn probe_answer_of_an_exited_read_job_does_not_keep_the_source() {
+    let (mut record, job_id) = (build_tcp_migration(), AttachmentId(3));
+    record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1));
+    remove_destination(&mut record, true);
+    admit_through_gateway(&mut record, "local", 3, Some("job"), false).unwrap();
+    record.attachments.start_probes();
+    record.attachments.answer_probe(&parse_name("local"), NoWrites);
+    assert_eq!(replace_permit(&record, &[]), None);
+
+    let previous = record.attachments.clone();
+    record.attachments.remove_entries(|entry| entry.id == job_id);
+    record.attachments.revert_displacement(job_id);
+    record.attachments.fence_displaced_entries(&record.migration_gateways);
+    record.note_departed_writers(&previous, |_| false);
+    assert_ne!(
+        replace_permit(&record, &[]),
+        Some(vec![1]),
+        "the read job's NoWrites answer keeps the source"
+    );
+}
+
+/// Known issue: journal/half-open-writer-without-writes-is-kept.md.
+#[test]
+#[should_panic(expected = "NoWrites keeps a TCP writer that may be half-open")]
+fn half_open_tcp_writer_without_writes_is_not_kept_after_another_clients_write() {
+    let mut record = build_tcp_migration();
+    remove_destination(&mut record, true);
+    record.attachments.start_probes();
+    // The gateway has received neither the source's first write nor a TCP reset.
+    record.attachments.answer_probe(&parse_name("local"), NoWrites);
+    assert_ne!(
+        replace_permit(&record, &[]),
+        Some(vec![1]),
+        "NoWrites keeps a TCP writer that may be half-open"
+    );
+}

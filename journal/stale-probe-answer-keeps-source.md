@@ -1,0 +1,18 @@
+# A stale probe answer makes `--revoke` keep the source (open)
+
+**Finder.** A model that tested the clients, with qemu-io (2 of 2 runs).
+
+**Symptom.** Under a migration permit, the source's connection is reset with an unacknowledged write.
+The destination writes that block, flushes and exits. A named read job on the source's gateway exits
+while `volume migration --revoke` waits for the probe answer of a stopped gateway. The command exits
+with 0 and keeps the source, whose resent write overwrites the flushed one.
+
+**Cause.** A probe answer is stored per gateway, not per attachment. The gateway answers `NoWrites`
+for the job. The job's exit suspends the source again and empties `list_displaced_ids()`, so
+`check_kept_writers` applies the job's answer to the source.
+
+**Suggested fix, not attempted.** In `note_departed_writers` or `revert_displacement`, set the stored
+answer of a gateway that gains an unfenced writer to `Unknown`.
+
+**Test.** `probe_answer_of_an_exited_read_job_does_not_keep_the_source` in
+crates/core/src/attachment/tests/migration.rs, an expected failure.
