@@ -174,6 +174,20 @@ mod tests {
         }
     }
 
+    /// Known issue: a tombstone of a released format has no `term`, `epoch` or `generations`.
+    #[test]
+    #[should_panic(expected = "the upgrade has forgotten the deletion")]
+    fn tombstone_of_a_released_format_covers_its_replica_after_the_upgrade() {
+        let (details, mut tombstone) = build_deleted_replica();
+        (tombstone.term, tombstone.epoch, tombstone.generations) = Default::default();
+        let terms = TermRange { first: DELETION_TERM, last: DELETION_TERM };
+        let continuity = Continuity { terms, ..Default::default() };
+        assert!(
+            tombstone.covers_replica(&details, Some(continuity)),
+            "the upgrade has forgotten the deletion"
+        );
+    }
+
     #[test]
     fn tombstone_covers_an_unknown_generation_only_until_a_gap_or_a_rebuild() {
         let (mut details, tombstone) = build_deleted_replica();

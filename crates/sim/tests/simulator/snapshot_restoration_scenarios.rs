@@ -985,6 +985,28 @@ fn status_names_all_snapshots_for_whose_lost_page_a_resync_waits() {
     script.wait_until_in_sync(&[A, C]);
 }
 
+/// Known issue: the reason names one snapshot at a time.
+#[test]
+#[should_panic(expected = "the reason omits a snapshot")]
+fn status_names_all_snapshots_for_whose_lost_directory_a_resync_waits() {
+    let mut script = Script::start_with_snapshot();
+    script.request_snapshot("second");
+    script.wait_for_snapshot_count(2);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.write_block(0);
+    script.request_snapshot("third");
+    script.wait_for_snapshot_count(3);
+    script.lose_blocks_without_c(&script.get_area().get_directory_blocks());
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_resync_waits_for_deletion();
+    let replicas = &script.get_record().report.replicas;
+    let reasons = String::from_iter(replicas.iter().flat_map(|it| it.reason.clone()));
+    let has_all_names = reasons.contains("@first") && reasons.contains("@second");
+    assert!(has_all_names, "the reason omits a snapshot: {reasons}");
+}
+
 /// Known issue: the write would replace the snapshot's last copy of the block, which C has.
 #[test]
 #[should_panic(expected = "the write waits for the absent replica")]
