@@ -405,3 +405,32 @@ fn cluster_status_warns_about_a_stopped_gateway_that_blocks_new_tcp_clients() {
         "no warning names the awaited gateway-0: {output}"
     );
 }
+
+/// Known issue: `verify_backup_entries` confirms an unknown entry if `has_complete_state` is false.
+#[test]
+#[should_panic(expected = "the fenced writer vm/source is served")]
+fn fenced_writer_from_the_backup_is_refused_by_a_gateway_with_incomplete_state() {
+    let cluster = start_tcp_cluster();
+    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
+    let try_start_writer = |export| Guest::try_start(&format_uri(export), |it| it);
+    let source = Guest::start(&format_uri("vm/source"));
+    source.write_block(1);
+    // The reader's connection keeps the epoch unchanged.
+    let reader = Guest::start_reader(&format_uri(VOLUME));
+    reader.verify_block(1);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    drop(source);
+    let successor = wait_until("the successor starts", || try_start_writer("vm/successor"));
+    successor.write_block(2);
+    cluster.wait_for_status(VOLUME, "has a fence", |it| !it.fenced_clients.is_empty());
+    cluster.kill(&["gateway-0"]);
+    drop((reader, successor));
+    fs::write(get_state_directory(&cluster, "gateway-0").join("vm.clients"), "{").unwrap();
+    remove_runtime_files(&cluster, "gateway-0");
+    rebuild_metadata(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("vm/source is refused", || match try_start_writer("vm/source") {
+        Ok(_) => panic!("the fenced writer vm/source is served"),
+        Err(output) => output.contains("fence").then_some(()).ok_or(output),
+    });
+}
