@@ -67,7 +67,8 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
 
     let recorded_ids: BTreeSet<_> =
         survey.records.iter().map(|stored| stored.record.volume.id).collect();
-    let names: BTreeSet<_> = survey.records.iter().map(|it| &it.record.name).collect();
+    let records_by_name: HashMap<_, _> =
+        survey.records.iter().map(|it| (&it.record.name, &it.record)).collect();
     let step_indexes: HashMap<_, _> = steps.iter().map(|it| it.volume.clone()).zip(0..).collect();
     let orphans = survey.replicas.iter().filter(|(id, replicas)| {
         !recorded_ids.contains(id)
@@ -79,30 +80,47 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
         orphans_by_name.entry(&newest.label.name).or_default().push(replicas);
     }
     for (name, volumes) in orphans_by_name {
-        let is_recorded = names.contains(name);
+        let record = records_by_name.get(name);
+        let whole_count = volumes.iter().filter(|it| !is_partly_deleted(survey, it)).count();
+        // `volume delete NAME` deletes the recorded volume, which may be the live successor.
+        let is_deletion_advised =
+            whole_count > 0 && record.is_some_and(|it| has_deleted_replica(survey, it));
         let mut refusal =
             step_indexes.get(name).and_then(|&index: &usize| steps[index].result.as_mut().err());
         if let Some(cause) = &mut refusal {
-            **cause = format!(
-                "another volume has its name; if this one was deleted after the backup, delete it \
-                 again with --force and rebuild again. Otherwise, {cause}"
-            );
+            **cause = if is_deletion_advised {
+                format!(
+                    "another volume has its name; if this one was deleted after the backup, delete \
+                     it again with --force and rebuild again. Otherwise, {cause}"
+                )
+            } else {
+                // Some messages of `RebuildRefusal` end with their own advice to delete the volume.
+                let cause = cause.split_once(", or delete ").map_or(cause.as_str(), |it| it.0);
+                format!(
+                    "another volume has its name, but a deletion by name would erase this one, \
+                     which may be live: {cause}"
+                )
+            };
         }
         let is_record_refused = refusal.is_some();
-        let whole_count = volumes.iter().filter(|it| !is_partly_deleted(survey, it)).count();
         for replicas in &volumes {
             let keeps_name =
                 volumes.len() == 1 || (whole_count == 1 && !is_partly_deleted(survey, replicas));
             steps.push(if is_record_refused {
-                let cause = "its name belongs to another volume's record, which is refused; if that \
-                             one was deleted, delete it again with --force and rebuild again";
+                let cause = if is_deletion_advised {
+                    "its name belongs to another volume's record, which is refused; if that \
+                     one was deleted, delete it again with --force and rebuild again"
+                } else {
+                    "its name belongs to another volume's record, which is refused and may be \
+                     live; resolve that refusal and rebuild again"
+                };
                 RebuildStep {
                     volume: name.clone(),
                     write: None,
                     fences: Vec::new(),
                     result: Err(cause.into()),
                 }
-            } else if is_recorded || !keeps_name {
+            } else if record.is_some() || !keeps_name {
                 plan_orphan(survey, append_id(name, replicas[0].volume.id), replicas)
             } else {
                 plan_orphan(survey, name.clone(), replicas)
@@ -130,6 +148,15 @@ fn is_partly_deleted(survey: &FleetSurvey, replicas: &[ReplicaDetails]) -> bool 
         survey.answered_disks.get(&member.node) == Some(&member.disk_id)
             && replicas.iter().all(|details| details.member.node != member.node)
     })
+}
+
+/// Returns whether a member of the volume of `record` has its disk, but no replica.
+fn has_deleted_replica(survey: &FleetSurvey, record: &VolumeRecord) -> bool {
+    if let Some(replicas) = survey.replicas.get(&record.volume.id) {
+        return is_partly_deleted(survey, replicas);
+    }
+    let mut members = record.head.iter().flat_map(|head| &head.members);
+    members.any(|member| survey.answered_disks.get(&member.node) == Some(&member.disk_id))
 }
 
 /// Nothing shows which of several volumes had a name last, so each gets a distinct one.
@@ -470,6 +497,32 @@ mod tests {
         let steps = plan_rebuild(&build_survey_with_deleted_predecessor()).0;
         assert!(steps[1].write.is_none(), "the successor is written as {}", steps[1].volume);
         assert!(steps.iter().all(|it| it.result.as_ref().unwrap_err().contains("delete it again")));
+    }
+
+    #[test]
+    fn refusal_of_a_live_successor_advises_no_deletion() {
+        for answered_count in [2, 0] {
+            let mut survey = build_survey_with_deleted_predecessor();
+            survey.records[0].record.volume.id = VolumeId(0xabc);
+            let replicas = survey.replicas.get_mut(&VolumeId(0xabc)).unwrap();
+            for details in replicas.split_off(answered_count) {
+                survey.answered_nodes.remove(&details.member.node);
+                survey.answered_disks.remove(&details.member.node);
+            }
+            let steps = plan_rebuild(&survey).0;
+            assert_eq!(steps.len(), 2);
+            for cause in steps.into_iter().map(|step| step.result.unwrap_err()) {
+                assert!(!cause.contains("--force"), "the advice deletes a live volume: {cause}");
+            }
+        }
+    }
+
+    #[test]
+    fn refusal_of_a_fully_deleted_predecessor_advises_its_deletion() {
+        let mut survey = build_survey_with_deleted_predecessor();
+        survey.replicas.remove(&survey.records[0].record.volume.id);
+        let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(cause.contains("delete it again"), "{cause}");
     }
 
     #[test]
