@@ -6,4 +6,4 @@
 - **Fix:** If volumes share a name, the rebuild advises a deletion only if a member's disk lacks its replica of the recorded volume, and another volume of that name lacks none. Otherwise it warns that the recorded volume may be live.
 - **Test:** `refusal_of_a_live_successor_advises_no_deletion`.
 - **Cost:** The advice appears only after a node that has deleted its replica answers.
-- **Not fixed:** The refusal of `volume delete` still names `--force` for a volume that "was deleted before". A replica that a move removed counts as deleted while no node with a later generation answers.
+- **Follow-up:** [Other refusals](deletion-advised-force.md) had the same advice.

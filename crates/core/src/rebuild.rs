@@ -37,8 +37,7 @@ pub enum RebuildRefusal {
     #[error(
         "{} have no intact copy of the newest known generation and may have shared later writes \
          with a replacement; start every node and rebuild again, or name each with --lost-node to \
-         continue from the remaining replicas, or delete the volume with --force if it was deleted \
-         before", join_names(.0)
+         continue from the remaining replicas", join_names(.0)
     )]
     BlankMembers(BTreeSet<Name>),
     #[error(
@@ -51,15 +50,9 @@ pub enum RebuildRefusal {
          quarantine the others", describe_branches(.0)
     )]
     DivergentBranches(Vec<DivergentBranch>),
-    #[error(
-        "no replica that answered has a history; start its nodes and rebuild again, or delete it \
-         with --force"
-    )]
+    #[error("no replica that answered has a history; start its nodes and rebuild again")]
     NoHistory,
-    #[error(
-        "no node that answered holds a replica of it; start its nodes and rebuild again, or delete \
-         it with --force if it was deleted after the backup"
-    )]
+    #[error("no node that answered holds a replica of it; start its nodes and rebuild again")]
     NoReplica,
     /// The caller sends `AdminRequest::FenceReplica` with `epoch` to each replica below it, and asks again.
     #[error("an owner was changing its generation; the rebuild fences that owner first")]

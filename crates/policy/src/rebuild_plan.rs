@@ -3,7 +3,7 @@
 //! A volume that cannot be rebuilt yet gets a record that is marked as outdated. That keeps it
 //! unavailable and its name taken, while the other volumes return to service.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     continuity::Term,
@@ -59,17 +59,20 @@ pub struct RebuildStep {
     pub result: Result<String, String>,
 }
 
+/// Whether volumes without a record carry the name of a volume.
+#[derive(Clone, Copy)]
+enum NameUse {
+    Unique,
+    /// One of them is not partly deleted, and so may be its successor.
+    SharedWithWholeVolume,
+    /// Each of them is partly deleted, so the volume may be their successor.
+    Ambiguous,
+}
+
 /// Returns the steps, and the number of records that need none.
 pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
-    let mut steps: Vec<_> =
-        survey.records.iter().filter_map(|stored| plan_recorded(survey, stored)).collect();
-    let unchanged_count = survey.records.len() - steps.len();
-
     let recorded_ids: BTreeSet<_> =
         survey.records.iter().map(|stored| stored.record.volume.id).collect();
-    let records_by_name: HashMap<_, _> =
-        survey.records.iter().map(|it| (&it.record.name, &it.record)).collect();
-    let step_indexes: HashMap<_, _> = steps.iter().map(|it| it.volume.clone()).zip(0..).collect();
     let orphans = survey.replicas.iter().filter(|(id, replicas)| {
         !recorded_ids.contains(id)
             && replicas.iter().any(|it| it.summary.lineage.get_last().is_some())
@@ -79,48 +82,37 @@ pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
         let newest = replicas.iter().max_by_key(|it| it.fence.epoch).expect("a replica exists");
         orphans_by_name.entry(&newest.label.name).or_default().push(replicas);
     }
+    let count_whole = |volumes: &[&[ReplicaDetails]]| {
+        volumes.iter().filter(|replicas| !is_partly_deleted(survey, replicas)).count()
+    };
+
+    let mut steps = Vec::from_iter(survey.records.iter().filter_map(|stored| {
+        let name_use = match orphans_by_name.get(&stored.record.name).map(|it| count_whole(it)) {
+            None => NameUse::Unique,
+            Some(0) => NameUse::Ambiguous,
+            Some(_) => NameUse::SharedWithWholeVolume,
+        };
+        plan_recorded(survey, stored, name_use)
+    }));
+    let unchanged_count = survey.records.len() - steps.len();
+    let recorded_names = BTreeSet::from_iter(survey.records.iter().map(|it| &it.record.name));
+    let refused_steps = steps.iter().filter(|step| step.result.is_err());
+    let refused_names = BTreeSet::from_iter(refused_steps.map(|step| step.volume.clone()));
     for (name, volumes) in orphans_by_name {
-        let record = records_by_name.get(name);
-        let whole_count = volumes.iter().filter(|it| !is_partly_deleted(survey, it)).count();
-        // `volume delete NAME` deletes the recorded volume, which may be the live successor.
-        let is_deletion_advised =
-            whole_count > 0 && record.is_some_and(|it| has_deleted_replica(survey, it));
-        let mut refusal =
-            step_indexes.get(name).and_then(|&index: &usize| steps[index].result.as_mut().err());
-        if let Some(cause) = &mut refusal {
-            **cause = if is_deletion_advised {
-                format!(
-                    "another volume has its name; if this one was deleted after the backup, delete \
-                     it again with --force and rebuild again. Otherwise, {cause}"
-                )
-            } else {
-                // Some messages of `RebuildRefusal` end with their own advice to delete the volume.
-                let cause = cause.split_once(", or delete ").map_or(cause.as_str(), |it| it.0);
-                format!(
-                    "another volume has its name, but a deletion by name would erase this one, \
-                     which may be live: {cause}"
-                )
-            };
-        }
-        let is_record_refused = refusal.is_some();
+        let whole_count = count_whole(&volumes);
         for replicas in &volumes {
             let keeps_name =
                 volumes.len() == 1 || (whole_count == 1 && !is_partly_deleted(survey, replicas));
-            steps.push(if is_record_refused {
-                let cause = if is_deletion_advised {
-                    "its name belongs to another volume's record, which is refused; if that \
-                     one was deleted, delete it again with --force and rebuild again"
-                } else {
-                    "its name belongs to another volume's record, which is refused and may be \
-                     live; resolve that refusal and rebuild again"
-                };
+            steps.push(if refused_names.contains(name) {
+                let cause = "its name belongs to another volume's record, which is refused; resolve \
+                             that refusal and rebuild again";
                 RebuildStep {
                     volume: name.clone(),
                     write: None,
                     fences: Vec::new(),
                     result: Err(cause.into()),
                 }
-            } else if record.is_some() || !keeps_name {
+            } else if recorded_names.contains(name) || !keeps_name {
                 plan_orphan(survey, append_id(name, replicas[0].volume.id), replicas)
             } else {
                 plan_orphan(survey, name.clone(), replicas)
@@ -159,6 +151,43 @@ fn has_deleted_replica(survey: &FleetSurvey, record: &VolumeRecord) -> bool {
     members.any(|member| survey.answered_disks.get(&member.node) == Some(&member.disk_id))
 }
 
+/// Returns the only advice to delete a refused volume. `volume delete NAME` erases the volume of
+/// `record`, which may be the live successor of the one that the operator has deleted.
+fn advise_deletion(
+    survey: &FleetSurvey,
+    record: &VolumeRecord,
+    refusal: &RebuildRefusal,
+    name_use: NameUse,
+) -> &'static str {
+    let has_history = !matches!(refusal, RebuildRefusal::NoHistory | RebuildRefusal::NoReplica);
+    // A move deletes a replica too, and only an absent node may have the generation that shows it.
+    let have_all_answered = if has_history {
+        matches!(refusal, RebuildRefusal::BlankMembers(_))
+    } else {
+        (record.assignments.iter().map(|entry| &entry.node).chain(&survey.absent_nodes))
+            .all(|node| survey.answered_nodes.contains(node) || survey.lost_nodes.contains(node))
+    };
+    match (name_use, have_all_answered && has_deleted_replica(survey, record)) {
+        (NameUse::Unique, true) => {
+            ". A member's disk lacks its replica: if it was deleted, and no volume of its name was \
+             created since, delete the volume with --force"
+        }
+        (NameUse::SharedWithWholeVolume, true) => {
+            ". A member's disk lacks its replica, and a whole volume has its name: if this one was \
+             deleted after the backup, delete it again with --force and rebuild again"
+        }
+        (NameUse::Unique, false) if have_all_answered && !has_history => {
+            ". If it was never written, or all its disks are lost for good, delete the volume with \
+             --force"
+        }
+        (NameUse::Unique, false) => "",
+        _ => {
+            ". Another volume has its name, but a deletion by name would erase this one, which may \
+             be live"
+        }
+    }
+}
+
 /// Nothing shows which of several volumes had a name last, so each gets a distinct one.
 fn append_id(name: &Name, id: VolumeId) -> Name {
     let suffix = format!(".{id}");
@@ -189,7 +218,11 @@ fn derive_record(
     Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })
 }
 
-fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildStep> {
+fn plan_recorded(
+    survey: &FleetSurvey,
+    stored: &StoredRecord,
+    name_use: NameUse,
+) -> Option<RebuildStep> {
     let mut record = stored.record.clone();
     record.attachments.mark_backup_entries();
     let record = &record;
@@ -215,7 +248,7 @@ fn plan_recorded(survey: &FleetSurvey, stored: &StoredRecord) -> Option<RebuildS
         return None;
     }
     let fallback = VolumeRecord { version: record.version + 1, ..record.clone() };
-    Some(build_step(Some(stored.revision), result, fallback, replicas))
+    Some(build_step(survey, Some(stored.revision), result, fallback, replicas, name_use))
 }
 
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
@@ -224,14 +257,17 @@ fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) ->
     let record = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
     // The lost record may have been one whose comparison had not finished.
     let fallback = VolumeRecord { are_members_compared: false, is_origin_unknown: true, ..record };
-    build_step(None, derive_record(survey, Some(&fallback), replicas), fallback, replicas)
+    let result = derive_record(survey, Some(&fallback), replicas);
+    build_step(survey, None, result, fallback, replicas, NameUse::Unique)
 }
 
 fn build_step(
+    survey: &FleetSurvey,
     expected_revision: Option<i64>,
     result: Result<VolumeRecord, RebuildRefusal>,
     mut fallback: VolumeRecord,
     replicas: &[ReplicaDetails],
+    name_use: NameUse,
 ) -> RebuildStep {
     let mut fences = Vec::new();
     if let Err(RebuildRefusal::UnfencedOwner { epoch }) = result {
@@ -240,7 +276,11 @@ fn build_step(
         fences.extend(unfenced.map(|details| (details.member.node.clone(), request.clone())));
     }
     let volume = fallback.name.clone();
-    let (record, result) = match result.map_err(|refusal| describe_refusal(&refusal, replicas)) {
+    let result = result.map_err(|refusal| {
+        describe_refusal(&refusal, replicas)
+            + advise_deletion(survey, &fallback, &refusal, name_use)
+    });
+    let (record, result) = match result {
         Ok(record) => {
             let description = describe_rebuild(&fallback, &record, replicas);
             (Some(record), Ok(description))
@@ -496,7 +536,8 @@ mod tests {
     fn refused_record_of_a_deleted_volume_does_not_rename_its_successor() {
         let steps = plan_rebuild(&build_survey_with_deleted_predecessor()).0;
         assert!(steps[1].write.is_none(), "the successor is written as {}", steps[1].volume);
-        assert!(steps.iter().all(|it| it.result.as_ref().unwrap_err().contains("delete it again")));
+        assert!(steps[0].result.as_ref().unwrap_err().contains("delete it again"));
+        assert!(steps[1].result.as_ref().unwrap_err().contains("resolve that refusal"));
     }
 
     #[test]
@@ -514,6 +555,25 @@ mod tests {
             for cause in steps.into_iter().map(|step| step.result.unwrap_err()) {
                 assert!(!cause.contains("--force"), "the advice deletes a live volume: {cause}");
             }
+        }
+    }
+
+    #[test]
+    fn refusal_for_an_unmounted_disk_advises_no_deletion() {
+        let mut survey = build_survey();
+        let node = edit_replicas(&mut survey).remove(0).member.node;
+        survey.answered_disks.insert(node, DiskId(77));
+        let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(!cause.contains("--force"), "the advice deletes a live volume: {cause}");
+    }
+
+    #[test]
+    fn refusal_advises_no_deletion_while_the_replicas_may_have_moved_to_absent_nodes() {
+        let mut survey = build_survey_with_deleted_predecessor();
+        survey.replicas.remove(&survey.records[0].record.volume.id);
+        survey.absent_nodes.insert("node-3-0".parse().unwrap());
+        for cause in plan_rebuild(&survey).0.into_iter().map(|step| step.result.unwrap_err()) {
+            assert!(!cause.contains("--force"), "the advice deletes a live volume: {cause}");
         }
     }
 

@@ -227,7 +227,8 @@ async fn delete_volume(
         } else {
             let record = context.read_volume(&name).await?.record;
             check_record_current(&context, &record).map_err(|mut failure| {
-                failure.0.message += ". If this volume was deleted before, use --force";
+                failure.0.message += ". The name may belong to a live successor of a deleted volume, \
+                                      so delete it only as the rebuild's report advises";
                 failure
             })?;
             read_detached_volume(&context, &name).await?

@@ -490,10 +490,19 @@ fn write_quorum_of_a_refused_volume_cannot_be_changed() {
     cluster.stop(&[NODE_C]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
     cluster.assert_refused(&["volume", "quorum", VOLUME, "all"], "cluster rebuild");
-    wait_until("the refusal of a deletion names --force", || {
-        let error = cluster.run_failing(&["volume", "delete", VOLUME, "--yes"]);
-        if error.contains("deleted before, use --force") { Ok(()) } else { Err(error) }
-    });
+}
+
+#[test]
+fn refused_deletion_of_a_live_successor_advises_no_force() {
+    const DELETION: [&str; 4] = ["volume", "delete", VOLUME, "--yes"];
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&DELETION);
+    cluster.run(&["volume", "create", VOLUME, "--size=1MiB"]);
+    cluster.stop(&[NODE_C]);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    let error = cluster.run_failing(&DELETION);
+    assert!(error.contains("cluster rebuild"), "{error}");
+    assert!(!error.contains("--force"), "the advice deletes a live volume: {error}");
 }
 
 /// Known issue: journal/reservation-lost-with-etcd.md.
