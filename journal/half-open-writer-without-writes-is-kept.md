@@ -1,4 +1,4 @@
-# `--revoke` keeps a half-open TCP writer whose first write was lost (open)
+# `--revoke` keeps a half-open TCP writer whose first write was lost
 
 **Finder.** A model that tested the clients, with qemu-io (3 of 3 runs).
 
@@ -10,10 +10,10 @@ It reconnects, and its unacknowledged write overwrites the flushed one.
 **Cause.** `merge_evidence` answers `NoWrites` without checking the connection's liveness, and
 `check_kept_writers` accepts that answer.
 
-**Suggested fix, not attempted.** Reject `NoWrites` for a TCP writer if `has_departed_writer` is set;
-`--keep` still works. Rejecting it for every writer would also fix
-journal/stale-probe-answer-keeps-source.md.
+**Fix.** [`NoWrites` is no evidence any more](end-of-a-migration.md), on any transport. A TCP probe of the client's host would not
+suffice, nor would an exception for Unix sockets: a proxy keeps its side of the connection open in both cases.
 
-**Test.** `half_open_tcp_writer_without_writes_is_not_kept_after_another_clients_write` in
-crates/core/src/attachment/tests/migration.rs, an expected failure. It injects the `NoWrites` answer,
-so a fix in `merge_evidence` would need a different test.
+**Cost.** A destination that opened the volume by name needs `--keep` until its first write.
+
+**Tests.** `half_open_tcp_writer_without_writes_is_not_kept_after_another_clients_write`,
+`guest_without_writes_is_not_kept_after_its_rival_wrote_and_exited`.

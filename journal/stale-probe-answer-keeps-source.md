@@ -1,4 +1,4 @@
-# A stale probe answer makes `--revoke` keep the source (open)
+# A stale probe answer makes `--revoke` keep the source
 
 **Finder.** A model that tested the clients, with qemu-io (2 of 2 runs).
 
@@ -11,8 +11,8 @@ with 0 and keeps the source, whose resent write overwrites the flushed one.
 for the job. The job's exit suspends the source again and empties `list_displaced_ids()`, so
 `check_kept_writers` applies the job's answer to the source.
 
-**Suggested fix, not attempted.** In `note_departed_writers` or `revert_displacement`, set the stored
-answer of a gateway that gains an unfenced writer to `Unknown`.
+**Fix.** [`NoWrites` is no evidence any more](end-of-a-migration.md). `LastWriter` had the same defect: a rival could write and
+leave between the answer and the command's swap. So each change of the writers or their states repeats that probe, and an active
+writer on another gateway refuses the command.
 
-**Test.** `probe_answer_of_an_exited_read_job_does_not_keep_the_source` in
-crates/core/src/attachment/tests/migration.rs, an expected failure.
+**Tests.** `probe_answer_of_an_exited_read_job_does_not_keep_the_source`, `last_writer_answer_does_not_outlast_a_change_of_the_writers`.

@@ -52,11 +52,14 @@ impl Run {
     }
 
     pub(crate) fn retry_command(&self, arguments: &[&str]) -> Result<()> {
+        self.retry_operation(|| Ok(self.cluster.run_command(arguments).map(drop)?))
+    }
+
+    pub(crate) fn retry_operation(&self, operation: impl Fn() -> Result<()>) -> Result<()> {
         wait_until("the command succeeds", RECOVERY_TIMEOUT, || {
-            let result = self.cluster.run_command(arguments).inspect_err(|_| {
+            operation().inspect_err(|_| {
                 self.list_volumes().iter().flatten().for_each(|it| self.remove_former_disks(it));
-            });
-            Ok(result.map(drop)?)
+            })
         })
     }
 

@@ -3,7 +3,8 @@
 //! The record does not show which guest runs, or which wrote last: a source stays active through its
 //! gateway's crash, a destination is suspended by a reset, and the owner may only have read. So if a
 //! permit has had competing writers, a writer outlasts it only if the operator names it, or if its
-//! gateway answers a probe with `WriteEvidence`. Otherwise the command fails.
+//! gateway answers a probe with `WriteEvidence::LastWriter` while no other gateway has an active
+//! writer. Otherwise the command fails.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +25,8 @@ use crate::{
 pub enum WriteEvidence {
     /// The present ownership has acknowledged one, so no other gateway has written since.
     LastWriter,
+    /// Counts as `Unknown`, because a connection may have lost its client's first write. No gateway
+    /// gives this answer, but stored records may contain it.
     NoWrites,
     /// Another client may have written later.
     Unknown,
@@ -64,6 +67,17 @@ impl Attachments {
         self.probes.insert(gateway.clone(), Some(evidence));
     }
 
+    /// A `WriteEvidence::LastWriter` holds only for the writers and states of the record that got it.
+    fn repeat_outdated_probes(&mut self, previous: &Self) {
+        let get_state = |entry: &Attachment| (entry.id, entry.state);
+        let previous_states = previous.iter_unfenced_writers().map(get_state);
+        if self.iter_unfenced_writers().map(get_state).ne(previous_states) {
+            for answer in self.probes.values_mut() {
+                answer.take_if(|evidence| *evidence == WriteEvidence::LastWriter);
+            }
+        }
+    }
+
     pub fn find_probe_answer(&self, gateway: &Name) -> Option<WriteEvidence> {
         *self.probes.get(gateway)?
     }
@@ -78,7 +92,7 @@ impl VolumeRecord {
             && gateway_count + usize::from(self.attachments.has_departed_writer) > 1
     }
 
-    /// Follows each change from `previous` that may end a writer's attachment, except `volume detach`.
+    /// Follows each change from `previous` that may affect a writer's attachment, except `volume detach`.
     pub(super) fn note_departed_writers(
         &mut self,
         previous: &Attachments,
@@ -92,6 +106,9 @@ impl VolumeRecord {
             && has_remaining_writer
             && (previous.has_departed_writer
                 || previous_ids.difference(&ids).any(|&id| may_have_written(id)));
+        if !self.migration_gateways.is_empty() {
+            self.attachments.repeat_outdated_probes(previous);
+        }
     }
 
     /// `volume migration`, with two `gateways` or none.
@@ -132,16 +149,22 @@ impl VolumeRecord {
         self.migration_gateways.iter().any(|gateway| !gateways.contains(gateway))
     }
 
-    /// Fails unless the writers of `gateway` may outlast the permit.
+    /// Fails unless the permit may end in favor of `gateway`. A job that only reads may have displaced
+    /// the guest, which resumes after the job's exit, so a displaced writer needs evidence too.
     pub fn check_kept_writers(&self, gateway: &Name) -> Result<(), CommandError> {
-        let needs_evidence = self.has_competing_writers()
-            && self.attachments.list_writer_gateways().contains(gateway);
-        let has_evidence = match self.attachments.find_probe_answer(gateway) {
-            Some(WriteEvidence::LastWriter) => true,
-            // A tool that only reads may have displaced the guest, which resumes after its exit.
-            Some(WriteEvidence::NoWrites) => self.attachments.list_displaced_ids().is_empty(),
-            Some(WriteEvidence::Unknown) | None => false,
+        let attachments = &self.attachments;
+        let mut displaced = attachments.iter_all().filter(|entry| entry.displaced_by.is_some());
+        let needs_evidence = match attachments.list_writer_gateways().contains(gateway) {
+            true => self.has_competing_writers() || displaced.next().is_some(),
+            false => {
+                !self.migration_gateways.is_empty() && displaced.any(|it| it.gateway == *gateway)
+            }
         };
+        // An active writer can write after the answer, and may be the only guest that still runs.
+        let has_active_rival =
+            attachments.iter_all().any(|it| it.is_active_writer() && it.gateway != *gateway);
+        let has_evidence = !has_active_rival
+            && attachments.find_probe_answer(gateway) == Some(WriteEvidence::LastWriter);
         if needs_evidence && !has_evidence { Err(self.build_ambiguity()) } else { Ok(()) }
     }
 
@@ -150,6 +173,7 @@ impl VolumeRecord {
     fn select_kept_gateway(&self) -> Result<Option<Name>, CommandError> {
         let find_answer = |gateway| self.attachments.find_probe_answer(gateway);
         let kept = match Vec::from_iter(self.attachments.list_writer_gateways())[..] {
+            [] if !self.attachments.list_displaced_ids().is_empty() => None,
             [] if self.find_unpermitted_gateways(&[]).is_none() => return Ok(None),
             [] => get_owning_gateway(self).filter(|&owner| find_answer(owner).is_some()),
             [gateway] => Some(gateway),
@@ -162,9 +186,14 @@ impl VolumeRecord {
     }
 
     fn build_ambiguity(&self) -> CommandError {
-        let mut candidates: Vec<_> = self.attachments.iter_unfenced_writers().cloned().collect();
+        let attachments = &self.attachments;
+        let mut candidates: Vec<_> = attachments.iter_unfenced_writers().cloned().collect();
         if candidates.is_empty() {
-            candidates.extend(self.attachments.iter_active().cloned());
+            let is_candidate = |entry: &&Attachment| {
+                entry.is_active()
+                    || attachments.iter_all().any(|it| it.displaced_by == Some(entry.id))
+            };
+            candidates.extend(attachments.iter_unfenced().filter(is_candidate).cloned());
         }
         CommandError::AmbiguousMigration(candidates)
     }

@@ -105,7 +105,7 @@ fn is_write(request: &IoRequest) -> bool {
 impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Withdraws the requests of all connections that their clients have closed.
     pub fn add_connection(&mut self, id: ConnectionId, connection: C, sink: &mut dyn RequestSink) {
-        let write_evidence = WriteEvidence::NoWrites;
+        let write_evidence = WriteEvidence::Unknown;
         let state = ConnectionState { connection, requests: Slab::new(), write_evidence };
         self.connections.insert(id, state);
         self.close_disconnected(sink);
@@ -188,9 +188,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     pub fn recall_requests(&mut self) -> bool {
         self.first_waiting_serial = Some(0);
         for state in self.connections.values_mut() {
-            if state.write_evidence == WriteEvidence::LastWriter {
-                state.write_evidence = WriteEvidence::Unknown;
-            }
+            state.write_evidence = WriteEvidence::Unknown;
         }
         std::mem::take(&mut self.has_answered_read)
     }

@@ -523,9 +523,8 @@ fn reader_of_a_third_gateway_does_not_hide_the_departed_destination() {
     assert!(result.is_err(), "the source can overwrite the destination's write");
 }
 
-/// Known issue: a half-open connection of a dead source still gives `WriteEvidence::LastWriter`.
+/// A half-open connection of a dead source still gives `WriteEvidence::LastWriter`.
 #[test]
-#[should_panic(expected = "the idle destination is fenced")]
 fn end_of_a_migration_does_not_fence_the_idle_destination_of_a_dead_source() {
     let mut record = build_tcp_migration();
     record.attachments.answer_probe(&parse_name("local"), WriteEvidence::LastWriter);
@@ -542,9 +541,7 @@ fn resume_source_after_job(record: &mut VolumeRecord) -> Result<Access, Refusal>
     admit_through_gateway(record, "local", 1, Some("source"), false)
 }
 
-/// Known issue: `end_permit` makes every displacement final.
 #[test]
-#[should_panic(expected = "the only guest stays fenced")]
 fn end_of_a_permit_during_a_read_job_does_not_fence_the_only_guest() {
     let mut record = build_tcp_migration();
     record.attachments.remove_entries(|entry| entry.id == AttachmentId(2));

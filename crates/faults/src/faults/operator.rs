@@ -31,7 +31,20 @@ impl Fault<'_> {
         ])?;
         self.hold_fault();
         self.hold_fault();
-        self.retry_command(&["volume", "migration", name, "--revoke"])
+        let revoke = ["volume", "migration", name, "--revoke"];
+        self.record_note(revoke.join(" "));
+        self.run.retry_operation(|| match self.run.cluster.run_command(&revoke) {
+            Err(error) if error.to_string().contains("--keep ID") => {
+                // The command does not choose among writers. This prefers the owner's.
+                let status = self.run.get_status(name)?;
+                let kept = (status.iter_clients())
+                    .min_by_key(|it| (it.is_read_only, status.owner.as_ref() != Some(&it.gateway)))
+                    .ok_or(error)?;
+                let arguments = [&revoke[..], &["--keep", &kept.id]].concat();
+                Ok(self.run.cluster.run_command(&arguments).map(drop)?)
+            }
+            result => Ok(result.map(drop)?),
+        })
     }
 
     pub(super) fn resize_volume(&mut self) -> Result<()> {

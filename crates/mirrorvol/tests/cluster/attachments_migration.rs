@@ -82,7 +82,7 @@ fn resumed_source_is_not_fenced_beside_a_killed_destination() {
 }
 
 #[test]
-fn destination_without_writes_outlasts_a_restarted_source() {
+fn destination_without_writes_outlasts_a_restarted_source_only_with_keep() {
     let cluster = start_tcp_cluster();
     let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
     cluster.run(&PERMIT_MIGRATION);
@@ -93,7 +93,7 @@ fn destination_without_writes_outlasts_a_restarted_source() {
     start_writer(&cluster, "gateway-0", "vm/restarted", 2).disconnect();
     destination.verify_block(2);
     wait_for_attachment_count(&cluster, 1);
-    cluster.run(&REVOKE_MIGRATION);
+    revoke_keeping(&cluster, &destination.describe_client());
     destination.write_block(3);
 }
 
@@ -139,4 +139,41 @@ fn source_that_a_read_job_displaced_stays_fenced_after_the_permit() {
     job.disconnect();
     wait_for_release(&cluster);
     assert!(!can_open_writable(&cluster, "gateway-0", "vm/source"), "the source has no fence");
+}
+
+#[test]
+fn migration_by_name_needs_no_keep_after_the_destinations_write_and_the_sources_exit() {
+    for stop_source in [Guest::disconnect, drop] {
+        let (cluster, source, destination) = start_migration();
+        stop_source(source);
+        wait_for_attachment_count(&cluster, 1);
+        destination.write_block(3);
+        cluster.run(&REVOKE_MIGRATION);
+        destination.write_block(4);
+    }
+}
+
+/// The gateway cannot distinguish the idle guest from one whose first write is lost in the network.
+#[test]
+fn guest_without_writes_is_not_kept_after_its_rival_wrote_and_exited() {
+    let cluster = start_tcp_cluster();
+    let _source = Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/source"));
+    cluster.run(&PERMIT_MIGRATION);
+    start_writer(&cluster, "gateway-1", "vm/destination", 2).disconnect();
+    wait_for_attachment_count(&cluster, 1);
+    assert_ambiguous(&cluster);
+    cluster.assert_refused(&["volume", "takeover", VOLUME, "--gateway", "gateway-0"], AMBIGUOUS);
+}
+
+/// The gateway cannot distinguish the idle source from one whose host has lost power.
+#[test]
+fn idle_destination_is_not_fenced_in_favor_of_the_last_writer() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    source.write_block(2);
+    revoke_keeping(&cluster, "destination");
+    destination.verify_block(2);
+    destination.write_block(3);
 }

@@ -350,7 +350,7 @@ fn end_of_a_migration_does_not_fence_the_source_in_favor_of_a_crashed_owner() {
     destination.verify_block(1);
     cluster.kill(&["gateway-1"]);
     source.start_write(2);
-    wait_until("the permit is revoked", || cluster.run_command(&REVOKE_MIGRATION));
+    revoke_keeping(&cluster, "source");
     let status = cluster.wait_for_status(VOLUME, "has one client", |it| it.attachments.len() == 1);
     assert!(status.attachments[0].client.contains("source"), "the running source was fenced");
     source.finish_request();

@@ -51,7 +51,10 @@ fn second_gateway_is_served_only_while_a_migration_is_permitted() {
         assert_owner(&cluster, GATEWAYS[index]);
     }
 
-    cluster.run(&["volume", "migration", "vm", "--revoke"]);
+    cluster.assert_refused(&["volume", "migration", "vm", "--revoke"], "--keep ID");
+    let attachments = cluster.get_status("vm").attachments;
+    let kept = attachments.iter().find(|entry| entry.gateway.as_str() == GATEWAYS[1]).unwrap();
+    cluster.run(&["volume", "migration", "vm", "--revoke", "--keep", &kept.id]);
     assert_write_fails(&source);
     assert_attach_refused(&cluster, GATEWAYS[0], "in use through gateway gateway-1");
     destination.verify_writes();

@@ -199,28 +199,18 @@ impl Connections {
         gateway: &Name,
         evidence: &BTreeMap<ConnectionId, WriteEvidence>,
     ) -> WriteEvidence {
-        let mut answer = WriteEvidence::NoWrites;
-        for entry in attachments.iter_unfenced_writers().filter(|it| it.gateway == *gateway) {
-            let is_writable = |(_, it): &(_, &AcceptedConnection)| {
-                it.attachment_id == entry.id && it.access == Access::ReadWrite
-            };
-            let writable: Vec<_> = self.accepted.iter().filter(is_writable).collect();
-            let has_unconnected_writer = match entry.is_explicit() {
-                true => !self.list_unconnected_writers(entry, attachments.is_shared()).is_empty(),
-                false => writable.is_empty(),
-            };
-            if has_unconnected_writer {
-                answer = WriteEvidence::Unknown;
-            }
-            for (connection, accepted) in writable {
-                match (evidence.get(connection), accepted.inherited_cause) {
-                    (Some(WriteEvidence::LastWriter), _) => return WriteEvidence::LastWriter,
-                    (Some(WriteEvidence::NoWrites), CloseCause::Client) => {}
-                    _ => answer = WriteEvidence::Unknown,
-                }
-            }
+        let has_written_last = |entry: &Attachment| {
+            self.accepted.iter().any(|(connection, accepted)| {
+                accepted.attachment_id == entry.id
+                    && evidence.get(connection) == Some(&WriteEvidence::LastWriter)
+            })
+        };
+        let mut writers = attachments.iter_unfenced_writers().filter(|it| it.gateway == *gateway);
+        if writers.any(has_written_last) {
+            WriteEvidence::LastWriter
+        } else {
+            WriteEvidence::Unknown
         }
-        answer
     }
 
     /// Returns the writable TCP connections that the client of `opening` may have lost.

@@ -50,6 +50,14 @@ fn only_the_last_writer_outlasts_a_rival() {
             record.attachments.answer_probe(&parse_name(gateway), *answer);
         }
         for permit in [&[][..], &["local", "third"]] {
+            assert_eq!(
+                replace_permit(&record, permit),
+                None,
+                "active rival: {answers:?} {permit:?}"
+            );
+            let mut record = record.clone();
+            let kept_id = AttachmentId(expected.as_ref().map_or(1, |ids| ids[0]));
+            record.attachments.suspend_entries(|entry| entry.id != kept_id);
             assert_eq!(replace_permit(&record, permit), expected, "{answers:?} {permit:?}");
         }
     }
@@ -60,7 +68,7 @@ fn sole_writer_needs_evidence_only_if_its_departed_rival_has_written() {
     for (has_written, answer, is_kept) in [
         (false, Unknown, true),
         (true, Unknown, false),
-        (true, NoWrites, true),
+        (true, NoWrites, false),
         (true, LastWriter, true),
     ] {
         let (mut record, local) = (build_migrating_record(), parse_name("local"));
@@ -167,6 +175,10 @@ fn every_end_of_a_permit_fences_the_source_after_the_destinations_write() {
             let mut record = build_migrating_record();
             record.attachments.suspend_entries(|it| is_suspended && it.id == AttachmentId(1));
             record.attachments.answer_probe(&parse_name("other"), LastWriter);
+            if !is_suspended && index < 2 {
+                assert_eq!(replace_permit(&record, &[]), None, "the active source needs --keep");
+                continue;
+            }
             end_permit(&mut record);
             let access = admit_process(&mut record, "local", 1);
             assert_eq!(access, Err(Refusal::Fenced), "index={index} is_suspended={is_suspended}");
@@ -185,9 +197,7 @@ fn permit_does_not_end_with_a_suspended_writer_whose_successor_wrote_and_left() 
     assert!(record.check_kept_writers(&parse_name("local")).is_err());
 }
 
-/// Known issue: journal/stale-probe-answer-keeps-source.md.
 #[test]
-#[should_panic(expected = "the read job's NoWrites answer keeps the source")]
 fn probe_answer_of_an_exited_read_job_does_not_keep_the_source() {
     let (mut record, job_id) = (build_tcp_migration(), AttachmentId(3));
     record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1));
@@ -209,9 +219,7 @@ fn probe_answer_of_an_exited_read_job_does_not_keep_the_source() {
     );
 }
 
-/// Known issue: journal/half-open-writer-without-writes-is-kept.md.
 #[test]
-#[should_panic(expected = "NoWrites keeps a TCP writer that may be half-open")]
 fn half_open_tcp_writer_without_writes_is_not_kept_after_another_clients_write() {
     let mut record = build_tcp_migration();
     remove_destination(&mut record, true);
@@ -223,4 +231,14 @@ fn half_open_tcp_writer_without_writes_is_not_kept_after_another_clients_write()
         Some(vec![1]),
         "NoWrites keeps a TCP writer that may be half-open"
     );
+}
+
+#[test]
+fn last_writer_answer_does_not_outlast_a_change_of_the_writers() {
+    let (mut record, local) = (build_migrating_record(), parse_name("local"));
+    record.attachments.answer_probe(&local, LastWriter);
+    assert!(record.check_kept_writers(&local).is_err(), "the destination can still write");
+    remove_destination(&mut record, true);
+    assert_eq!(replace_permit(&record, &[]), None, "the outdated answer keeps the source");
+    assert!(record.attachments.is_probe_pending(&local));
 }
