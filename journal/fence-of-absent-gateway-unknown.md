@@ -8,5 +8,5 @@
 - **Rejected:** Refusing the rebuild, as for an absent node. That would also stop Unix clients, which cannot reach another host's gateway.
 - **Tests:** `fence_of_a_stopped_gateway_holds_on_another_after_a_loss_of_etcd`, `snapshot_binding_of_a_stopped_gateway_holds_on_another_until_that_gateway_is_given_up`, `gateway_whose_state_directory_returns_is_awaited_for_the_volumes_in_it`, `tcp_fence_survives_a_loss_of_etcd_and_of_both_gateways_disks`.
 - **Cost:** With TCP clients, each rebuild needs `--lost-gateway` for every retired gateway.
-- **Open:** A Unix process counts as a new client of a second gateway on its host while the first is down, and of its own gateway if that has lost both its directories without a restart of the host.
+- **Unix clients:** See [their fix](unix-fence-of-absent-gateway-unknown.md).
   Refusing Unix clients too would keep every host from starting a guest until the last gateway has returned. `unix_fence_of_a_stopped_gateway_holds_on_a_second_gateway_of_its_host` is expected to fail.

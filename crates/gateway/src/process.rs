@@ -1,12 +1,13 @@
 //! The identity and the exit of a client process, from `/proc`.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::Duration};
 
 use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{ProcError, ProcResult, process::Process, sys::kernel::random};
 use rustix::{
     io::Errno,
     process::{Pid, test_kill_process},
+    time::{ClockId, clock_gettime},
 };
 use tokio::task::spawn_blocking;
 
@@ -17,6 +18,13 @@ const UNKNOWN_START_TICKS: u64 = 0;
 pub fn get_boot_id() -> &'static str {
     static BOOT_ID: LazyLock<String> = LazyLock::new(|| random::boot_id().unwrap_or_default());
     &BOOT_ID
+}
+
+/// Returns the `start_ticks` of a process that has run for `age`. It exceeds `UNKNOWN_START_TICKS`.
+pub fn compute_start_ticks(age: Duration) -> u64 {
+    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).expect("it is not negative");
+    let start_ms = uptime.saturating_sub(age).as_millis() as u64;
+    (start_ms * procfs::ticks_per_second() / 1000).max(UNKNOWN_START_TICKS + 1)
 }
 
 /// Returns `None` if no running process has `pid`.

@@ -4,20 +4,25 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use mirrorvol_core::{attachment::PendingRestoration, id::Name};
-use mirrorvol_metadata::{AwaitedGateway, Error, GatewayRegistration, Stored};
+use mirrorvol_core::{attachment::PendingRestoration, continuity::Term, id::Name};
+use mirrorvol_metadata::{
+    AwaitedGateway, Error, GatewayRegistration, KnownGateway, Stored, get_unix_time_ms,
+};
+use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
-use crate::daemon::Gateway;
+use crate::{daemon::Gateway, process::compute_start_ticks};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Applies while no client waits for this gateway's report.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the effect of a difference between this host's clock and that of the rebuild's controller.
+const MAX_REBUILD_AGE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Restoration {
@@ -25,6 +30,71 @@ pub struct Restoration {
     finished_rebuild_ms: AtomicU64,
     /// Notified when a volume's task has restored its clients, or has ended.
     pub progress: Notify,
+    /// The last argument and result of `get_rebuild_ticks`.
+    rebuild_time: Mutex<(u64, u64)>,
+    /// The last rebuild for which `verify_marker` has succeeded.
+    verified_rebuild_ms: tokio::sync::Mutex<u64>,
+    /// etcd did not know this gateway, so its incomplete `state_dir` replaces no earlier one.
+    is_first_start: AtomicBool,
+}
+
+impl Restoration {
+    /// Returns the time of the rebuild in the unit of `ProcessIdentity::start_ticks`, or a later one.
+    pub fn get_rebuild_ticks(&self, rebuilt_at_ms: u64) -> u64 {
+        let mut rebuild_time = self.rebuild_time.lock();
+        if rebuild_time.0 != rebuilt_at_ms {
+            let age = Duration::from_millis(get_unix_time_ms().saturating_sub(rebuilt_at_ms));
+            *rebuild_time = (rebuilt_at_ms, compute_start_ticks(age.min(MAX_REBUILD_AGE)));
+        }
+        rebuild_time.1
+    }
+}
+
+/// Marks `state_dir` as incomplete if it was filled from an etcd that has needed a rebuild since.
+async fn verify_marker(gateway: &Gateway, rebuilt_at_ms: u64) -> Result<(), Error> {
+    let mut verified_rebuild_ms = gateway.restoration.verified_rebuild_ms.lock().await;
+    if *verified_rebuild_ms != rebuilt_at_ms {
+        let stored = gateway.metadata.get_entry::<KnownGateway>(&gateway.name).await?;
+        if stored.and_then(|it| it.value.adoption_rebuild_ms).is_some_and(|it| it < rebuilt_at_ms) {
+            gateway.state_directory.remove_marker();
+        }
+        *verified_rebuild_ms = rebuilt_at_ms;
+    }
+    Ok(())
+}
+
+/// Returns whether the rebuild awaits a `state_dir` that this gateway no longer has.
+pub async fn is_state_lost(gateway: &Gateway, rebuilt_at_ms: u64) -> Result<bool, Error> {
+    verify_marker(gateway, rebuilt_at_ms).await?;
+    if gateway.state_directory.is_complete() {
+        return Ok(false);
+    }
+    let stored = gateway.metadata.get_entry::<AwaitedGateway>(&gateway.name).await?;
+    Ok(stored.is_some_and(|stored| stored.value.is_state_missing))
+}
+
+/// Marks `state_dir` as complete once it has etcd's clients. Returns whether the call must be repeated.
+async fn complete_state_directory(gateway: &Gateway, rebuilt_at_ms: u64) -> Result<bool, Error> {
+    gateway.initial_reads.wait().await;
+    let continuity = gateway.metadata.check_cluster().await?;
+    // Until every node has checked etcd, it may be a restored one that lacks clients.
+    if continuity.has_unchecked_nodes || continuity.terms.last.rebuilt_at_ms != rebuilt_at_ms {
+        return Ok(true);
+    }
+    // The nodes do not notice every restore.
+    let may_lack_clients = continuity.terms.first != Term::default()
+        && !gateway.restoration.is_first_start.load(Ordering::SeqCst);
+    let set_adoption = |entry: &mut KnownGateway| {
+        entry.adoption_rebuild_ms = may_lack_clients.then_some(rebuilt_at_ms);
+        Ok::<_, Error>(())
+    };
+    gateway.metadata.update_entry(&gateway.name, set_adoption).await?;
+    // A later rebuild may have been verified before that write.
+    let mut verified_rebuild_ms = gateway.restoration.verified_rebuild_ms.lock().await;
+    *verified_rebuild_ms = rebuilt_at_ms;
+    gateway.restoration.is_first_start.store(false, Ordering::SeqCst);
+    gateway.state_directory.mark_complete();
+    Ok(false)
 }
 
 /// Returns a gateway that may know a client of `volume`, or with `None` of a snapshot, which etcd lacks.
@@ -43,6 +113,7 @@ pub async fn find_pending_restoration(
         restoration.finished_rebuild_ms.store(rebuilt_at_ms, Ordering::SeqCst);
         return Ok(None);
     }
+    verify_marker(gateway, rebuilt_at_ms).await?;
     let live_gateways = metadata.list_names::<GatewayRegistration>().await?;
     let classify_entry = |AwaitedGateway { name, is_state_missing, pending_volumes }| {
         let is_own = name == gateway.name;
@@ -91,17 +162,19 @@ async fn update_own_entry(gateway: &Gateway) -> Result<bool, Error> {
             break (rebuilt_at_ms, stored);
         }
     };
+    // The first call for a rebuild determines the result, so it must not wait for a client.
+    gateway.restoration.get_rebuild_ticks(rebuilt_at_ms);
+    verify_marker(gateway, rebuilt_at_ms).await?;
     let mut needs_retry = false;
     if stored.as_ref().is_none_or(|stored| !stored.value.is_state_missing) {
+        let is_known = metadata.get_entry::<KnownGateway>(name).await?.is_some();
         if !gateway.state_directory.is_complete() {
-            gateway.initial_reads.wait().await;
-            // Until every node has checked etcd, it may be a restored one that lacks clients.
-            needs_retry = metadata.check_cluster().await?.has_unchecked_nodes;
-            if !needs_retry {
-                gateway.state_directory.mark_complete();
-            }
+            gateway.restoration.is_first_start.fetch_or(!is_known, Ordering::SeqCst);
+            needs_retry = complete_state_directory(gateway, rebuilt_at_ms).await?;
         }
-        metadata.add_known_gateway(name.clone()).await?;
+        if !is_known {
+            metadata.add_known_gateway(name.clone()).await?;
+        }
     }
     let Some(Stored { revision, value }) = stored else { return Ok(needs_retry) };
     // A report without the former `state_dir` lacks that directory's volumes.

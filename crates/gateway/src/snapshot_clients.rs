@@ -203,10 +203,13 @@ async fn wait_for_restoration(
 ) -> Result<Option<PendingRestoration>, Error> {
     let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
     let deadline = Instant::now() + RESTORATION_TIMEOUT;
-    while entry.client.is_tcp() {
+    loop {
         let rebuilt_at_ms = bindings.restore_connections(metadata).await?;
         let pending = find_pending_restoration(gateway, None, rebuilt_at_ms).await?;
         if pending.is_none()
+            || !entry
+                .client
+                .may_precede_rebuild(gateway.restoration.get_rebuild_ticks(rebuilt_at_ms))
             || metadata.get_entry::<SnapshotClient>(entry.get_name()).await?.is_some()
         {
             break;

@@ -99,7 +99,7 @@ impl StateDirectory {
 
     /// It blocks, so that the removal precedes any replacement of an unreadable file. Returns whether
     /// the removal is durable.
-    fn remove_marker(&self) -> bool {
+    pub fn remove_marker(&self) -> bool {
         let Some(marker) = &self.marker else { return false };
         marker.edit_value(|it| it.is_complete = false);
         write_file(&marker.path, &StateMarker::default(), true).is_ok()

@@ -11,6 +11,10 @@ use crate::Entry;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KnownGateway {
     pub name: Name,
+    /// Set if the gateway has replaced its saved clients by those of an etcd that may have been
+    /// restored. The value is that etcd's `rebuilt_at_ms`, so a later one shows that it was outdated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adoption_rebuild_ms: Option<u64>,
 }
 
 impl Entry for KnownGateway {

@@ -26,10 +26,7 @@ impl Client {
 
     /// Does nothing if the gateway is known already.
     pub async fn add_known_gateway(&self, name: Name) -> Result<(), Error> {
-        match self.get_entry::<KnownGateway>(&name).await? {
-            Some(_) => Ok(()),
-            None => self.create_followed_entry(&KnownGateway { name }).await,
-        }
+        self.create_followed_entry(&KnownGateway { name, adoption_rebuild_ms: None }).await
     }
 
     async fn create_followed_entry(&self, entry: &impl Entry) -> Result<(), Error> {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::{
     daemon::Gateway,
     process::{get_boot_id, list_exited},
-    restoration::find_pending_restoration,
+    restoration::{find_pending_restoration, is_state_lost},
 };
 
 /// Just after a start, the registration completes sooner than the manager would read again.
@@ -74,9 +74,13 @@ async fn read_volume(
             observation,
         ));
     };
-    if let Some(rebuilt_at_ms) = rebuilt_at_ms.filter(|_| has_opening) {
-        observation.pending_restoration =
-            find_pending_restoration(gateway, Some(name), rebuilt_at_ms).await?;
+    if let Some(rebuilt_at_ms) = rebuilt_at_ms {
+        observation.rebuild_ticks = gateway.restoration.get_rebuild_ticks(rebuilt_at_ms);
+        observation.has_lost_state = is_state_lost(gateway, rebuilt_at_ms).await?;
+        if has_opening {
+            observation.pending_restoration =
+                find_pending_restoration(gateway, Some(name), rebuilt_at_ms).await?;
+        }
     }
     for competitor in list_competitors(&stored.record, &gateway.name) {
         let entry = metadata.get_entry::<GatewayRegistration>(competitor).await?;

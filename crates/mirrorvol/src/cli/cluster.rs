@@ -51,7 +51,7 @@ pub enum ClusterCommand {
         /// Give up the data that this node held, and any write that only it had. May be repeated
         #[arg(long = "lost-node", value_name = "NODE")]
         lost_nodes: Vec<Name>,
-        /// Give up the client fences that only this gateway had. Stop its TCP clients first. May be repeated
+        /// Give up the client fences that only this gateway had. Stop its clients first. May be repeated
         #[arg(long = "lost-gateway", value_name = "GATEWAY")]
         lost_gateways: Vec<Name>,
         /// Keep this one of a volume's divergent histories, and quarantine the others. May be repeated
@@ -243,8 +243,9 @@ fn render_rebuild(report: &RebuildReport, is_applied: bool) -> String {
     }
     if !report.absent_gateways.is_empty() {
         lines.push(format!(
-            "New TCP clients are refused without the fences of {}. Start each with its state_dir after \
-             the rebuild, or stop its TCP clients and name it with --lost-gateway.",
+            "New TCP clients, and Unix clients that started before the rebuild, are refused without \
+             the fences of {}. Start each with its state_dir after the rebuild, or stop its clients \
+             and name it with --lost-gateway.",
             format_list(&report.absent_gateways)
         ));
     }

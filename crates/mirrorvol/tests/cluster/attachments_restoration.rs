@@ -40,6 +40,18 @@ fn wait_for_restoration(cluster: &TestCluster) {
     });
 }
 
+/// Unlike `wait_for_restoration`, it accepts a gateway that reports a lost `state_dir`.
+fn wait_for_reports(cluster: &TestCluster) {
+    let client = cluster.connect_etcd();
+    let has_reported = |entry: &AwaitedGateway| entry.pending_volumes == Some([].into());
+    wait_until("every gateway has reported", || {
+        match Disk::block_on(client.list_entries::<AwaitedGateway>()) {
+            Ok(entries) if entries.iter().all(|it| has_reported(&it.value)) => Ok(()),
+            result => Err(result),
+        }
+    });
+}
+
 fn try_start_reader(uri: &NbdUri) -> Result<Guest, String> {
     Guest::try_start(uri, |command| command.arg("--read-only"))
 }
@@ -211,9 +223,7 @@ fn gateway_whose_state_directory_returns_is_awaited_for_the_volumes_in_it() {
     Guest::assert_refused(&format_uri("gateway-1"), "gateway-0");
 }
 
-/// Known issue: only TCP clients are refused while a gateway is down.
 #[test]
-#[should_panic(expected = "the fenced process is served")]
 fn unix_fence_of_a_stopped_gateway_holds_on_a_second_gateway_of_its_host() {
     let cluster = start_tcp_cluster();
     let disk = cluster.attach(VOLUME);
@@ -225,6 +235,30 @@ fn unix_fence_of_a_stopped_gateway_holds_on_a_second_gateway_of_its_host() {
         Ok(_) => panic!("the fenced process is served"),
         Err(error) => error.to_string().contains("fence").then_some(()).ok_or(error),
     });
+}
+
+#[test]
+fn unix_fence_and_snapshot_binding_hold_after_a_loss_of_etcd_and_of_the_gateways_files() {
+    let cluster = start_tcp_cluster();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let (disk, _reader) = (cluster.attach(VOLUME), cluster.attach("vm@daily"));
+    disk.fill_range(get_region(0), 1);
+    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    remove_runtime_files(&cluster, "gateway-0");
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_reports(&cluster);
+    for export in ["vm@daily", VOLUME] {
+        let uri = cluster.get_uri("gateway-0", export);
+        wait_until("a new process is served", || try_start_reader(&uri));
+        let error = cluster.try_attach("gateway-0", export).err();
+        let error = error.unwrap_or_else(|| panic!("the former process has opened {export}"));
+        assert_contains(&error.to_string(), "have both lost its fences");
+    }
 }
 
 /// Known issue: the replicas show the controller's epoch, but not whether it enforced a detach.
@@ -295,9 +329,7 @@ fn restored_etcd_does_not_complete_a_blank_state_directory() {
     Guest::assert_refused(&format_tcp_uri(&cluster, "gateway-0", "vm/former"), "--lost-gateway");
 }
 
-/// Known issue: the nodes confirm the restored etcd, so the gateway trusts it.
 #[test]
-#[should_panic(expected = "the fenced guest is served")]
 fn restore_that_no_witness_shows_does_not_complete_a_blank_state_directory() {
     let cluster = restore_etcd_with_blank_gateway();
     for node in [NODE_A, NODE_B, NODE_C] {
@@ -308,12 +340,17 @@ fn restore_that_no_witness_shows_does_not_complete_a_blank_state_directory() {
     wait_until("gateway-0 trusts etcd", || fs::metadata(&path));
     cluster.start_processes(&["controller"]);
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
-    wait_for_restoration(&cluster);
+    wait_for_reports(&cluster);
     let uri = format_tcp_uri(&cluster, "gateway-0", "vm/former");
     wait_until("the guest is refused", || match Guest::try_start(&uri, |it| it) {
         Ok(_) => panic!("the fenced guest is served"),
         Err(output) => output.contains("fence").then_some(()).ok_or(output),
     });
+
+    cluster.run(&REBUILD_WITHOUT_GATEWAY);
+    wait_until("gateway-0 trusts etcd again", || fs::metadata(&path));
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    wait_for_restoration(&cluster);
 }
 
 #[test]
@@ -406,10 +443,9 @@ fn cluster_status_warns_about_a_stopped_gateway_that_blocks_new_tcp_clients() {
     );
 }
 
-/// Known issue: `verify_backup_entries` confirms an unknown entry if `has_complete_state` is false.
-#[test]
-#[should_panic(expected = "the fenced writer vm/source is served")]
-fn fenced_writer_from_the_backup_is_refused_by_a_gateway_with_incomplete_state() {
+/// Returns a cluster whose `gateway-0` is down and has lost the fence of `vm/source`, and a backup of
+/// etcd in which that client is the writer.
+fn lose_fence_of_backup_writer() -> (TestCluster, String) {
     let cluster = start_tcp_cluster();
     let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
     let try_start_writer = |export| Guest::try_start(&format_uri(export), |it| it);
@@ -427,10 +463,39 @@ fn fenced_writer_from_the_backup_is_refused_by_a_gateway_with_incomplete_state()
     drop((reader, successor));
     fs::write(get_state_directory(&cluster, "gateway-0").join("vm.clients"), "{").unwrap();
     remove_runtime_files(&cluster, "gateway-0");
-    rebuild_metadata(&cluster, Some(&backup));
-    cluster.start_processes(&["gateway-0"]);
-    wait_until("vm/source is refused", || match try_start_writer("vm/source") {
-        Ok(_) => panic!("the fenced writer vm/source is served"),
+    (cluster, backup)
+}
+
+fn assert_writer_is_refused(cluster: &TestCluster, export: &str) {
+    let uri = format_tcp_uri(cluster, "gateway-0", export);
+    wait_until("the writer is refused", || match Guest::try_start(&uri, |it| it) {
+        Ok(_) => panic!("the fenced writer {export} is served"),
         Err(output) => output.contains("fence").then_some(()).ok_or(output),
     });
+}
+
+#[test]
+fn fenced_writer_from_the_backup_is_refused_by_a_gateway_with_incomplete_state() {
+    let (cluster, backup) = lose_fence_of_backup_writer();
+    rebuild_metadata(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway-0"]);
+    assert_writer_is_refused(&cluster, "vm/source");
+}
+
+#[test]
+fn fenced_writer_from_the_backup_is_refused_by_a_gateway_that_saved_it_before_the_rebuild() {
+    let (cluster, backup) = lose_fence_of_backup_writer();
+    cluster.kill(&["gateway-1", "controller", "node"]);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway-0"]);
+    let path = get_state_directory(&cluster, "gateway-0").join("vm.clients");
+    wait_until("gateway-0 has saved the backup's writer", || {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        text.contains("source").then_some(()).ok_or(text)
+    });
+    cluster.start_processes(&["gateway-1", "controller", "node"]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    wait_for_reports(&cluster);
+    assert_writer_is_refused(&cluster, "vm/source");
 }

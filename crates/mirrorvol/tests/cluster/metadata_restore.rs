@@ -324,6 +324,8 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
         output.status.success().then_some(output.stdout).ok_or(String::from_utf8(output.stderr))
     });
     assert_same_content(&content[..MIB as usize], &[2; MIB as usize]);
+    // This process started before the rebuild, so it is refused without the fences of gateway-0.
+    cluster.start_processes(&["gateway-0"]);
     let disk = wait_until("gateway-1 serves the volume to this process", || {
         cluster.try_attach("gateway-1", VOLUME).inspect_err(|error| {
             if error.to_string().contains("this client is fenced") {

@@ -295,6 +295,8 @@ impl GatewayProcess {
             rebuilt_at_ms: Some(0),
             pending_restoration: None,
             has_complete_state: true,
+            has_lost_state: false,
+            rebuild_ticks: 0,
             boot_id: String::new(),
             is_registered: true,
             certificate_serials: Vec::new(),

@@ -94,6 +94,10 @@ pub struct Observation {
     pub pending_restoration: Option<PendingRestoration>,
     /// This gateway has not lost its `SavedClients` since the metadata store was last trusted.
     pub has_complete_state: bool,
+    /// The last rebuild awaits `SavedClients` that this gateway has lost.
+    pub has_lost_state: bool,
+    /// See `ClientIdentity::may_precede_rebuild`.
+    pub rebuild_ticks: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -14,7 +14,11 @@ mod reconciliation;
 mod saved_clients;
 mod writers;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 pub use interface::*;
 
@@ -68,6 +72,8 @@ pub struct AttachmentManager {
     restored_rebuild_ms: Option<u64>,
     /// What the caller has stored.
     saved_clients: SavedClients,
+    /// This gateway's entries that its files lacked, and under which it has accepted no connection since.
+    adopted_ids: BTreeSet<AttachmentId>,
     /// The unsaved revocations of the cached record that the caller's files have.
     saved_revocations: Vec<Revocation>,
     /// It only ends connections. The cache changes when the metadata store answers.
@@ -100,6 +106,7 @@ impl AttachmentManager {
             rebuilt_at_ms: saved_clients.rebuilt_at_ms,
             restored_rebuild_ms: None,
             read_time: (!saved_clients.attachments.is_empty()).then_some(Duration::ZERO),
+            adopted_ids: saved_clients.adopted_ids.clone(),
             saved_clients,
             saved_revocations: Vec::new(),
             revocation_notice: RevocationNotice::default(),
@@ -355,7 +362,9 @@ impl AttachmentManager {
         if !self.cache.is_filled() {
             return None;
         }
-        let clients = SavedClients::from_cache(&self.cache, &self.gateway, self.rebuilt_at_ms);
+        let mut clients = SavedClients::from_cache(&self.cache, &self.gateway, self.rebuilt_at_ms);
+        self.adopted_ids.retain(|&id| clients.attachments.find_by_id(id).is_some());
+        clients.adopted_ids.clone_from(&self.adopted_ids);
         (clients != self.saved_clients).then(|| {
             self.saved_clients = clients.clone();
             clients.into()
@@ -422,6 +431,7 @@ impl AttachmentManager {
             match self.decide_opening(&self.connections.openings[&connection], now) {
                 None => {}
                 Some(Ok((id, access))) => {
+                    self.adopted_ids.remove(&id);
                     let record = self.cache.get_record().expect("the attachment is in a record");
                     let entry = record.attachments.find_by_id(id).expect("it was just found");
                     let size_bytes = record.volume.size_bytes;

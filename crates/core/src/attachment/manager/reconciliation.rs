@@ -19,7 +19,7 @@ use crate::{
     },
     coordinator::CloseReason,
     counter::Epoch,
-    id::{Name, VolumeId},
+    id::{AttachmentId, Name, VolumeId},
     record::{Availability, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
@@ -119,7 +119,13 @@ impl AttachmentManager {
         if is_marked_outdated(&stored.record) && has_trusted_clients {
             return self.handle_outdated_record(now);
         }
-        let mut record = stored.record.clone();
+        self.note_adopted_entries(&stored.record.attachments);
+        let untrusted_ids = self.list_untrusted_entries(&stored.record.attachments, &observation);
+        let fence_untrusted_entries = |mut record: VolumeRecord| {
+            record.attachments.fence_entries(|entry| untrusted_ids.contains(&entry.id));
+            record
+        };
+        let mut record = fence_untrusted_entries(stored.record.clone());
         record.attachments.verify_backup_entries(&self.gateway, |id| {
             match self.get_known_attachments().find_by_id(id) {
                 Some(entry) => self.connections.has_disconnected(entry),
@@ -132,18 +138,42 @@ impl AttachmentManager {
         if let Some(attachments) = (saved.flatten())
             .or_else(|| self.recover_inherited_fences(&record.attachments, volume_id, &observation))
         {
-            let record = VolumeRecord { attachments, ..record };
+            let record = fence_untrusted_entries(VolumeRecord { attachments, ..record });
             self.restore_attachments(stored, record, Epoch::ZERO, observation, now);
         } else if let Some(known) = known
             && let Some(record) =
                 recover_attachments(&record, &known, &self.gateway, &self.connections)
         {
+            let record = fence_untrusted_entries(record);
             self.restore_attachments(stored, record, known.epoch, observation, now);
         } else if record != stored.record {
             self.swap_record(stored, record, observation);
         } else {
             self.reconcile_record(stored, observation, now);
         }
+    }
+
+    fn note_adopted_entries(&mut self, stored: &Attachments) {
+        if !self.cache.is_filled() {
+            let entries = stored.iter_on_gateway(&self.gateway).filter(|entry| {
+                !entry.is_explicit()
+                    && self.saved_clients.attachments.find_by_id(entry.id).is_none()
+            });
+            self.adopted_ids.extend(entries.map(|entry| entry.id));
+        }
+    }
+
+    /// Returns the entries that only a backup shows, and whose fences may have been in the lost files.
+    fn list_untrusted_entries(
+        &self,
+        stored: &Attachments,
+        observation: &Observation,
+    ) -> Vec<AttachmentId> {
+        let is_from_backup = |id| stored.find_by_id(id).is_some_and(|entry| entry.is_from_backup);
+        let is_untrusted = |&id: &AttachmentId| {
+            observation.has_lost_state || (!observation.has_complete_state && is_from_backup(id))
+        };
+        self.adopted_ids.iter().copied().filter(is_untrusted).collect()
     }
 
     /// Returns the `stored` entries of `volume_id` with the fences of a deleted volume of its name, if a rebuild
@@ -359,7 +389,9 @@ impl AttachmentManager {
             let has_awaited_restart = opening.has_awaited_restart(now);
             let restoration = observation.pending_restoration.as_ref().filter(|_| is_new);
             let restoration_check = restoration.map_or(Ok(()), |it| {
-                it.check_new_client(&opening.client, &record.attachments, has_awaited_restart)
+                let may_precede_rebuild =
+                    opening.client.may_precede_rebuild(observation.rebuild_ticks);
+                it.check_new_client(may_precede_rebuild, &record.attachments, has_awaited_restart)
             });
             let precondition = match restoration {
                 // That gateway may remove a fence that would refuse this client.

@@ -3,6 +3,8 @@
 //! The record may have changed while the gateway was stopped. So unlike the cache of a running
 //! gateway, the saved entries never replace it: they only add clients and fences to it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::cache::RecordCache;
@@ -31,6 +33,9 @@ pub struct SavedClients {
     /// `volume takeover` had reserved the volume for another gateway.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_reserved_elsewhere: bool,
+    /// See `AttachmentManager::adopted_ids`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) adopted_ids: BTreeSet<AttachmentId>,
 }
 
 impl SavedClients {
@@ -53,6 +58,7 @@ impl SavedClients {
             has_writer_permit,
             has_competing_writers: record.is_some_and(|it| it.has_competing_writers()),
             is_reserved_elsewhere,
+            adopted_ids: BTreeSet::new(),
         }
     }
 
