@@ -862,9 +862,8 @@ fn copy_of_the_directory_has_every_snapshot() {
     assert_eq!(script.list_readable_blocks(0), [true; 3]);
 }
 
-/// Known issue, from seed 94824404: block 0 is corrupt on A while the owner awaits the commit that adds B.
+/// From seed 94824404: block 0 is corrupt on A while the owner awaits the commit that adds B.
 #[test]
-#[should_panic(expected = "the snapshot has a lost range")]
 fn snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds() {
     let mut script = Script::start_with(1, 1, 3);
     script.write_block(0);

@@ -361,6 +361,7 @@ impl Io {
             match self.reads.defer_read(
                 volume,
                 id,
+                &self.state,
                 &self.requests,
                 |block| self.writes.is_repair_ready(block),
                 |block| self.writes.has_partial_write(block),

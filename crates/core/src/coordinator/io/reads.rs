@@ -271,6 +271,7 @@ impl Reads {
         &mut self,
         volume: &mut VolumeAccess,
         id: u64,
+        state: &IoState,
         requests: &Requests,
         is_repair_ready: impl Fn(u64) -> bool,
         has_partial_write: impl Fn(u64) -> bool,
@@ -298,12 +299,18 @@ impl Reads {
             Purpose::Client { serial, .. } => !requests.is_own(serial),
             Purpose::Fetch => delays_writes,
         };
+        // A failed fetch marks its block as lost, and etcd may already name the member that has it.
+        let is_fetch = matches!(read.purpose, Purpose::Fetch);
+        let may_be_member = |node: &Name| {
+            state.list_possible_heads(volume.get_record()).any(|it| it.find_member(node).is_some())
+        };
         let mut silent_indexes = volume.list_indexes(|replica| {
             let is_awaited = match replica.is_head_member() {
                 true => is_for_guest || !replica.is_waiting_for_resync(),
                 false => {
                     replica.is_fallback_reader()
                         || (is_for_guest && replica.is_follower() && replica.is_joining())
+                        || (is_fetch && replica.is_follower() && may_be_member(replica.get_node()))
                 }
             };
             is_awaited && !read.excluded_nodes.contains(replica.get_node())
