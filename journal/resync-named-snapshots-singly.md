@@ -9,8 +9,8 @@ The status named one snapshot. After its deletion the volume stayed read-only, a
 
 **Fix.** It postpones a snapshot that no method can restore, tries the others, and then starts again. The status names all postponed ones.
 A snapshot that depends only on a later lost page is still named only once the first page is done.
-Snapshots whose directory is lost are still named singly: `status_names_all_snapshots_for_whose_lost_directory_a_resync_waits` is the expected failure.
+The check of a lost directory also stopped at its first snapshot, and now lists all.
 
-**Test.** `status_names_all_snapshots_for_whose_lost_page_a_resync_waits`.
+**Test.** `status_names_all_snapshots_for_whose_lost_page_a_resync_waits`, `status_names_all_snapshots_for_whose_lost_directory_a_resync_waits`.
 
 **Cost.** The restorer keeps one plan for each affected snapshot.

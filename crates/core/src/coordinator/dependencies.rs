@@ -12,8 +12,8 @@ pub enum Dependencies {
     Checking,
     /// It has the only copy of blocks of these snapshots, and the sources cannot store them now.
     OnlyCopy(Vec<SnapshotId>),
-    /// It holds this snapshot, which the members' directory has lost.
-    OnlyDirectory(SnapshotId),
+    /// It holds these snapshots, which the members' directory has lost.
+    OnlyDirectory(Vec<SnapshotId>),
     /// It holds this snapshot, and an absent replica may have a write that gives up blocks of it.
     UnsettledLoss(SnapshotId),
     Readable,
@@ -39,14 +39,17 @@ impl Dependencies {
             let name = snapshot.map_or_else(|| id.to_string(), |it| it.name.to_string());
             format!("{}@{name}", record.name)
         };
+        let format_names = |ids: &[SnapshotId]| {
+            Vec::from_iter(ids.iter().map(format_name)).join(") and of another's (")
+        };
         match self {
             Self::Unchecked | Self::Checking | Self::Readable => None,
-            Self::OnlyDirectory(id) => Some(format!(
+            Self::OnlyDirectory(ids) => Some(format!(
                 "it has the only intact copy of a snapshot ({}), because the other replicas have \
                  lost the snapshot directory, or their disks fail to read it; unless such errors \
                  end, its resync waits for `mirrorvol snapshot delete`, or for a promotion of \
                  this replica",
-                format_name(id)
+                format_names(ids)
             )),
             Self::UnsettledLoss(id) => Some(format!(
                 "it may have the only copy of a snapshot's blocks ({}), which the last owner was \
@@ -58,7 +61,7 @@ impl Dependencies {
                 "it has the only copy of a snapshot's blocks ({}); its resync waits until the \
                  other replicas can store them, which needs a writable volume, free space and \
                  disks without read errors, or until each named snapshot is deleted",
-                Vec::from_iter(ids.iter().map(format_name)).join(") and of another's (")
+                format_names(ids)
             )),
         }
     }

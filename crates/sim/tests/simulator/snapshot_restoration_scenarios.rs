@@ -985,9 +985,7 @@ fn status_names_all_snapshots_for_whose_lost_page_a_resync_waits() {
     script.wait_until_in_sync(&[A, C]);
 }
 
-/// Known issue: the reason names one snapshot at a time.
 #[test]
-#[should_panic(expected = "the reason omits a snapshot")]
 fn status_names_all_snapshots_for_whose_lost_directory_a_resync_waits() {
     let mut script = Script::start_with_snapshot();
     script.request_snapshot("second");

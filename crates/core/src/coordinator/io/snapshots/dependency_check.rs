@@ -124,10 +124,10 @@ impl DependencyCheck {
             self.stage = stage;
         }
         let state = match &mut self.stage {
-            Stage::CheckingDirectory(check) => {
-                let snapshot = check.get_blocking_snapshot();
-                snapshot.map_or(Dependencies::Checking, Dependencies::OnlyDirectory)
-            }
+            Stage::CheckingDirectory(check) => match check.list_blocking_snapshots() {
+                [] => Dependencies::Checking,
+                ids => Dependencies::OnlyDirectory(ids.into()),
+            },
             Stage::Restoring(restorer) => {
                 match restorer.poll_permission(io, index, &self.changed_blocks, access) {
                     Some(()) => (self.endangered_snapshots.iter().copied())

@@ -3,7 +3,7 @@
 //! A directory that has not changed is repaired in place. Otherwise the sources' maps may miss writes,
 //! so no restoration is possible, and the delay ends only when those snapshots are deleted.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{
     operations::SnapshotIo, replica_read::BlockMap, restorer::is_kept, source_read::SourceRead,
@@ -33,8 +33,8 @@ enum Step {
 
 #[derive(Clone, Hash)]
 pub struct DirectoryCheck {
-    /// A snapshot that only the replica holds, according to the last result.
-    blocking_snapshot: Option<SnapshotId>,
+    /// The snapshots that only the replica holds, according to the last result.
+    blocking_snapshots: Vec<SnapshotId>,
     /// The replica's snapshots, if the source's directory has a loss intent.
     endangered_snapshots: Vec<SnapshotId>,
     step: Step,
@@ -65,34 +65,35 @@ fn list_loss_intents(directory: Option<&Directory>) -> impl Iterator<Item = Snap
     entries.filter(|it| it.has_loss_intent && !it.is_deleted && !it.is_damaged).map(|it| it.id)
 }
 
-/// Returns a snapshot that is intact in the replica's `directory`, and that its resync would damage.
+/// Returns the snapshots that are intact in the replica's `directory`, and that its resync would damage.
 /// `directory` is `None` after a read error, and may then have any snapshot.
-fn find_blocking_snapshot(
+fn find_blocking_snapshots(
     io: &SnapshotIo,
     directory: Option<&Directory>,
     source_directory: Option<&Directory>,
-) -> Option<SnapshotId> {
+) -> Vec<SnapshotId> {
     let list = &io.volume.get_record().snapshots;
     let stored_ids = directory.into_iter().flat_map(|it| &it.0).map(|entry| entry.id);
-    stored_ids.chain(list.published.iter().map(|it| it.id)).find(|&id| {
+    let ids = BTreeSet::from_iter(stored_ids.chain(list.published.iter().map(|it| it.id)));
+    Vec::from_iter(ids.into_iter().filter(|&id| {
         directory.is_none_or(|it| it.find_layers(id).is_some())
             && (list.is_unconfirmed || list.published.iter().any(|it| it.id == id))
             && is_kept(io, id)
             && may_lose_snapshot(source_directory, |it| it == id)
-    })
+    }))
 }
 
 impl DirectoryCheck {
     pub fn new() -> Self {
         Self {
-            blocking_snapshot: None,
+            blocking_snapshots: Vec::new(),
             endangered_snapshots: Vec::new(),
             step: Step::Paused { resume_time: Duration::ZERO },
         }
     }
 
-    pub fn get_blocking_snapshot(&self) -> Option<SnapshotId> {
-        self.blocking_snapshot
+    pub fn list_blocking_snapshots(&self) -> &[SnapshotId] {
+        &self.blocking_snapshots
     }
 
     pub fn take_endangered_snapshots(&mut self) -> Vec<SnapshotId> {
@@ -151,9 +152,9 @@ impl DirectoryCheck {
                     self.endangered_snapshots = list_loss_intents(source_directory.as_ref())
                         .filter(|&id| directory.is_none_or(|it| it.find_layers(id).is_some()))
                         .collect();
-                    self.blocking_snapshot =
-                        find_blocking_snapshot(io, directory, source_directory.as_ref());
-                    match (self.blocking_snapshot, source_directory, directory) {
+                    self.blocking_snapshots =
+                        find_blocking_snapshots(io, directory, source_directory.as_ref());
+                    match (self.blocking_snapshots.first(), source_directory, directory) {
                         (None, ..) => return Some(()),
                         (Some(_), Some(_), _) | (Some(_), _, None) => pause,
                         (Some(_), None, Some(directory)) => {
