@@ -5,4 +5,4 @@
 - **Cause:** A target was resolved as a rack only if no node had its name.
 - **Fix:** A target selects the node and the rack, which is safe for both readings. `node drain --node-only` selects the node. The node's removal leaves the rack's maintenance open.
 - **Test:** `name_of_both_a_node_and_its_rack_covers_the_rack`.
-- **Cost:** Such a node has no maintenance of its own. If it is named like another rack, the target spans two racks and may never be approved: name the node's own rack, or the other rack's nodes.
+- **Cost:** The maintenance of such a node alone needs a [qualified target](node-named-like-other-rack.md).

@@ -239,16 +239,17 @@ mod tests {
         assert!(check_target(&fleet, &[], "node-1-0").is_safe_to_stop);
     }
 
-    /// Known issue: journal/node-named-like-other-rack.md.
     #[test]
-    #[should_panic(expected = "the stop of one healthy node is refused")]
     fn node_with_the_name_of_another_rack_is_safe_to_stop() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         assert!(check_target(&fleet, &[], "node-0-0").is_safe_to_stop);
         fleet.edit_node("node-1-0").rack = "node-0-0".parse().unwrap();
-        assert!(
-            check_target(&fleet, &[], "node-0-0").is_safe_to_stop,
-            "the stop of one healthy node is refused"
-        );
+        for (target, expected) in [("node.node-0-0", "node-0-0"), ("rack.node-0-0", "node-1-0")] {
+            let safety = check_target(&fleet, &[], target);
+            assert_eq!(join_names(&safety.nodes), expected);
+            assert!(safety.is_safe_to_stop, "the stop of one healthy node is refused");
+        }
+        // An approval must hold for both readings of the unqualified name.
+        assert!(!check_target(&fleet, &[], "node-0-0").is_safe_to_stop);
     }
 }

@@ -138,10 +138,15 @@ impl View {
         selected
     }
 
-    /// Returns the node named `target`, and the nodes of the rack of that name.
+    /// Returns the node named `target`, and the nodes of the rack of that name. `node.NAME` selects
+    /// only the node `NAME`, and `rack.NAME` only that rack.
     pub fn find_target_nodes(&self, target: &Name) -> BTreeSet<Name> {
-        let nodes = (self.nodes.iter())
-            .filter(|&(name, node)| name == target || (node.rack == *target && !node.is_removed));
+        let is_selected = |prefix: &str, name: &Name| {
+            name == target || target.as_str().strip_prefix(prefix) == Some(name.as_str())
+        };
+        let nodes = self.nodes.iter().filter(|&(name, node)| {
+            is_selected("node.", name) || (is_selected("rack.", &node.rack) && !node.is_removed)
+        });
         nodes.map(|(name, _)| name.clone()).collect()
     }
 }

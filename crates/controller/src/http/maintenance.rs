@@ -17,7 +17,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::id::{Incarnation, Name, join_names};
 use mirrorvol_metadata::NodeRecord;
-use mirrorvol_policy::maintenance;
+use mirrorvol_policy::{maintenance, view::View};
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
@@ -94,6 +94,7 @@ async fn set_maintenance(
     // A flagged node that is not in the queue blocks every request, so the queue is joined first
     // and left last.
     if is_enabled {
+        check_unambiguous(&context.watcher.read_state().view, &target)?;
         let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
         let list_nodes = |it: &Name| context.watcher.read_state().view.find_target_nodes(it);
         context.metadata.join_maintenance_queue(&target, &nodes, list_nodes).await?;
@@ -102,6 +103,19 @@ async fn set_maintenance(
         end_maintenance(&context, &target).await?;
     }
     assess_stop(&context, &target).await
+}
+
+/// Fails if `target` selects a node and another rack. Their joint stop may never be approved.
+fn check_unambiguous(view: &View, target: &Name) -> Result<(), Failure> {
+    let nodes = view.find_target_nodes(target).into_iter().map(|name| &view.nodes[&name]);
+    if BTreeSet::from_iter(nodes.filter(|node| !node.is_removed).map(|node| &node.rack)).len() <= 1
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "{target} names both a node and another rack; use the target node.{target} or rack.{target}"
+    );
+    Err(Failure::new(ErrorCode::InvalidRequest, message))
 }
 
 async fn end_maintenance(context: &Context, target: &Name) -> Result<(), Failure> {

@@ -145,8 +145,10 @@ async fn remove_node(
     update_node(&context, &name, "removed", remove).await?;
     // A request for its rack stays open, and covers the new node.
     let nodes = BTreeSet::from([name.clone()]);
-    if context.watcher.read_state().view.find_target_nodes(&name) == nodes {
-        context.metadata.leave_maintenance_queue(&name, &nodes).await?;
+    for target in [name.clone()].into_iter().chain(format!("node.{name}").parse()) {
+        if context.watcher.read_state().view.find_target_nodes(&target) == nodes {
+            context.metadata.leave_maintenance_queue(&target, &nodes).await?;
+        }
     }
     // The elected controller unassigns it.
     let is_assigned = |record: &VolumeRecord| {

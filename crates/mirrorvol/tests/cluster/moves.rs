@@ -332,6 +332,19 @@ fn name_of_both_a_node_and_its_rack_covers_the_rack() {
 }
 
 #[test]
+fn node_and_another_rack_of_its_name_have_separate_maintenance() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    move_node_to_rack(&cluster, "node-1-0", "node-0-0");
+    cluster.assert_refused(&["node", "maintenance", "start", "node-0-0"], "node.node-0-0");
+    for (target, expected) in [("node.node-0-0", "node-0-0"), ("rack.node-0-0", "node-1-0")] {
+        cluster.run(&["node", "maintenance", "start", target, "--wait"]);
+        let nodes = query_nodes(&cluster).into_iter().filter(|node| node.is_in_maintenance);
+        assert_eq!(Vec::from_iter(nodes.map(|node| node.name.to_string())), [expected]);
+        cluster.run(&["node", "maintenance", "end", target]);
+    }
+}
+
+#[test]
 fn wait_for_the_drain_of_a_rack_names_a_node_that_joins_it() {
     let topology = Topology { racks: 5, ..Topology::default() };
     let cluster = TestCluster::start_with_settings(topology, &[SLOW_RESYNC]);
