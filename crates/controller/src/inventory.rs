@@ -21,7 +21,7 @@ use crate::{
     reconciler::{MAX_CONCURRENT_WRITES, apply_update},
     replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, query_replicas},
     saved_files::report_saved_file,
-    tombstone::Tombstone,
+    tombstone::{Tombstone, check_deletion},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -156,9 +156,7 @@ async fn take_inventory(
         let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
         let record = stored.map(|stored| stored.record);
         let is_deleted = match tombstone {
-            Some(stored) => {
-                stored.value.covers_replica(&details, Some(context.metadata.check_cluster().await?))
-            }
+            Some(stored) => check_deletion(context, stored.value, &details).await?,
             None => false,
         };
         let collection = start_collection(*details, record, is_deleted);

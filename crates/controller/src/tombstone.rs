@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use mirrorvol_core::{
     continuity::{Continuity, Term},
     counter::Epoch,
-    id::{Name, VolumeId},
+    id::{DiskId, Name, VolumeId},
     lineage::GenerationId,
     message::ReplicaDetails,
     record::VolumeRecord,
@@ -59,6 +59,26 @@ pub async fn build_tombstone(
     Ok(tombstone)
 }
 
+/// Returns whether `tombstone` applies to the replica of `details`.
+pub async fn check_deletion(
+    context: &Context,
+    mut tombstone: Tombstone,
+    details: &ReplicaDetails,
+) -> Result<bool, Failure> {
+    if tombstone.has_released_format() {
+        let members = details.summary.lineage.get_last().into_iter().flat_map(|it| &it.members);
+        let nodes = members.map(|member| member.node.clone()).collect();
+        let answers = query_replicas(context, nodes, details.volume.id).await;
+        // A node may have answered from another disk than the view has shown so far.
+        context.synchronize_view().await?;
+        let view = &context.watcher.read_state().view;
+        let missing = answers.iter().filter(|(_, answer)| matches!(answer, Answer::Missing));
+        let disk_ids = missing.filter_map(|(node, _)| Some(view.find_live_process(node)?.disk_id));
+        tombstone.infer_generations(details, &Vec::from_iter(disk_ids));
+    }
+    Ok(tombstone.covers_replica(details, Some(context.metadata.check_cluster().await?)))
+}
+
 /// Yields each generation to which the replica's last writes may belong.
 fn iterate_last_generations(details: &ReplicaDetails) -> impl Iterator<Item = GenerationId> {
     let summary = &details.summary;
@@ -77,6 +97,25 @@ impl Tombstone {
             term,
             epoch: record.epoch,
             generations: positions.map(|position| position.generation).chain(head_ids).collect(),
+        }
+    }
+
+    fn has_released_format(&self) -> bool {
+        self.term == Term::default() && self.epoch == Epoch::ZERO
+    }
+
+    /// Completes a tombstone of a released format. The deletion has followed the replica's last
+    /// generation if a member's disk is among `emptied_disks`, which have no replica of the volume.
+    /// It has not if a generation is of this format.
+    fn infer_generations(&mut self, details: &ReplicaDetails, emptied_disks: &[DiskId]) {
+        let summary = &details.summary;
+        let has_later_format = (summary.lineage.iter().chain(&summary.prepared))
+            .any(|entry| entry.gateway.is_some() || entry.is_compared);
+        let last_entry = summary.prepared.as_ref().or(summary.lineage.get_last());
+        let mut members = last_entry.into_iter().flat_map(|entry| &entry.members);
+        if !has_later_format && members.any(|member| emptied_disks.contains(&member.disk_id)) {
+            self.epoch = details.fence.epoch;
+            self.generations.extend(iterate_last_generations(details));
         }
     }
 
@@ -111,7 +150,7 @@ mod tests {
         block::ChecksumKey,
         continuity::TermRange,
         counter::Sequence,
-        id::{DiskId, Incarnation, InstanceId, OwnerId},
+        id::{Incarnation, InstanceId, OwnerId},
         lineage::{ChangeReason, Generation, Member},
         rebuild::{RebuildInput, rebuild_record},
         replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
@@ -174,18 +213,39 @@ mod tests {
         }
     }
 
-    /// Known issue: a tombstone of a released format has no `term`, `epoch` or `generations`.
-    #[test]
-    #[should_panic(expected = "the upgrade has forgotten the deletion")]
-    fn tombstone_of_a_released_format_covers_its_replica_after_the_upgrade() {
-        let (details, mut tombstone) = build_deleted_replica();
+    /// A tombstone of a released format has no `term`, `epoch` or `generations`.
+    fn is_covered_after_upgrade(details: &ReplicaDetails, emptied_disks: &[DiskId]) -> bool {
+        let mut tombstone = build_deleted_replica().1;
         (tombstone.term, tombstone.epoch, tombstone.generations) = Default::default();
+        assert!(tombstone.has_released_format());
+        tombstone.infer_generations(details, emptied_disks);
         let terms = TermRange { first: DELETION_TERM, last: DELETION_TERM };
-        let continuity = Continuity { terms, ..Default::default() };
-        assert!(
-            tombstone.covers_replica(&details, Some(continuity)),
-            "the upgrade has forgotten the deletion"
-        );
+        tombstone.covers_replica(details, Some(Continuity { terms, ..Default::default() }))
+    }
+
+    /// Returns a replica whose last generation has `gateway`, and a second member on `DiskId(2)`.
+    fn build_replica_with_peer(gateway: Option<Name>) -> ReplicaDetails {
+        let mut details = build_deleted_replica().0;
+        let member = details.member.clone();
+        let peer = Member { node: "node-1".parse().unwrap(), disk_id: DiskId(2), ..member };
+        let (parent, reason) = (details.summary.lineage.get_last(), ChangeReason::MemberAdded);
+        let entry =
+            Generation::new(parent, Sequence::ZERO, Epoch(1), vec![member, peer], reason, 0);
+        details.summary.lineage.append_generation(entry.with_gateway(gateway));
+        details
+    }
+
+    #[test]
+    fn tombstone_of_a_released_format_covers_its_replica_after_the_upgrade() {
+        let is_covered = is_covered_after_upgrade(&build_replica_with_peer(None), &[DiskId(2)]);
+        assert!(is_covered, "the upgrade has forgotten the deletion");
+    }
+
+    #[test]
+    fn tombstone_of_a_released_format_covers_no_replica_that_may_be_revived() {
+        assert!(!is_covered_after_upgrade(&build_replica_with_peer(None), &[DiskId(3)]));
+        let written_replica = build_replica_with_peer(Some("gateway-0".parse().unwrap()));
+        assert!(!is_covered_after_upgrade(&written_replica, &[DiskId(2)]));
     }
 
     #[test]
