@@ -217,7 +217,8 @@ async fn collect_replica(
         }
         Decision::Update(update) => {
             inventory.has_postponed = true;
-            apply_update(context, *update).await;
+            let view_revision = context.watcher.read_state().get_revision();
+            apply_update(context, *update, view_revision).await;
         }
     }
     Ok(())

@@ -56,6 +56,7 @@ pub async fn reconcile_volumes(context: Arc<Context>) {
             planner =
                 is_elected.then(|| Planner::new(context.policy.clone(), fastrand::u64(..), now));
         }
+        let view_revision = context.watcher.read_state().get_revision();
         let (updates, due) = {
             let view = &context.watcher.read_state().view;
             let claimed = context.claims.lock().keys().copied().collect();
@@ -73,17 +74,24 @@ pub async fn reconcile_volumes(context: Arc<Context>) {
                 stored.record.volume.id
             });
         }
-        let apply = |update| apply_update(&context, update);
+        let apply = |update| apply_update(&context, update, view_revision);
         stream::iter(updates).for_each_concurrent(MAX_CONCURRENT_WRITES, apply).await;
     }
 }
 
-/// After a conflict or an unknown outcome, a later pass decides again.
-pub async fn apply_update(context: &Context, update: RecordUpdate) {
+/// `update` was planned at `view_revision`. After a conflict or an unknown outcome, a later pass decides again.
+pub async fn apply_update(context: &Context, update: RecordUpdate, view_revision: i64) {
     let RecordUpdate { expected_revision, record, reasons } = update;
-    if let SwapOutcome::Written { .. } =
-        context.metadata.swap_record(expected_revision, &record).await
-    {
+    // A drain that starts after the plan must not end before this write assigns its node.
+    let mut added_nodes = Vec::from_iter(record.assignments.iter().map(|it| it.node.clone()));
+    if let Some(previous) = context.watcher.read_state().view.volumes.get(&record.name) {
+        added_nodes.retain(|node| previous.record.find_assignment(node).is_none());
+    } else {
+        return;
+    }
+    let swap =
+        context.metadata.swap_assignments(expected_revision, &record, &added_nodes, view_revision);
+    if let SwapOutcome::Written { .. } = swap.await {
         context.counters.record_updates.inc();
         reasons.into_iter().for_each(|reason| context.publish_volume_event(&record.name, reason));
     }

@@ -192,6 +192,10 @@ impl WatchedState {
         ViewPosition { revision: self.revision, load_count: self.load_count }
     }
 
+    pub fn get_revision(&self) -> i64 {
+        self.revision
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.revision > 0
     }

@@ -9,9 +9,11 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    Client, ControllerRegistration, Error, GatewayRegistration, Registered, Stored, WriteOutcome,
+    Client, ControllerRegistration, Error, GatewayRegistration, NodeRecord, Registered, Stored,
+    WriteOutcome,
     client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
-    entry::format_entry_prefix,
+    entry::{format_entry_key, format_entry_prefix},
+    etcd::messages::Compare,
 };
 
 impl From<Stored<VolumeRecord>> for StoredRecord {
@@ -35,6 +37,21 @@ impl Client {
     /// The caller has incremented `record.version`.
     pub async fn swap_record(&self, expected_revision: i64, record: &VolumeRecord) -> SwapOutcome {
         convert_outcome(record, self.swap_entry(expected_revision, record).await)
+    }
+
+    /// Like `swap_record`, if no `NodeRecord` of `nodes` has changed after `view_revision`.
+    pub async fn swap_assignments(
+        &self,
+        expected_revision: i64,
+        record: &VolumeRecord,
+        nodes: &[Name],
+        view_revision: i64,
+    ) -> SwapOutcome {
+        let key = format_entry_key::<VolumeRecord>(&record.name);
+        let conditions = (nodes.iter().map(format_entry_key::<NodeRecord>))
+            .map(|node_key| Compare::for_unmodified_key(&node_key, view_revision))
+            .chain([Compare::new(&key, expected_revision)]);
+        convert_outcome(record, self.put_value(&key, record, 0, conditions.collect()).await)
     }
 
     /// Like `swap_record`, if the stored record equals `previous`. `record` may add attachments.

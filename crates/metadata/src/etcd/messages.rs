@@ -148,13 +148,14 @@ impl Compare {
         }
     }
 
+    /// Requires that `key` was not created or modified after `revision`.
+    pub fn for_unmodified_key(key: &str, revision: i64) -> Self {
+        Self { result: Self::LESS, ..Self::new(key, revision + 1) }
+    }
+
     /// Requires that no key under `prefix` was created or modified after `revision`.
     pub fn for_unmodified_prefix(prefix: &str, revision: i64) -> Self {
-        Self {
-            result: Self::LESS,
-            range_end: get_prefix_end(prefix),
-            ..Self::new(prefix, revision + 1)
-        }
+        Self { range_end: get_prefix_end(prefix), ..Self::for_unmodified_key(prefix, revision) }
     }
 
     /// Requires that the value of `key` starts with `prefix`, and continues with a byte below 255.

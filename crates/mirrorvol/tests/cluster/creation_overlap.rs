@@ -7,7 +7,9 @@ use std::{
     thread,
 };
 
-use crate::harness::{TestCluster, Topology, etcd::RequestCapture, wait_until};
+use mirrorvol_metadata::{Error, NodeRecord};
+
+use crate::harness::{Disk, TestCluster, Topology, etcd::RequestCapture, wait_until};
 
 #[test]
 fn skip_existing_waits_for_an_unfinished_creation() {
@@ -60,5 +62,42 @@ fn delayed_creation_places_no_replica_on_a_drained_node() {
     for _ in 0..50 {
         let replica_count = cluster.list_node_statuses()[0].replica_count;
         assert_eq!(replica_count, 0, "the drained node received replicas");
+    }
+}
+
+#[test]
+fn delayed_move_places_no_replica_on_a_drained_node() {
+    let topology = Topology { racks: 4, ..Topology::default() };
+    let cluster = TestCluster::start_with_options(topology, &["--controllers=2"]);
+    let capture = Arc::new(RequestCapture::default());
+    cluster.redirect_etcd_endpoint("controller-1", &cluster.start_capturing_proxy(capture.clone()));
+    cluster.stop(&["controller-0"]);
+    cluster.wait_for_cluster("has one controller", |status| status.controllers.len() == 1);
+    cluster.run(&["volume", "create", "vm", "--size=1MiB"]);
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let nodes = cluster.list_node_statuses();
+    let [target_index, source_index] =
+        [0, 1].map(|count| nodes.iter().position(|it| it.replica_count == count).unwrap());
+    let client = cluster.connect_etcd();
+    let set_source_drain = |is_draining| {
+        let change = |record: &mut NodeRecord| {
+            record.is_draining = is_draining;
+            Ok::<_, Error>(())
+        };
+        Disk::block_on(client.update_entry(&nodes[source_index].name, change)).unwrap();
+    };
+    capture.arm_capture();
+    set_source_drain(true);
+    wait_until("the move is sent", || capture.has_captured().then_some(()).ok_or(()));
+    cluster.kill(&["controller-1"]);
+    set_source_drain(false);
+    cluster.start_processes(&["controller-0"]);
+    cluster.run(&["node", "drain", nodes[target_index].name.as_str(), "--wait"]);
+
+    let (mut etcd_connection, delayed_request) = capture.take_request();
+    etcd_connection.write_all(&delayed_request).unwrap();
+    for _ in 0..50 {
+        let replica_count = cluster.list_node_statuses()[target_index].replica_count;
+        assert_eq!(replica_count, 0, "the drained node received a replica");
     }
 }
