@@ -273,8 +273,13 @@ fn assess_replica(
         Some(record::ReplicaState::InSync) if has_not_restarted && record.is_sealed() => {
             ReplicaState::InSync
         }
-        // A majority seals the record although the third member lacks writes.
-        None if has_not_restarted && record.is_sealed() && !record.has_majority_head() => {
+        // A majority seals the record although the third member lacks writes. A saved floor can show
+        // that all members lack one, and each takeover erases the report that says so.
+        None if has_not_restarted
+            && record.is_sealed()
+            && !record.has_majority_head()
+            && record.saved_floors.is_empty() =>
+        {
             ReplicaState::InSync
         }
         _ if member.is_some() || record.head.is_none() => ReplicaState::Unproven,
@@ -376,6 +381,16 @@ mod tests {
         fleet.set_disk_state("node-1-0", DiskState::Failed);
         fleet.stop_node("node-0-0");
         assert_eq!(assess_first(&fleet), (ReadOnly, vec![Offline, Offline, InSync]));
+    }
+
+    /// Each takeover of a refused volume starts with an empty report.
+    #[test]
+    fn sealed_members_without_a_report_are_unproven_while_a_saved_floor_is_pending() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.edit_record().report = Default::default();
+        assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
+        fleet.edit_record().saved_floors.push(Default::default());
+        assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
     }
 
     #[test]
