@@ -28,7 +28,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::{
     Code, Request, Status,
     client::Grpc,
@@ -301,17 +301,21 @@ impl Transport {
 
     async fn maintain_connection(&self, index: usize) {
         loop {
-            self.connection_counts.wait_for_disconnection(index).await;
             loop {
                 // These attempts must add no load while all of etcd is down.
                 self.connection_counts.wait_for_any_connection().await;
                 sleep(add_jitter(RECONNECT_DELAY)).await;
+                let start_time = Instant::now();
                 // The answer gives the connection its first term.
                 if self.call_member(index, StatusRequest {}).await.is_some() {
                     break;
                 }
+                // A member without a leader refuses at once, and keeps the connection.
+                let disconnection = self.connection_counts.wait_for_disconnection(index);
+                let _ = timeout_at(start_time + CALL_TIMEOUT, disconnection).await;
             }
             tracing::info!(endpoint = self.members[index].endpoint, "connected to an etcd member");
+            self.connection_counts.wait_for_disconnection(index).await;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs,
     sync::OnceLock,
     time::Instant,
 };
@@ -145,6 +146,23 @@ fn witness_notices_a_changed_cluster_record_between_two_advances() {
     });
 }
 
+/// Waits until the processes of `node-0-0` have logged `count` connections to etcd members. A node is
+/// ready before it has connected to all of them.
+fn wait_for_member_connections(cluster: &TestCluster, count: usize) {
+    wait_until("the node has connected to the etcd members", || {
+        let log = fs::read_to_string(&cluster.get_process("node-0-0").log_file).unwrap();
+        (log.matches("connected to an etcd member").count() >= count).then_some(()).ok_or(log)
+    });
+}
+
+/// Asserts that `request_count` requests since `start_time` are at most those of two concurrent calls:
+/// the keep-alive, and the witness's or a space report.
+#[track_caller]
+fn assert_request_rate(request_count: u64, start_time: Instant) {
+    let limit = 2 + (start_time.elapsed().as_secs_f64() * 1.7) as u64;
+    assert!(request_count <= limit, "{request_count} requests, limit {limit}");
+}
+
 /// A slow machine can only lower the rate.
 #[test]
 fn node_does_not_flood_a_member_that_has_no_quorum() {
@@ -155,16 +173,42 @@ fn node_does_not_flood_a_member_that_has_no_quorum() {
             (read_metric("mirrorvol_etcd_failed_calls_total") >= count).then_some(()).ok_or(())
         });
     };
+    wait_for_member_connections(&cluster, 3);
     cluster.pause(&["etcd-0", "etcd-1"]);
     wait_for_failed_calls(1);
     let (start_time, start_count) = (Instant::now(), read_metric("mirrorvol_etcd_requests_total"));
     wait_for_failed_calls(3);
-    let request_count = read_metric("mirrorvol_etcd_requests_total") - start_count;
-    // Up to two calls are in progress: the keep-alive and the witness's.
-    let limit = 2 + (start_time.elapsed().as_secs_f64() * 1.7) as u64;
-    assert!(request_count <= limit, "{request_count} requests, limit {limit}");
+    assert_request_rate(read_metric("mirrorvol_etcd_requests_total") - start_count, start_time);
     cluster.resume(&["etcd-0", "etcd-1"]);
     cluster.wait_for_cluster("has all nodes", |it| it.racks.iter().all(|it| it.up_node_count == 1));
+}
+
+#[test]
+fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
+    const REQUEST_METRIC: &str = "mirrorvol_etcd_requests_total";
+    const REQUEST_COUNT: u64 = 25;
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    wait_for_member_connections(&cluster, 3);
+    cluster.stop(&["node-0-0"]);
+    cluster.pause(&["etcd-2"]);
+    cluster.start_processes(&["node-0-0"]);
+    wait_for_member_connections(&cluster, 5);
+    cluster.pause(&["node-0-0", "etcd-0", "etcd-1"]);
+    cluster.resume(&["etcd-2"]);
+    wait_until("etcd-2 has no leader", || {
+        match cluster.get_process("etcd-2").read_metric("etcd_server_has_leader") {
+            Ok(0) => Ok(()),
+            other => Err(other),
+        }
+    });
+    cluster.resume(&["node-0-0"]);
+    cluster.wait_for_metric("node-0-0", "mirrorvol_etcd_failed_calls_total", 1);
+    let (start_time, start_count) =
+        (Instant::now(), cluster.read_metric("node-0-0", REQUEST_METRIC));
+    cluster.wait_for_metric("node-0-0", REQUEST_METRIC, start_count + REQUEST_COUNT);
+    assert_request_rate(REQUEST_COUNT, start_time);
+    cluster.resume(&["etcd-0", "etcd-1"]);
+    wait_for_member_connections(&cluster, 6);
 }
 
 /// Returns a cluster with three etcd members, and the path of a snapshot of etcd.
