@@ -41,7 +41,7 @@ use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 
-pub use self::access::RunningChanges;
+pub use self::{access::RunningChanges, revocations::relay_pending_revocations};
 use self::{
     description::{ApiDescription, complete_description},
     limits::{MAX_CONNECTIONS, apply_limits},

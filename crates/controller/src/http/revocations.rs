@@ -28,6 +28,7 @@ const SHORT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it gets for the revocation of a reader, which never interrupts a writer.
 const LONG_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TAKEOVER_ATTEMPTS: usize = 5;
+const RELAY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Enforces the revocation of attachment `id`, or all revocations. The inner result is an error if
 /// a client may still be served.
@@ -66,6 +67,26 @@ pub async fn enforce_revocations(
     };
     relay_revocations(context, &stored.record).await;
     Ok(Err(explain_pending_revocation(name, pending)))
+}
+
+/// Repeats `relay_revocations` until the owner confirms them, because the command that added them
+/// may have been interrupted or have reached no node. A notice is idempotent, so this needs no leader.
+pub async fn relay_pending_revocations(context: Arc<Context>) {
+    let is_owner_awaited = |record: &&VolumeRecord| {
+        let owner = record.owner.as_ref().map(|owner| &owner.name);
+        record.iter_pending_revocations(None).any(|revocation| Some(&revocation.gateway) == owner)
+    };
+    loop {
+        tokio::time::sleep(RELAY_INTERVAL).await;
+        let records: Vec<_> = {
+            let view = &context.watcher.read_state().view;
+            if view.outdated_reason.is_some() {
+                continue;
+            }
+            view.volumes.values().map(|it| &it.record).filter(is_owner_awaited).cloned().collect()
+        };
+        join_all(records.iter().map(|record| relay_revocations(&context, record))).await;
+    }
 }
 
 /// Tells the owner through its nodes, which it reaches while it serves any client. That confirms

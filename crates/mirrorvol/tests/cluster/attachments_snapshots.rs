@@ -2,6 +2,8 @@
 
 use std::{sync::atomic::Ordering, thread, time::Duration};
 
+use mirrorvol_bench::client::Client;
+
 use crate::{
     attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
@@ -114,6 +116,20 @@ fn detach_of_a_snapshot_fails_until_its_gateway_confirms_it() {
     wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
     reader.start_read(0);
     reader.assert_request_waits();
+}
+
+/// Known issue: journal/failed-detach-leaves-client-served.md.
+#[test]
+#[should_panic(expected = "the detached reader is still served")]
+fn snapshot_reader_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let reader = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    Disk::block_on(reader.read(0, 4096)).unwrap();
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.assert_refused(&["volume", "detach", SNAPSHOT], "may still read");
+    assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the detached reader is still served");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use std::{
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_core::{
     attachment::{Access, Attachment},
+    id::AttachmentId,
     record::VolumeRecord,
 };
 use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
@@ -18,7 +19,7 @@ use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 use crate::{
     attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
-    harness::{Disk, Guest, TestCluster, run_program, wait_until},
+    harness::{Disk, Guest, TestCluster, VolumeState, run_program, wait_until},
     metadata_loss::read_first_byte,
     raw_nbd::RawClient,
 };
@@ -339,21 +340,44 @@ fn client_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
     guest.write_block(2);
 }
 
-/// Known issue: no process that knows of the detach reaches the gateway or its nodes.
-#[test]
-#[should_panic(expected = "the detached client is still served")]
-fn client_of_an_isolated_gateway_is_not_served_after_an_interrupted_detach() {
+/// Returns the writer and a reader of a gateway without etcd, and the id of the reader's attachment.
+fn start_isolated_reader() -> (TestCluster, Guest, Disk, String) {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     guest.write_block(1);
     let reader = cluster.attach("vm");
+    cluster.wait_for_state("vm", VolumeState::Healthy);
     let status = cluster.wait_for_status("vm", "has the reader", |it| it.attachments.len() == 2);
+    guest.write_block(2);
     is_reachable.store(false, Ordering::SeqCst);
-    std::thread::scope(|scope| {
-        let id = &status.attachments[1].id;
-        scope.spawn(|| cluster.run_command(&["volume", "detach", "vm", "--attachment", id]).ok());
-        cluster.wait_for_status("vm", "has lost the reader", |it| it.attachments.len() == 1);
-        cluster.kill(&["controller"]);
+    (cluster, guest, reader, status.attachments[1].id.clone())
+}
+
+/// Leaves the state of a `volume detach` whose controller crashed directly after its swap.
+fn interrupt_detach(cluster: &TestCluster, id: &str) {
+    cluster.kill(&["controller"]);
+    let id = AttachmentId(u64::from_str_radix(id, 16).unwrap());
+    let detach =
+        |record: &mut VolumeRecord| record.detach_clients(Some(id)).map_err(anyhow::Error::from);
+    Disk::block_on(cluster.connect_etcd().update_record(&"vm".parse().unwrap(), detach)).unwrap();
+}
+
+#[test]
+fn restarted_controller_completes_the_interrupted_detach_of_an_isolated_gateways_client() {
+    let (cluster, guest, reader, id) = start_isolated_reader();
+    interrupt_detach(&cluster, &id);
+    cluster.start_processes(&["controller"]);
+    wait_until("the detached client is not served", || {
+        read_first_byte(&reader).map_or(Ok(()), Err)
     });
+    guest.write_block(3);
+}
+
+/// Known issue: no running process knows of the detach.
+#[test]
+#[should_panic(expected = "the detached client is still served")]
+fn client_of_an_isolated_gateway_is_not_served_after_an_interrupted_detach() {
+    let (cluster, _guest, reader, id) = start_isolated_reader();
+    interrupt_detach(&cluster, &id);
     assert_eq!(read_first_byte(&reader), None, "the detached client is still served");
 }
