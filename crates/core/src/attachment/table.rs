@@ -604,14 +604,26 @@ impl Attachments {
         };
         let ids: Vec<_> = self.iter_unfenced().filter(is_displaced).map(|entry| entry.id).collect();
         self.fence_entries(|entry| ids.contains(&entry.id));
-        let writers = self.entries.iter().filter(|entry| entry.is_active_writer());
-        let writer_ids: Vec<_> = writers.map(|entry| entry.id).collect();
-        let unfenced_ids: Vec<_> = self.iter_unfenced().map(|entry| entry.id).collect();
-        for entry in &mut self.entries {
-            entry.displaced_by.take_if(|id| {
-                !unfenced_ids.contains(id) || writer_ids.iter().any(|other| other != id)
-            });
+        for index in 0..self.entries.len() {
+            let displacer_id = self.entries[index].displaced_by;
+            self.entries[index].displaced_by =
+                displacer_id.filter(|&id| self.can_revert_displacement(id, permit));
         }
+    }
+
+    /// Returns whether attachment `id` is unfenced, and has no successor. An earlier writer on the
+    /// other gateway of `permit` is none, because the displaced writer could resume beside it.
+    fn can_revert_displacement(&self, id: AttachmentId, permit: &[Name]) -> bool {
+        let Some((index, displacer)) = self.iter_unfenced().enumerate().find(|(_, it)| it.id == id)
+        else {
+            return false;
+        };
+        self.iter_unfenced().enumerate().all(|(other_index, other)| {
+            let is_permitted = other_index < index
+                && other.gateway != displacer.gateway
+                && can_coexist(permit, &other.gateway, &displacer.gateway);
+            other_index == index || !other.is_active_writer() || is_permitted
+        })
     }
 
     fn preempt_entries(&mut self) {

@@ -557,9 +557,17 @@ fn end_of_a_permit_during_a_read_job_does_not_fence_the_only_guest() {
     );
 }
 
-/// Known issue: `fence_displaced_entries` clears `displaced_by` for a writer that the permit allows.
 #[test]
-#[should_panic(expected = "the source stays fenced")]
+fn displacement_is_not_reverted_after_the_displacing_guest_has_migrated() {
+    let mut record = build_tcp_migration();
+    record.attachments.remove_entries(|entry| entry.id == AttachmentId(2));
+    record.attachments.suspend_entries(|_| true);
+    admit_through_gateway(&mut record, "local", 3, Some("successor"), false).unwrap();
+    admit_through_gateway(&mut record, "other", 4, Some("destination"), false).unwrap();
+    assert_eq!(resume_source_after_job(&mut record), Err(Refusal::Fenced));
+}
+
+#[test]
 fn read_job_beside_an_idle_destination_does_not_fence_the_suspended_source() {
     let mut record = build_tcp_migration();
     record.attachments.suspend_entries(|entry| entry.id == AttachmentId(1));

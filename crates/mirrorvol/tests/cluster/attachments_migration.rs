@@ -177,3 +177,20 @@ fn idle_destination_is_not_fenced_in_favor_of_the_last_writer() {
     destination.verify_block(2);
     destination.write_block(3);
 }
+
+#[test]
+fn suspended_source_resumes_after_a_read_job_under_the_permit() {
+    let cluster = start_tcp_cluster();
+    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
+    cluster.run(&PERMIT_MIGRATION);
+    let _destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
+    wait_for_attachment_count(&cluster, 2);
+    drop(source);
+    wait_for_attachment_count(&cluster, 1);
+    let job = Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", "vm/job"));
+    job.verify_block(1);
+    assert_ambiguous(&cluster);
+    job.disconnect();
+    wait_for_attachment_count(&cluster, 1);
+    assert!(can_open_writable(&cluster, "gateway-0", "vm/source"), "the source stays fenced");
+}
