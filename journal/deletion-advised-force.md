@@ -5,4 +5,5 @@
 - **Cause:** The operator knows only that a volume of that name was deleted. Four messages gave the advice without evidence that it was this one.
 - **Fix:** Only `advise_deletion` gives it. It needs an answer from every node that is not named as lost, and a member's disk without its replica. `volume delete` refers to that report.
 - **Tests:** `refused_deletion_of_a_live_successor_advises_no_force`, `refusal_for_an_unmounted_disk_advises_no_deletion`, `refusal_advises_no_deletion_while_the_replicas_may_have_moved_to_absent_nodes`.
+- **Also fixed:** A model that tested the operator's tools found no remedy for a predecessor whose disks were all replaced. `--lost-node` for each of its nodes now counts as evidence: `refusal_of_a_predecessor_whose_disks_were_replaced_names_its_remedy`.
 - **Cost:** None.

@@ -181,6 +181,15 @@ fn advise_deletion(
              --force"
         }
         (NameUse::Unique, false) => "",
+        _ if have_all_answered && !has_history => {
+            if record.assignments.iter().all(|entry| survey.lost_nodes.contains(&entry.node)) {
+                ". All its nodes are named as lost, and another volume has its name: delete this \
+                 one with --force, and rebuild again without --lost-node"
+            } else {
+                ". Another volume has its name, but this one may be live on unmounted disks. If \
+                 those are gone, review a rebuild without --yes that names its nodes with --lost-node"
+            }
+        }
         _ => {
             ". Another volume has its name, but a deletion by name would erase this one, which may \
              be live"
@@ -575,6 +584,18 @@ mod tests {
         for cause in plan_rebuild(&survey).0.into_iter().map(|step| step.result.unwrap_err()) {
             assert!(!cause.contains("--force"), "the advice deletes a live volume: {cause}");
         }
+    }
+
+    #[test]
+    fn refusal_of_a_predecessor_whose_disks_were_replaced_names_its_remedy() {
+        let mut survey = build_survey_with_deleted_predecessor();
+        survey.replicas.remove(&survey.records[0].record.volume.id);
+        survey.answered_disks.values_mut().for_each(|disk_id| *disk_id = DiskId(77));
+        let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(cause.contains("--lost-node") && !cause.contains("--force"), "{cause}");
+        survey.lost_nodes = survey.answered_nodes.clone();
+        let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
+        assert!(cause.contains("--force"), "{cause}");
     }
 
     #[test]
