@@ -13,7 +13,6 @@ use std::{
 use mirrorvol_core::{
     coordinator::{Event, IoRequest},
     id::Name,
-    message::AdminRequest,
     record::VolumeRecord,
     snapshot::{
         QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotReadError,
@@ -72,17 +71,10 @@ impl SnapshotReader {
         }
     }
 
-    /// Also contacts each newly assigned node, so that its link caches the address while etcd works.
+    /// Also caches the address of each assigned node while etcd works.
     pub fn store_watched_record(&self, record: VolumeRecord) {
-        let record = Arc::new(record);
-        let previous = self.watched_record.lock().replace(record.clone());
-        for node in record.assignments.iter().map(|assignment| assignment.node.clone()) {
-            if previous.as_ref().is_none_or(|it| it.find_assignment(&node).is_none()) {
-                let links = self.pool.get_links().clone();
-                let request = AdminRequest::QueryHeartbeat { volume: record.volume.id };
-                tokio::spawn(async move { links.call_admin(&node, request).await });
-            }
-        }
+        record.assignments.iter().for_each(|it| self.pool.get_links().cache_address(&it.node));
+        *self.watched_record.lock() = Some(record.into());
     }
 
     /// A watch can lag behind the read that returned `known`.

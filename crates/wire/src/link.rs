@@ -72,6 +72,7 @@ impl Link {
     pub async fn run_link(mut self) {
         let mut next_connect_time = Instant::now();
         let mut last_logged_error = String::new();
+        self.start_address_query();
         loop {
             // An overflow also ends the wait. The connection reports it.
             let _ = poll_fn(|context| self.queue.poll_backlog(context)).await;

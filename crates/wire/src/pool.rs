@@ -152,6 +152,11 @@ impl LinkPool {
         });
     }
 
+    /// Resolves the address of `node` now, so that a later request needs no resolver. It sends nothing.
+    pub fn cache_address(&self, node: &Name) {
+        self.access_link(node, |_| {});
+    }
+
     fn schedule_expiry(&self) {
         let is_scheduled = &self.0.is_expiry_scheduled;
         if !is_scheduled.load(Ordering::SeqCst) && !is_scheduled.swap(true, Ordering::SeqCst) {
