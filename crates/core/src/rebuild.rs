@@ -265,10 +265,13 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         report: OwnerReport::default(),
         ..base
     };
-    let sizes = replicas.iter().map(|details| details.volume.size_bytes);
-    rebuilt.volume.size_bytes = sizes.fold(rebuilt.volume.size_bytes, u64::max);
     let area = replicas.iter().find_map(|details| details.volume.snapshot_area);
     rebuilt.volume.snapshot_area = rebuilt.volume.snapshot_area.or(area);
+    // A restored record without the area may have grown into it. No replica with the area accepts that.
+    let recorded_bytes =
+        if rebuilt.volume.is_well_formed() { rebuilt.volume.size_bytes } else { 0 };
+    let sizes = replicas.iter().map(|details| details.volume.size_bytes);
+    rebuilt.volume.size_bytes = sizes.fold(recorded_bytes, u64::max);
     if rebuilt.volume.snapshot_area.is_some() {
         rebuilt.snapshots.note_rebuild();
         if rebuilt.last_forced_epoch > record.map_or(Epoch::ZERO, |it| it.last_forced_epoch) {

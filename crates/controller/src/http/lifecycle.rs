@@ -84,6 +84,7 @@ async fn resize_volume(
     context.metadata.check_cluster().await?;
     let allocation_guard = lock_allocations(&context).await?;
     let grow = |record: &mut VolumeRecord| {
+        check_record_current(&context, record)?;
         let present_bytes = std::mem::replace(&mut record.volume.size_bytes, size_bytes);
         let Some(added_bytes) = size_bytes.checked_sub(present_bytes) else {
             let message = format!(
