@@ -51,12 +51,15 @@ pub struct FoundSnapshot {
 impl FoundSnapshot {
     pub async fn find_snapshot(gateway: &Gateway, name: &SnapshotName) -> Result<Self, Refusal> {
         let volume = &name.volume;
-        let stored = gateway.metadata.read_record(volume).await;
+        let stored = gateway.metadata.read_snapshot_record(volume).await;
         let stored = stored.map_err(|error| describe_refusal(volume, error))?;
         let record = stored.ok_or_else(|| describe_missing_volume(volume))?.record;
         let snapshot =
-            record.snapshots.find_readable(&name.snapshot).cloned().map_err(|error| {
-                Refusal::NotFound(format!("{error}; see `mirrorvol snapshot list {volume}`"))
+            record.resolve_snapshot(&name.snapshot).cloned().map_err(|error| match error {
+                SnapshotError::OutdatedRecord | SnapshotError::UnconfirmedList => {
+                    describe_refusal(volume, error)
+                }
+                _ => Refusal::NotFound(format!("{error}; see `mirrorvol snapshot list {volume}`")),
             })?;
         Ok(Self { record, snapshot })
     }

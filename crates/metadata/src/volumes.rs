@@ -1,12 +1,13 @@
 //! Volume records, in the types that the coordinator uses.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, time::Duration};
 
 use mirrorvol_core::{
     continuity::needs_continuity,
     id::Name,
-    record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+    record::{Availability, Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, ControllerRegistration, Error, GatewayRegistration, NodeRecord, Registered, Stored,
@@ -15,6 +16,10 @@ use crate::{
     entry::{format_entry_key, format_entry_prefix},
     etcd::messages::Compare,
 };
+
+/// How long an owner gets to publish the snapshots after a rebuild or a promotion.
+const SNAPSHOT_LIST_TIMEOUT: Duration = Duration::from_secs(8);
+const SNAPSHOT_LIST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl From<Stored<VolumeRecord>> for StoredRecord {
     fn from(stored: Stored<VolumeRecord>) -> Self {
@@ -37,6 +42,25 @@ impl Client {
     /// The caller has incremented `record.version`.
     pub async fn swap_record(&self, expected_revision: i64, record: &VolumeRecord) -> SwapOutcome {
         convert_outcome(record, self.swap_entry(expected_revision, record).await)
+    }
+
+    /// Reads a record for `VolumeRecord::resolve_snapshot`. Waits up to `SNAPSHOT_LIST_TIMEOUT` while
+    /// its list is unconfirmed, and fails if the metadata is outdated.
+    pub async fn read_snapshot_record(&self, name: &Name) -> Result<Option<StoredRecord>, Error> {
+        let deadline = Instant::now() + SNAPSHOT_LIST_TIMEOUT;
+        let awaits_owner = |StoredRecord { record, .. }: &StoredRecord| {
+            record.snapshots.is_unconfirmed
+                && !matches!(record.report.availability, Availability::MetadataOutdated { .. })
+        };
+        loop {
+            // A rebuild rewrites the records before it clears the cluster's mark.
+            self.check_cluster().await?;
+            let stored = self.read_record(name).await?;
+            if !stored.as_ref().is_some_and(awaits_owner) || Instant::now() >= deadline {
+                return Ok(stored);
+            }
+            sleep(SNAPSHOT_LIST_POLL_INTERVAL).await;
+        }
     }
 
     /// Like `swap_record`, if no `NodeRecord` of `nodes` has changed after `view_revision`.

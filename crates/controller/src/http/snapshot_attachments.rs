@@ -45,8 +45,9 @@ async fn attach_snapshot(
     Path((volume, snapshot)): Path<(Name, Name)>,
     Json(request): Json<AttachVolume>,
 ) -> Reply<AttachmentStatus> {
+    context.metadata.read_snapshot_record(&volume).await?;
     let record = context.read_volume(&volume).await?.record;
-    let snapshot_id = record.snapshots.find_readable(&snapshot)?.id;
+    let snapshot_id = record.resolve_snapshot(&snapshot)?.id;
     let request = AttachVolume { is_read_only: true, ..request };
     let attachment = create_attachment(&context, &volume, request).await?;
     let (id, gateway) = (attachment.id, attachment.gateway.clone());

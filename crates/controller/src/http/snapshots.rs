@@ -259,9 +259,10 @@ async fn diff_snapshots(
     Path((volume, name)): Path<(Name, Name)>,
     Query(DiffSnapshots { base, offset_bytes, base_id, snapshot_id }): Query<DiffSnapshots>,
 ) -> Reply<Vec<ByteRange>> {
+    context.metadata.read_snapshot_record(&volume).await?;
     let record = context.read_volume(&volume).await?.record;
-    let list = record.snapshots.clone();
-    let (old, new) = (list.find_readable(&base)?, list.find_readable(&name)?);
+    let list = &record.snapshots;
+    let (old, new) = (record.resolve_snapshot(&base)?, record.resolve_snapshot(&name)?);
     for (snapshot, expected_id) in [(old, base_id), (new, snapshot_id)] {
         if let Some(id) = expected_id.filter(|id| *id != snapshot.id.to_string()) {
             let message =
@@ -277,7 +278,7 @@ async fn diff_snapshots(
         return Ok(Json(Vec::new()));
     }
     let Range { start, end } = cover_bytes(&(offset_bytes..new.size_bytes)).to_range();
-    let reader = SnapshotReader::new(context.owners.clone(), record, REQUEST_TIMEOUT);
+    let reader = SnapshotReader::new(context.owners.clone(), record.clone(), REQUEST_TIMEOUT);
     let create_query = |record: &_| SnapshotScan::for_changes(record, old.id, new.id, start..end);
     let blocks =
         reader.run_query(&[old, new], create_query).await.map_err(|error| match error {

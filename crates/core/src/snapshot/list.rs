@@ -12,7 +12,7 @@ use crate::{
     block::{Extent, cover_bytes},
     counter::Epoch,
     id::{Name, NameError, SnapshotId},
-    record::VolumeRecord,
+    record::{Availability, VolumeRecord},
     replica::ReplicaSummary,
 };
 
@@ -113,6 +113,16 @@ pub enum SnapshotError {
          directory was lost; delete it"
     )]
     Damaged(Name),
+    #[error(
+        "the volume's snapshots are unknown, because its record in etcd may be outdated; start all \
+         nodes, then run `mirrorvol cluster rebuild`"
+    )]
+    OutdatedRecord,
+    #[error(
+        "no owner has read the volume's snapshots since a rebuild or a promotion; make the volume \
+         readable as `mirrorvol volume status` advises"
+    )]
+    UnconfirmedList,
 }
 
 /// `VOLUME@SNAPSHOT`.
@@ -225,6 +235,20 @@ impl SnapshotList {
             SnapshotRequest::Create { name, .. } => Some(name),
             SnapshotRequest::Delete(_) | SnapshotRequest::Confirm(_) => None,
         })
+    }
+}
+
+impl VolumeRecord {
+    /// Resolves `name` for a new reader. A list from a backup may give it to a deleted snapshot, which
+    /// a replica that has missed the deletion would serve.
+    pub fn resolve_snapshot(&self, name: &Name) -> Result<&Snapshot, SnapshotError> {
+        if matches!(self.report.availability, Availability::MetadataOutdated { .. }) {
+            return Err(SnapshotError::OutdatedRecord);
+        }
+        if self.snapshots.is_unconfirmed {
+            return Err(SnapshotError::UnconfirmedList);
+        }
+        self.snapshots.find_readable(name)
     }
 }
 

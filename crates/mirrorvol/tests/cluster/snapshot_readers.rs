@@ -25,6 +25,7 @@ use crate::{
         },
         wait_until,
     },
+    metadata_loss::{REBUILD_RESTORED, replace_etcd, wait_for_live_nodes},
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
@@ -505,4 +506,76 @@ fn idle_reader_follows_moved_replicas_while_etcd_is_down() {
     cluster.fill_regions(&[(0, 2)]);
     cluster.kill(&["etcd"]);
     reader.verify_block(1);
+}
+
+#[test]
+fn opening_of_a_snapshot_closes_no_link() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    for _ in 0..3 {
+        Guest::start_reader(&cluster.get_uri("gateway-0", SNAPSHOT)).verify_block(1);
+    }
+    let has_forbidden_request = cluster.read_logs().contains("does not permit this request");
+    assert!(!has_forbidden_request, "a node has closed the gateway's link");
+}
+
+/// Leaves a refused record from before `change`. Only `NODE_C`, which has missed `change`, runs.
+fn restore_refused_record(cluster: &TestCluster, change: impl FnOnce()) {
+    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.stop(&[NODE_C]);
+    change();
+    cluster.stop(&[NODE_A, NODE_B]);
+    replace_etcd(cluster, Some(&backup));
+    cluster.start_processes(&[NODE_C]);
+    wait_for_live_nodes(cluster, &[NODE_C]);
+    wait_until("the rebuild refuses the volume", || {
+        let error = cluster.run_failing(&REBUILD_RESTORED);
+        if error.contains("refused 1 volume") { Ok(()) } else { Err(error) }
+    });
+}
+
+#[test]
+fn restored_record_resolves_no_name_of_a_deleted_snapshot() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    restore_refused_record(&cluster, || {
+        cluster.run(&["snapshot", "delete", SNAPSHOT, "--yes"]);
+        cluster.fill_regions(&[(0, 2)]);
+        cluster.run(&["snapshot", "create", SNAPSHOT]);
+    });
+    let uri = cluster.get_uri("gateway-0", SNAPSHOT);
+    wait_until("the gateway names the rebuild", || {
+        let result = cluster.try_attach("gateway-0", SNAPSHOT);
+        let error = result.err().expect("the deleted snapshot is served").to_string();
+        if error.contains("cluster rebuild") { Ok(()) } else { Err(error) }
+    });
+    cluster.assert_refused(&["snapshot", "diff", SNAPSHOT, SNAPSHOT], "cluster rebuild");
+    cluster
+        .assert_refused(&["volume", "attach", SNAPSHOT, "--gateway=gateway-0"], "cluster rebuild");
+
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    Guest::start_reader(&uri).verify_block(2);
+}
+
+#[test]
+fn refused_volume_does_not_grow_into_its_snapshot_area() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    restore_refused_record(&cluster, || drop(cluster.run(&["snapshot", "create", SNAPSHOT])));
+    cluster.assert_refused(&["volume", "resize", VOLUME, "--size=1GiB"], "cluster rebuild");
+    assert_eq!(cluster.get_status(VOLUME).size_bytes, VOLUME_BYTES, "the volume has grown");
+
+    // A resize can also precede the detection of the restore.
+    let grow = |record: &mut VolumeRecord| {
+        record.volume.size_bytes = 5 << 40;
+        Ok::<_, mirrorvol_metadata::Error>(())
+    };
+    Disk::block_on(cluster.connect_etcd().update_record(&VOLUME.parse().unwrap(), grow)).unwrap();
+    cluster.start_processes(&[NODE_A, NODE_B]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    assert_eq!(cluster.get_status(VOLUME).size_bytes, VOLUME_BYTES, "the size overlaps the area");
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
 }
