@@ -13,7 +13,7 @@ use crate::{
     block::{Blocks, Checksums, Extent},
     counter::{Epoch, Sequence},
     digest::DigestLevel,
-    id::{InstanceId, Name, OwnerId, VolumeId},
+    id::{DiskId, InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
     lost_blocks::Conflicts,
     record::ResyncProgress,
@@ -439,7 +439,11 @@ pub enum AdminReply {
     },
     /// The read waits for the node's scheduler, and another reply follows.
     Deferred,
-    KnownNodes(Vec<Name>),
+    /// A restored metadata store may name another disk than `disk_id`, on which this node runs.
+    KnownNodes {
+        names: Vec<Name>,
+        disk_id: DiskId,
+    },
     KnownGateways(Vec<Name>),
     RevocationsRelayed,
 }

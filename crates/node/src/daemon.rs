@@ -99,7 +99,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
     record_cluster_format(data_dir.as_ref());
     let _revocation_file = start_revocation_file(&credentials, data_dir.clone());
-    let (known_nodes, _known_nodes_task) = start_known_nodes(&client, data_dir.clone());
+    let (known_nodes, _known_nodes_task) =
+        start_known_nodes(&client, data_dir.clone(), engine.get_disk_id());
     let max_file_bytes = measure_max_file_bytes(data_dir.as_ref()).map_err(wrap_error)?;
     let listener = Listener::bind(config.listen_address, &credentials)?;
     let bound_address = listener.get_address().to_string();

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fs, io, path::Path, time::Duration};
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::id::{DiskId, Name};
 use mirrorvol_metadata::Client;
 use mirrorvol_storage::PinnedDirectory;
 use mirrorvol_wire::durable_file::replace_file;
@@ -24,17 +24,20 @@ type Names = watch::Receiver<BTreeSet<Name>>;
 pub(crate) struct KnownNodes {
     pub nodes: Names,
     pub gateways: Names,
+    /// The disk on which they are saved.
+    pub disk_id: DiskId,
 }
 
 /// Loads the saved names, and adds and saves those in etcd until the task is dropped.
 pub(crate) fn start_known_nodes(
     client: &Client,
     data_dir: PinnedDirectory,
+    disk_id: DiskId,
 ) -> (KnownNodes, AbortOnDropHandle<()>) {
     let [(node_sender, nodes), (gateway_sender, gateways)] = [NODE_FILE_NAME, GATEWAY_FILE_NAME]
         .map(|file_name| watch::channel(load_names(data_dir.as_ref(), file_name)));
-    let known_nodes = KnownNodes { nodes, gateways };
-    let (client, KnownNodes { nodes, gateways }) = (client.clone(), known_nodes.clone());
+    let known_nodes = KnownNodes { nodes, gateways, disk_id };
+    let (client, KnownNodes { nodes, gateways, .. }) = (client.clone(), known_nodes.clone());
     let task = tokio::spawn(async move {
         tokio::join!(
             client.follow_node_names(|node_names, gateway_names| {

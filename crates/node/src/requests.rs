@@ -132,7 +132,8 @@ impl RequestSource {
                         }
                         Request::Admin { id, body: AdminRequest::ListKnownNodes } => {
                             let names = self.known_nodes.nodes.borrow().iter().cloned().collect();
-                            let result = Ok(AdminReply::KnownNodes(names));
+                            let disk_id = self.known_nodes.disk_id;
+                            let result = Ok(AdminReply::KnownNodes { names, disk_id });
                             Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
                         }
                         Request::Admin { id, body: AdminRequest::ListKnownGateways } => {

@@ -12,7 +12,7 @@ use mirrorvol_api::{
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
 };
 use mirrorvol_core::{
-    id::Name,
+    id::{DiskId, Name},
     lineage::GenerationId,
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
@@ -200,12 +200,11 @@ async fn survey_fleet(context: &Context, request: &RebuildCluster) -> Result<Fle
     let queries = stream::iter(nodes).map(|node| async move {
         let name = node.value.last_registration.name;
         let answer = query_node(context, &name).await;
-        (name, node.value.last_registration.disk_id, answer)
+        (name, answer)
     });
     let mut known_nodes = BTreeSet::new();
-    for (node, disk_id, answer) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await
-    {
-        let Some((replicas, node_names)) = answer else {
+    for (node, answer) in queries.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
+        let Some((disk_id, replicas, node_names)) = answer else {
             survey.absent_nodes.insert(node);
             continue;
         };
@@ -264,9 +263,19 @@ async fn confirm_orphans(
     Ok(Some(metadata))
 }
 
-/// Returns the replicas on `node`, and the names of the nodes that it knows.
-async fn query_node(context: &Context, node: &Name) -> Option<(Vec<ReplicaDetails>, Vec<Name>)> {
+/// Returns the disk of `node`, its replicas, and the names of the nodes that it knows.
+async fn query_node(
+    context: &Context,
+    node: &Name,
+) -> Option<(DiskId, Vec<ReplicaDetails>, Vec<Name>)> {
     context.watcher.read_state().view.find_live_process(node)?;
+    let query_disk = || async {
+        match call_node(context, node, AdminRequest::ListKnownNodes).await {
+            Ok(AdminReply::KnownNodes { names, disk_id }) => Some((disk_id, names)),
+            _ => None,
+        }
+    };
+    let (initial_disk_id, _) = query_disk().await?;
     let mut replicas = Vec::new();
     for id in list_replicas(context, node).await.ok()? {
         match query_replica(context, node, id).await {
@@ -275,10 +284,8 @@ async fn query_node(context: &Context, node: &Name) -> Option<(Vec<ReplicaDetail
             Answer::Unreachable(_) => return None,
         }
     }
-    match call_node(context, node, AdminRequest::ListKnownNodes).await {
-        Ok(AdminReply::KnownNodes(names)) => Some((replicas, names)),
-        _ => None,
-    }
+    let (disk_id, names) = query_disk().await?;
+    (disk_id == initial_disk_id).then_some((disk_id, replicas, names))
 }
 
 /// Returns false if the volume needs another survey.

@@ -7,7 +7,7 @@ use std::{
 
 use mirrorvol_api::{SnapshotStatus, VolumeStatus};
 use mirrorvol_core::record::{OwnerReport, VolumeRecord};
-use mirrorvol_metadata::get_unix_time_ms;
+use mirrorvol_metadata::{NodeRecord, get_unix_time_ms};
 
 use crate::{
     harness::{
@@ -326,6 +326,30 @@ fn rebuild_waits_for_a_removed_node_whose_return_no_replica_has_seen() {
     let command = [&REBUILD_RESTORED[..], &["--lost-node", NODE_C]].concat();
     cluster.assert_refused(&command, "refused 1 volume");
     cluster.run(&[&command[..], &["--lost-node", NODE_B]].concat());
+}
+
+#[test]
+fn rebuild_takes_the_disk_of_a_former_member_from_its_answer() {
+    let cluster = TestCluster::start(Topology { nodes_per_rack: 2, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.fill_regions(&[(0, 1)]);
+    let node = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas[0].node.clone();
+    let client = cluster.connect_etcd();
+    let backup = Disk::block_on(client.get_entry::<NodeRecord>(&node)).unwrap().unwrap().value;
+    cluster.run(&["node", "drain", node.as_str(), "--wait"]);
+    cluster.fill_regions(&[(0, 2)]);
+    cluster.stop(&[node.as_str()]);
+    cluster.wipe_data_dir(node.as_str());
+    cluster.start_processes(&[node.as_str()]);
+    // A restored etcd has this record until the node registers again.
+    let restore_record = |record: &mut NodeRecord| {
+        record.clone_from(&backup);
+        Ok::<_, mirrorvol_metadata::Error>(())
+    };
+    Disk::block_on(client.update_entry(&node, restore_record)).unwrap();
+    wait_for_nodes(&cluster, 6);
+    let output = cluster.build_command(&REBUILD_RESTORED).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "had a replica on another disk");
 }
 
 #[test]
