@@ -90,6 +90,17 @@ pub async fn update_awaited_gateways(
     Ok(Vec::from_iter(&known - &live))
 }
 
+/// Returns every gateway that a rebuild awaits, or could await.
+pub async fn list_gateway_names(
+    context: &Context,
+    nodes: &BTreeSet<Name>,
+) -> Result<BTreeSet<Name>, Failure> {
+    let mut names = list_known_gateways(context, nodes).await?;
+    names.extend(context.metadata.list_names::<AwaitedGateway>().await?);
+    names.extend(context.metadata.list_names::<GatewayRegistration>().await?);
+    Ok(names)
+}
+
 async fn list_known_gateways(
     context: &Context,
     nodes: &BTreeSet<Name>,

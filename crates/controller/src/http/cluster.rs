@@ -28,7 +28,7 @@ use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
 use crate::{
-    awaited_gateways::update_awaited_gateways,
+    awaited_gateways::{list_gateway_names, update_awaited_gateways},
     context::Context,
     failure::Failure,
     reconciler::MAX_CONCURRENT_WRITES,
@@ -119,6 +119,11 @@ async fn attempt_rebuild(
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
+    check_lost_names("node", &request.lost_nodes, &list_node_names(&survey))?;
+    if !request.lost_gateways.is_empty() {
+        let names = list_gateway_names(context, &survey.answered_nodes).await?;
+        check_lost_names("gateway", &request.lost_gateways, &names)?;
+    }
     let Some(metadata) = confirm_orphans(context, &mut survey, request.is_dry_run).await? else {
         return Ok(None);
     };
@@ -174,6 +179,29 @@ async fn attempt_rebuild(
         rebuilt,
         refused,
     }))
+}
+
+fn check_lost_names(role: &str, lost: &[Name], known: &BTreeSet<Name>) -> Result<(), Failure> {
+    let Some(name) = lost.iter().find(|name| !known.contains(name)) else { return Ok(()) };
+    let message = format!(
+        "neither etcd nor a node that answered knows a {role} {name}; correct or omit \
+         `--lost-{role} {name}`"
+    );
+    Err(Failure::new(ErrorCode::NotFound, message))
+}
+
+/// Includes every node that a refusal can name.
+fn list_node_names(survey: &FleetSurvey) -> BTreeSet<Name> {
+    let records = survey.records.iter().map(|stored| &stored.record);
+    let summaries = survey.replicas.values().flatten().map(|details| &details.summary);
+    let generations = (summaries.clone().flat_map(|it| it.lineage.iter().chain(&it.prepared)))
+        .chain(records.clone().flat_map(|record| &record.head));
+    (generations.flat_map(|entry| &entry.members).map(|member| &member.node))
+        .chain(summaries.flat_map(|it| &it.copy_targets).map(|target| &target.node))
+        .chain(records.flat_map(|record| &record.assignments).map(|entry| &entry.node))
+        .chain(survey.answered_nodes.union(&survey.absent_nodes))
+        .cloned()
+        .collect()
 }
 
 /// Reads the records first: if one changes during the queries, the write that replaces it fails.

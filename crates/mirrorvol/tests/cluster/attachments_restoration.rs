@@ -423,13 +423,13 @@ fn rebuild_with_stopped_gateway() -> TestCluster {
     cluster
 }
 
-/// Known issue: the rebuild does not compare `lost_gateways` with the known gateways.
 #[test]
-#[should_panic(expected = "--lost-gateway accepted the unknown name gatewya-0")]
 fn lost_gateway_option_rejects_an_unknown_name() {
     let cluster = rebuild_with_stopped_gateway();
     let result = cluster.run_command(&[&REBUILD[..], &["--lost-gateway", "gatewya-0"]].concat());
     assert!(result.is_err(), "--lost-gateway accepted the unknown name gatewya-0: {result:?}");
+    cluster
+        .assert_refused(&[&REBUILD[..], &["--lost-node", "ndoe-a"]].concat(), "--lost-node ndoe-a");
 }
 
 /// Known issue: the cluster summary does not read the `AwaitedGateway` entries.
