@@ -1,7 +1,11 @@
 //! Stores the `SnapshotBinding` of each client that opens a snapshot by name, and deletes it once
 //! that client has disconnected or exited. After a rebuild it stores the bindings again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use mirrorvol_core::{
     attachment::{ClientIdentity, PendingRestoration},
@@ -111,7 +115,13 @@ impl SnapshotBindings {
             return Ok(Err(cause));
         }
         Ok(add_connection(metadata, entry, id).await?.map(|()| {
-            self.edit_connections(|all| _ = all.insert(id, (entry.clone(), rebuilt_at_ms)));
+            self.edit_connections(|all| {
+                // etcd has admitted the client, so its binding to another snapshot has ended.
+                all.retain(|_, (it, _)| {
+                    it.get_name() != entry.get_name() || it.binding == entry.binding
+                });
+                all.insert(id, (entry.clone(), rebuilt_at_ms));
+            });
         }))
     }
 }
@@ -251,9 +261,12 @@ pub async fn maintain_bindings(gateway: Arc<Gateway>) {
 
 /// Polls only while this gateway has entries of running processes.
 async fn follow_stored_bindings(gateway: &Gateway) {
-    while adopt_stored_bindings(gateway).await.is_err() {
-        sleep(RETRY_DELAY).await;
-    }
+    let missing_ids = loop {
+        match adopt_stored_bindings(gateway).await {
+            Ok(ids) => break ids,
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
+    };
     loop {
         let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
         // The watch shows `snapshot unfence`. Its first update precedes the listing below.
@@ -261,7 +274,7 @@ async fn follow_stored_bindings(gateway: &Gateway) {
         if !bindings.connections.get_value().is_empty() {
             watch.insert(metadata.watch_entries::<SnapshotClient>()).recv().await;
         }
-        let needs_poll = !matches!(delete_exited_clients(gateway).await, Ok(0));
+        let needs_poll = !matches!(delete_exited_clients(gateway, &missing_ids).await, Ok(0));
         let min_interval = sleep(MIN_LISTING_INTERVAL);
         tokio::select! {
             () = bindings.changes.notified() => {}
@@ -272,9 +285,13 @@ async fn follow_stored_bindings(gateway: &Gateway) {
     }
 }
 
-/// The file of bindings is missing after an upgrade, and after a loss of `state_dir`.
-async fn adopt_stored_bindings(gateway: &Gateway) -> Result<(), Error> {
-    let rebuilt_at_ms = gateway.metadata.read_last_rebuild().await?;
+/// The file of bindings is missing after an upgrade, and after a loss of `state_dir`. Returns the saved
+/// connections that etcd lacks, if it may have been restored.
+async fn adopt_stored_bindings(gateway: &Gateway) -> Result<BTreeSet<u64>, Error> {
+    let mut missing_ids =
+        BTreeSet::from_iter(gateway.snapshot_bindings.connections.get_value().into_keys());
+    let continuity = gateway.metadata.check_cluster().await?;
+    let rebuilt_at_ms = continuity.terms.last.rebuilt_at_ms;
     let entries = gateway.metadata.list_entries::<SnapshotClient>().await?;
     gateway.snapshot_bindings.edit_connections(|all| {
         for Stored { value, .. } in entries.iter().filter(|it| it.value.gateway == gateway.name) {
@@ -282,14 +299,19 @@ async fn adopt_stored_bindings(gateway: &Gateway) -> Result<(), Error> {
             entry.binding = SnapshotBinding::new(value.binding.get_snapshot());
             for id in value.binding.iter_connections() {
                 all.entry(id).or_insert_with(|| (entry.clone(), rebuilt_at_ms));
+                missing_ids.remove(&id);
             }
         }
     });
-    Ok(())
+    Ok(if continuity.gap_id == 0 { BTreeSet::new() } else { missing_ids })
 }
 
-/// Returns the number of client processes that it examined.
-async fn delete_exited_clients(gateway: &Gateway) -> Result<usize, Error> {
+/// Returns the number of client processes that it examined. The connections `missing_ids` stay saved
+/// for the next rebuild.
+async fn delete_exited_clients(
+    gateway: &Gateway,
+    missing_ids: &BTreeSet<u64>,
+) -> Result<usize, Error> {
     let Gateway { metadata, snapshot_bindings: bindings, .. } = gateway;
     let rebuilt_at_ms = bindings.restore_connections(metadata).await?;
     let mut ended = bindings.connections.get_value();
@@ -299,6 +321,12 @@ async fn delete_exited_clients(gateway: &Gateway) -> Result<usize, Error> {
     ended.retain(|&id, (entry, stored_rebuild)| {
         *stored_rebuild == rebuilt_at_ms
             && !stored.get(entry.get_name()).is_some_and(|it| it.binding.has_connection(id))
+    });
+    let processes = ended.values().filter_map(|(entry, _)| entry.client.get_process());
+    let exited = list_exited(processes.cloned().collect()).await;
+    ended.retain(|id, (entry, _)| {
+        !missing_ids.contains(id)
+            || entry.client.get_process().is_some_and(|it| exited.contains(it))
     });
     // A missing entry shows an exit or an unfence only if etcd has lost nothing.
     if !ended.is_empty() && metadata.read_last_rebuild().await? == rebuilt_at_ms {

@@ -58,12 +58,13 @@ async fn read_volume(
         tokio::join!(metadata.read_record(name), metadata.check_cluster());
     let stored = stored?;
     let rebuilt_at_ms = cluster_check.as_ref().ok().map(|it| it.terms.last.rebuilt_at_ms);
+    let gap_id = cluster_check.as_ref().map_or(0, |it| it.gap_id);
     // A record that names the present ownership cannot lead to a takeover.
     if owner.is_none() || stored.as_ref().is_none_or(|stored| stored.record.owner != owner) {
         cluster_check?;
     }
     let boot_id = get_boot_id().to_owned();
-    let mut observation = Observation { rebuilt_at_ms, boot_id, ..Observation::default() };
+    let mut observation = Observation { rebuilt_at_ms, gap_id, boot_id, ..Observation::default() };
     let Some(stored) = stored else {
         if let Some(id) = known_id {
             metadata.check_deletion(name, id).await?;

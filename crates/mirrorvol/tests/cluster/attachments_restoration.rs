@@ -3,7 +3,7 @@
 use std::fs;
 
 use mirrorvol_bench::client::NbdUri;
-use mirrorvol_core::id::Name;
+use mirrorvol_core::id::{Name, VolumeId};
 use mirrorvol_metadata::{AwaitedGateway, GatewayRegistration};
 
 use crate::{
@@ -498,4 +498,44 @@ fn fenced_writer_from_the_backup_is_refused_by_a_gateway_that_saved_it_before_th
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
     wait_for_reports(&cluster);
     assert_writer_is_refused(&cluster, "vm/source");
+}
+
+#[test]
+fn gateway_that_starts_between_a_restore_and_its_rebuild_keeps_its_saved_fences() {
+    let cluster = start_tcp_cluster();
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    let start_writer = |export: &str| {
+        let uri = format_tcp_uri(&cluster, "gateway-0", export);
+        wait_until("the writer starts", || Guest::try_start(&uri, |it| it))
+    };
+    cluster.create_volume("later", MIB);
+    for volume in [VOLUME, "later"] {
+        start_writer(&format!("{volume}/former")).write_block(1);
+        let successor = start_writer(&format!("{volume}/successor"));
+        successor.write_block(2);
+        successor.disconnect();
+    }
+    let format_snapshot_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    Guest::start_reader(&format_snapshot_uri("vm@daily/backup")).verify_block(2);
+    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    cluster.kill(&DAEMONS);
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["gateway-0"]);
+    // Each refusal follows a read of the volume. No node runs, so nothing shows the restore.
+    for volume in [VOLUME, "later"] {
+        let export = format!("{}:{volume}", VolumeId(1));
+        assert!(cluster.try_attach("gateway-0", &export).is_err());
+    }
+    cluster.stop(&["gateway-0"]);
+    cluster.start_processes(&["gateway-1", "controller", "node"]);
+    wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    assert_writer_is_refused(&cluster, "vm/former");
+    assert_writer_is_refused(&cluster, "later/former");
+    wait_until("a new reader starts", || try_start_reader(&format_snapshot_uri("vm@daily/other")));
+    Guest::assert_refused(&format_snapshot_uri("vm@daily/backup"), "an earlier snapshot");
 }

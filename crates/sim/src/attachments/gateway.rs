@@ -293,6 +293,7 @@ impl GatewayProcess {
         let socket = SocketState::Listening { path: String::new() };
         Observation {
             rebuilt_at_ms: Some(0),
+            gap_id: 0,
             pending_restoration: None,
             has_complete_state: true,
             has_lost_state: false,

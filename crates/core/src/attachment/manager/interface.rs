@@ -90,6 +90,8 @@ pub struct Observation {
     pub write_evidence: BTreeMap<ConnectionId, WriteEvidence>,
     /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
     pub rebuilt_at_ms: Option<u64>,
+    /// See `Continuity::gap_id`.
+    pub gap_id: u64,
     /// Required only if a connection was opening at the start of the read.
     pub pending_restoration: Option<PendingRestoration>,
     /// This gateway has not lost its `SavedClients` since the metadata store was last trusted.
@@ -98,6 +100,13 @@ pub struct Observation {
     pub has_lost_state: bool,
     /// See `ClientIdentity::may_precede_rebuild`.
     pub rebuild_ticks: u64,
+}
+
+impl Observation {
+    /// Returns the last rebuild and gap. The metadata store loses nothing while they are unchanged.
+    pub(super) fn get_history_id(&self) -> Option<(u64, u64)> {
+        Some((self.rebuilt_at_ms?, self.gap_id))
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@
 mod cache;
 mod connections;
 mod interface;
+mod missing_clients;
 mod reconciliation;
 mod saved_clients;
 mod writers;
@@ -25,6 +26,7 @@ pub use interface::*;
 use self::{
     cache::{RecordCache, is_older},
     connections::{Connections, OPEN_TIMEOUT, Opening, Stage},
+    missing_clients::MissingClients,
     writers::WriterChanges,
 };
 use super::{
@@ -59,7 +61,7 @@ enum Call {
     },
     Swap {
         record: Box<VolumeRecord>,
-        observation: Observation,
+        observation: Box<Observation>,
     },
 }
 
@@ -74,6 +76,9 @@ pub struct AttachmentManager {
     saved_clients: SavedClients,
     /// This gateway's entries that its files lacked, and under which it has accepted no connection since.
     adopted_ids: BTreeSet<AttachmentId>,
+    missing_clients: MissingClients,
+    /// The last `Observation::get_history_id` that `cache` reflects.
+    history_id: Option<(u64, u64)>,
     /// The unsaved revocations of the cached record that the caller's files have.
     saved_revocations: Vec<Revocation>,
     /// It only ends connections. The cache changes when the metadata store answers.
@@ -105,8 +110,10 @@ impl AttachmentManager {
             cache: RecordCache::default(),
             rebuilt_at_ms: saved_clients.rebuilt_at_ms,
             restored_rebuild_ms: None,
-            read_time: (!saved_clients.attachments.is_empty()).then_some(Duration::ZERO),
+            read_time: (!saved_clients.is_empty()).then_some(Duration::ZERO),
             adopted_ids: saved_clients.adopted_ids.clone(),
+            missing_clients: saved_clients.missing_clients.clone(),
+            history_id: saved_clients.history_id,
             saved_clients,
             saved_revocations: Vec::new(),
             revocation_notice: RevocationNotice::default(),
@@ -297,7 +304,8 @@ impl AttachmentManager {
 
     /// Returns the processes that the cache names, or that the next swap adds.
     pub fn list_known_processes(&self) -> Vec<ProcessIdentity> {
-        let entries = self.get_known_attachments().iter_on_gateway(&self.gateway);
+        let entries = (self.get_known_attachments().iter_on_gateway(&self.gateway))
+            .chain(self.missing_clients.attachments.iter_all());
         let recorded = entries.flat_map(Attachment::iter_processes);
         recorded.chain(self.connections.writer_changes.iter_admitted()).cloned().collect()
     }
@@ -312,7 +320,8 @@ impl AttachmentManager {
             processes.extend(client.cloned());
             processes
         };
-        self.iter_attachments().flat_map(list_processes).collect()
+        let entries = self.iter_attachments().chain(self.missing_clients.attachments.iter_all());
+        entries.flat_map(list_processes).collect()
     }
 
     /// Returns whether the volume has neither a connection nor an ownership on this gateway.
@@ -327,7 +336,7 @@ impl AttachmentManager {
             && self.cache.is_settled()
             && self.iter_attachments().next().is_none()
             && self.connections.writer_changes.is_empty()
-            && self.saved_clients.attachments.is_empty()
+            && self.saved_clients.is_empty()
             && self.iter_unsaved_revocations().next().is_none()
             && !self.cache.get_attachments().has_revocation_for(&self.gateway)
     }
@@ -365,6 +374,9 @@ impl AttachmentManager {
         let mut clients = SavedClients::from_cache(&self.cache, &self.gateway, self.rebuilt_at_ms);
         self.adopted_ids.retain(|&id| clients.attachments.find_by_id(id).is_some());
         clients.adopted_ids.clone_from(&self.adopted_ids);
+        self.missing_clients.remove_recorded_clients(self.cache.get_attachments());
+        clients.missing_clients.clone_from(&self.missing_clients);
+        clients.history_id = self.history_id.filter(|_| !clients.is_empty());
         (clients != self.saved_clients).then(|| {
             self.saved_clients = clients.clone();
             clients.into()
@@ -434,6 +446,7 @@ impl AttachmentManager {
                     self.adopted_ids.remove(&id);
                     let record = self.cache.get_record().expect("the attachment is in a record");
                     let entry = record.attachments.find_by_id(id).expect("it was just found");
+                    self.missing_clients.attachments.remove_entries(|it| it.client == entry.client);
                     let size_bytes = record.volume.size_bytes;
                     let is_shared = record.attachments.is_shared();
                     if self.connections.accept_connection(connection, entry, access, is_shared) {

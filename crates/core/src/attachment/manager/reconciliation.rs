@@ -91,6 +91,7 @@ impl AttachmentManager {
             Ok(answer) => answer,
             Err(failure) => return self.handle_failure(failure, now),
         };
+        self.note_missing_clients(&observation);
         match volume {
             StoredVolume::Present(stored) => self.handle_record(stored, known, observation, now),
             StoredVolume::Missing(fences) => {
@@ -98,6 +99,7 @@ impl AttachmentManager {
                 if recovered.is_none() {
                     self.restored_rebuild_ms = observation.rebuilt_at_ms;
                 }
+                self.history_id = observation.get_history_id();
                 self.handle_missing_volume(recovered.unwrap_or(*fences), now);
             }
         }
@@ -121,11 +123,7 @@ impl AttachmentManager {
         }
         self.note_adopted_entries(&stored.record.attachments);
         let untrusted_ids = self.list_untrusted_entries(&stored.record.attachments, &observation);
-        let fence_untrusted_entries = |mut record: VolumeRecord| {
-            record.attachments.fence_entries(|entry| untrusted_ids.contains(&entry.id));
-            record
-        };
-        let mut record = fence_untrusted_entries(stored.record.clone());
+        let mut record = stored.record.clone();
         record.attachments.verify_backup_entries(&self.gateway, |id| {
             match self.get_known_attachments().find_by_id(id) {
                 Some(entry) => self.connections.has_disconnected(entry),
@@ -135,22 +133,38 @@ impl AttachmentManager {
         let saved = (!self.cache.is_filled())
             .then(|| self.saved_clients.merge_into(&record, &self.gateway));
         let volume_id = Some(record.volume.id);
+        let mut known_epoch = None;
         if let Some(attachments) = (saved.flatten())
             .or_else(|| self.recover_inherited_fences(&record.attachments, volume_id, &observation))
         {
-            let record = fence_untrusted_entries(VolumeRecord { attachments, ..record });
-            self.restore_attachments(stored, record, Epoch::ZERO, observation, now);
+            (record.attachments, known_epoch) = (attachments, Some(Epoch::ZERO));
         } else if let Some(known) = known
-            && let Some(record) =
+            && let Some(recovered) =
                 recover_attachments(&record, &known, &self.gateway, &self.connections)
         {
-            let record = fence_untrusted_entries(record);
-            self.restore_attachments(stored, record, known.epoch, observation, now);
+            (record, known_epoch) = (recovered, Some(known.epoch));
+        }
+        let attachments = &mut record.attachments;
+        attachments.fence_entries(|entry| untrusted_ids.contains(&entry.id));
+        self.missing_clients.add_fences(attachments, &self.gateway, observation.rebuilt_at_ms);
+        if let Some(known_epoch) = known_epoch {
+            self.restore_attachments(stored, record, known_epoch, observation, now);
         } else if record != stored.record {
             self.swap_record(stored, record, observation);
         } else {
             self.reconcile_record(stored, observation, now);
         }
+    }
+
+    fn note_missing_clients(&mut self, observation: &Observation) {
+        if let Some(saved_id @ (rebuilt_at_ms, _)) = self.history_id
+            && !self.cache.is_filled()
+            && observation.get_history_id() != Some(saved_id)
+        {
+            self.missing_clients.add_clients(&self.saved_clients.attachments, rebuilt_at_ms);
+        }
+        let attachments = &mut self.missing_clients.attachments;
+        attachments.remove_entries(|entry| entry.has_exited(&observation.exited_processes));
     }
 
     fn note_adopted_entries(&mut self, stored: &Attachments) {
@@ -212,7 +226,7 @@ impl AttachmentManager {
         match outcome {
             SwapOutcome::Written { revision } => {
                 let stored = Box::new(StoredRecord { revision, record: *record });
-                self.reconcile_record(stored, observation, now);
+                self.reconcile_record(stored, *observation, now);
             }
             SwapOutcome::Conflict(_) => self.schedule_read(now),
             SwapOutcome::Unknown => self.schedule_read(now + POLL_INTERVAL),
@@ -291,6 +305,7 @@ impl AttachmentManager {
         self.handover_deadline.take_if(|_| !is_same_epoch);
         self.adopt_record(Arc::new(stored.record.clone()));
         self.restored_rebuild_ms = observation.rebuilt_at_ms.or(self.restored_rebuild_ms);
+        self.history_id = observation.get_history_id().or(self.history_id);
         let plan = match self.ownership {
             Ownership::None => self.plan_takeover(&stored.record, &observation, now),
             Ownership::Serving { .. } if is_same_epoch => Plan::KeepOwnership,
@@ -484,7 +499,7 @@ impl AttachmentManager {
         record.version += 1;
         self.cache.note_swap(&record.attachments);
         let record = Box::new(record);
-        self.call = Call::Swap { record: record.clone(), observation };
+        self.call = Call::Swap { record: record.clone(), observation: observation.into() };
         self.actions.push_back(Action::SwapRecord { stored, record });
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::cache::RecordCache;
+use super::{cache::RecordCache, missing_clients::MissingClients};
 use crate::{
     attachment::{Access, Attachment, AttachmentState, Attachments, ClientIdentity},
     counter::Epoch,
@@ -36,6 +36,11 @@ pub struct SavedClients {
     /// See `AttachmentManager::adopted_ids`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) adopted_ids: BTreeSet<AttachmentId>,
+    /// See `Observation::get_history_id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) history_id: Option<(u64, u64)>,
+    #[serde(default, skip_serializing_if = "MissingClients::is_empty")]
+    pub(super) missing_clients: MissingClients,
 }
 
 impl SavedClients {
@@ -58,12 +63,16 @@ impl SavedClients {
             has_writer_permit,
             has_competing_writers: record.is_some_and(|it| it.has_competing_writers()),
             is_reserved_elsewhere,
-            adopted_ids: BTreeSet::new(),
+            ..Self::default()
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.attachments.is_empty() && self.missing_clients.is_empty()
+    }
+
     pub fn has_tcp_client(&self) -> bool {
-        self.attachments.has_tcp_client()
+        self.attachments.has_tcp_client() || self.missing_clients.attachments.has_tcp_client()
     }
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &ClientIdentity> {
