@@ -439,10 +439,16 @@ impl Attachments {
     /// Fences attachment `id`, and the readers that its TCP client has on other addresses.
     pub(super) fn fence_client(&mut self, id: AttachmentId) {
         let Some(Attachment { client, .. }) = self.find_by_id(id).cloned() else { return };
-        self.fence_entries(|entry| {
+        let is_selected = |entry: &Attachment| {
             entry.id == id
                 || (entry.access == Access::ReadOnly && entry.client.has_same_client_name(&client))
-        });
+        };
+        self.fence_entries(is_selected);
+        // Otherwise its gateway would replace the fence by the client's saved entry.
+        self.entries
+            .iter_mut()
+            .filter(|it| is_selected(it))
+            .for_each(|it| it.is_from_backup = false);
     }
 
     /// `found_epoch` is that of the last owner, and `epoch` is the new one.
@@ -515,12 +521,33 @@ impl Attachments {
         }
         for entry in known.iter_restorable(gateway) {
             if self.find_by_client(&entry.gateway, &entry.client).is_none() {
-                self.entries.push(Attachment { state: get_state(entry), ..entry.clone() });
+                let mut added = Attachment { state: get_state(entry), ..entry.clone() };
+                // As in `supersede_entries`, only a former address of the client is fenced.
+                if let Some(successor) =
+                    self.find_successor(entry).filter(|_| added.state != entry.state)
+                {
+                    if (&successor.client, &successor.loopback_boot_id)
+                        == (&entry.client, &entry.loopback_boot_id)
+                    {
+                        continue;
+                    }
+                    added.is_superseded = true;
+                }
+                self.entries.push(added);
             } else if let Some(present) = self.edit_entry(entry.id) {
                 present.is_from_backup &= entry.is_from_backup;
             }
         }
         (self.entries.len(), self.interrupted_readers.len()) != previous_counts
+    }
+
+    /// Returns an attachment that the name of the TCP client of `lost` has now, with at least its access.
+    fn find_successor(&self, lost: &Attachment) -> Option<&Attachment> {
+        self.iter_unfenced().find(|entry| {
+            entry.client.has_same_client_name(&lost.client)
+                && !entry.is_from_backup
+                && (entry.access == Access::ReadWrite || lost.access == Access::ReadOnly)
+        })
     }
 
     /// Adds the fences that a deleted volume of this name has left.

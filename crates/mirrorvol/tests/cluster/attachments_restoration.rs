@@ -379,10 +379,8 @@ fn attach_is_refused_until_a_running_gateway_has_restored_the_volume() {
     cluster.create_attachment("other", "gateway-1", &[]);
 }
 
-/// Known issue: the rebuild fences the backup's entry, and saved clients add only missing entries.
-#[test]
-#[should_panic(expected = "the only guest is fenced")]
-fn guest_that_reconnected_since_the_backup_is_attached_again_by_its_stopped_gateway() {
+/// Returns a rebuilt cluster in which `gateway-0` is stopped.
+fn restore_backup_of_reconnected_guest() -> (TestCluster, Guest) {
     let cluster = start_tcp_cluster();
     let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
     guest.write_block(1);
@@ -391,14 +389,30 @@ fn guest_that_reconnected_since_the_backup_is_attached_again_by_its_stopped_gate
     guest.write_block(2);
     cluster.stop(&["gateway-0"]);
     rebuild_metadata(&cluster, Some(&backup));
+    (cluster, guest)
+}
+
+#[test]
+fn guest_that_reconnected_since_the_backup_is_attached_again_by_its_stopped_gateway() {
+    let (cluster, guest) = restore_backup_of_reconnected_guest();
     cluster.start_processes(&["gateway-0"]);
     wait_for_restoration(&cluster);
     assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the only guest is fenced");
+    guest.write_block(3);
 }
 
-/// Known issue: the gateway's saved entry becomes a fence for that name on every gateway.
 #[test]
-#[should_panic(expected = "the running guest's name is fenced")]
+fn stopped_gateway_does_not_revert_the_detach_of_a_backups_fenced_entry() {
+    let (cluster, _guest) = restore_backup_of_reconnected_guest();
+    let id = cluster.get_status(VOLUME).fenced_clients[0].id.to_string();
+    cluster.run(&["volume", "detach", VOLUME, "--attachment", &id]);
+    cluster.start_processes(&["gateway-0"]);
+    wait_for_restoration(&cluster);
+    let status = cluster.get_status(VOLUME);
+    assert_eq!((status.attachments.len(), status.fenced_clients.len()), (0, 1), "{status:?}");
+}
+
+#[test]
 fn lost_gateway_that_returns_does_not_fence_the_name_of_a_restarted_guest() {
     let cluster = start_tcp_cluster();
     Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/guest")).write_block(1);

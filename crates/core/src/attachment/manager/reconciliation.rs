@@ -124,6 +124,9 @@ impl AttachmentManager {
         self.note_adopted_entries(&stored.record.attachments);
         let untrusted_ids = self.list_untrusted_entries(&stored.record.attachments, &observation);
         let mut record = stored.record.clone();
+        if !self.cache.is_filled() {
+            self.saved_clients.remove_backup_fences(&mut record, &self.gateway);
+        }
         record.attachments.verify_backup_entries(&self.gateway, |id| {
             match self.get_known_attachments().find_by_id(id) {
                 Some(entry) => self.connections.has_disconnected(entry),

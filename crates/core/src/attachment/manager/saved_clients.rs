@@ -105,6 +105,22 @@ impl SavedClients {
         self.volume.map(|(id, ..)| id)
     }
 
+    /// Removes the fences that a rebuild has made of a backup's entries, if `merge_into` then restores
+    /// those clients.
+    pub(super) fn remove_backup_fences(&self, record: &mut VolumeRecord, gateway: &Name) {
+        let Some((id, epoch, head)) = self.volume else { return };
+        if id == record.volume.id
+            && record.can_restore_clients(epoch, head)
+            && record.attachments.iter_unfenced().next().is_none()
+        {
+            record.attachments.remove_entries(|entry| {
+                entry.is_from_backup
+                    && entry.gateway == *gateway
+                    && self.attachments.find_by_client(gateway, &entry.client).is_some()
+            });
+        }
+    }
+
     /// Returns the attachments of `record` with what it has lost, or `None` if it has lost nothing.
     pub(super) fn merge_into(&self, record: &VolumeRecord, gateway: &Name) -> Option<Attachments> {
         let (_, epoch, head) = self.volume.filter(|(id, ..)| *id == record.volume.id)?;
