@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{ErrorCode, RebuildCluster};
 use mirrorvol_core::{
     attachment::PendingRestoration,
-    id::Name,
+    id::{Name, join_names},
     message::{AdminReply, AdminRequest},
 };
 use mirrorvol_metadata::{
@@ -19,6 +19,7 @@ use crate::{
     failure::Failure,
     reconciler::MAX_CONCURRENT_WRITES,
     replicas::{MAX_CONCURRENT_NODES, call_node},
+    watcher::WatchedState,
 };
 
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,6 +51,25 @@ async fn find_restoring_gateway(metadata: &Client, volume: &Name) -> Result<Opti
     Ok(None)
 }
 
+fn needs_operator(entry: &AwaitedGateway, is_live: bool) -> bool {
+    !is_live || (entry.is_state_missing && entry.pending_volumes.is_some())
+}
+
+pub fn build_gateway_warning(state: &WatchedState) -> Option<String> {
+    let names: BTreeSet<_> = (state.awaited_gateways.values())
+        .filter(|entry| needs_operator(entry, state.view.gateways.contains_key(&entry.name)))
+        .map(|entry| &entry.name)
+        .collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "New TCP clients, and Unix clients that started before the rebuild, are refused without \
+             the fences of {}. Start each with its state_dir, or stop its clients and run `mirrorvol \
+             cluster rebuild --yes --lost-gateway GATEWAY`.",
+            join_names(names)
+        )
+    })
+}
+
 /// Ends the wait for `request.lost_gateways`. With `is_outdated`, it awaits every other gateway that etcd
 /// or one of `nodes` knows. Returns the awaited gateways that need an operator.
 pub async fn update_awaited_gateways(
@@ -72,11 +92,11 @@ pub async fn update_awaited_gateways(
     }
     let live = metadata.list_names::<GatewayRegistration>().await?;
     if !is_outdated {
-        let needs_operator = |it: &AwaitedGateway| {
-            !live.contains(&it.name) || (it.is_state_missing && it.pending_volumes.is_some())
-        };
         let entries = metadata.list_entries::<AwaitedGateway>().await?.into_iter();
-        let names = entries.map(|it| it.value).filter(needs_operator).map(|it| it.name);
+        let names = entries
+            .map(|it| it.value)
+            .filter(|it| needs_operator(it, live.contains(&it.name)))
+            .map(|it| it.name);
         return Ok(names.filter(|name| !lost.contains(name)).collect());
     }
     let known = &list_known_gateways(context, nodes).await? - &lost;

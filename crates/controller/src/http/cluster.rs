@@ -28,7 +28,7 @@ use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply};
 use crate::{
-    awaited_gateways::{list_gateway_names, update_awaited_gateways},
+    awaited_gateways::{build_gateway_warning, list_gateway_names, update_awaited_gateways},
     context::Context,
     failure::Failure,
     reconciler::MAX_CONCURRENT_WRITES,
@@ -52,6 +52,7 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let mut status = summarize_cluster(&state.view, rates);
     status.warnings.splice(..0, state.etcd_health.list_warnings());
     status.warnings.extend(state.certificate_warning.clone());
+    status.warnings.extend(build_gateway_warning(&state));
     let latency_target_micros = state.find_latency_target_micros();
     let mut daemons_by_version: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (daemon, version) in &state.daemon_versions {

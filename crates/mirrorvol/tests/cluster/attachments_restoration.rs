@@ -446,15 +446,19 @@ fn lost_gateway_option_rejects_an_unknown_name() {
         .assert_refused(&[&REBUILD[..], &["--lost-node", "ndoe-a"]].concat(), "--lost-node ndoe-a");
 }
 
-/// Known issue: the cluster summary does not read the `AwaitedGateway` entries.
 #[test]
-#[should_panic(expected = "no warning names the awaited gateway-0")]
 fn cluster_status_warns_about_a_stopped_gateway_that_blocks_new_tcp_clients() {
-    let output = rebuild_with_stopped_gateway().run(&["cluster", "status"]);
+    let cluster = rebuild_with_stopped_gateway();
+    let output = cluster.run(&["cluster", "status"]);
     assert!(
         output.lines().any(|line| line.contains("Warning:") && line.contains("gateway-0")),
         "no warning names the awaited gateway-0: {output}"
     );
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("the warning ends", || {
+        let output = cluster.run(&["cluster", "status"]);
+        if output.contains("--lost-gateway") { Err(output) } else { Ok(()) }
+    });
 }
 
 /// Returns a cluster whose `gateway-0` is down and has lost the fence of `vm/source`, and a backup of
