@@ -1,6 +1,6 @@
 //! Queries about volumes, and changes to their settings.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -31,9 +31,11 @@ use mirrorvol_policy::{
 use tokio::{sync::Semaphore, task::block_in_place};
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{ApiRouter, Reply, attachments::wait_for_record};
 use crate::{context::Context, failure::Failure, replicas::survey_volume};
 
+/// How long an owner gets to commit a generation with the write quorum `all`.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 /// A list of 6,000 volumes takes tens of milliseconds of CPU time. So few are built at a time, and
 /// not on the threads that renew the lease and serve other requests.
 static LIST_PERMITS: Semaphore = Semaphore::const_new(2);
@@ -192,9 +194,22 @@ async fn set_write_quorum(
         record.write_quorum = write_quorum;
         Ok(())
     };
-    let stored = context.update_volume(&name, change).await?;
+    context.update_volume(&name, change).await?;
     context.publish_volume_event(&name, format!("write quorum set: {write_quorum}"));
-    Ok(Json(context.describe_volume(&stored.record)))
+    // A sealed head acknowledges no further write.
+    let find_applied = |record: &VolumeRecord| {
+        (write_quorum == WriteQuorum::Majority || !record.has_majority_head() || record.is_sealed())
+            .then(|| record.clone())
+    };
+    let Some(record) = wait_for_record(&context, &name, QUORUM_TIMEOUT, find_applied).await else {
+        let message = format!(
+            "write_quorum {write_quorum} is stored, but no owner of volume {name} has applied it \
+             within {QUORUM_TIMEOUT:?}, so a majority may still acknowledge writes. See `mirrorvol \
+             volume status {name}`, reconnect its gateway and nodes, and repeat this command"
+        );
+        return Err(Failure::new(ErrorCode::Unavailable, message));
+    };
+    Ok(Json(context.describe_volume(&record)))
 }
 
 /// Requests a scrub. It has finished when `last_scrub.request` reaches the returned `request`.
