@@ -50,8 +50,12 @@ function listAttachmentRows(attachments) {
 /** @param {string} name */
 export async function loadVolumeStatus(name) {
   const path = buildVolumePath(name);
-  /** @type {[VolumeStatus, SnapshotStatus[]]} */
-  const [volume, snapshots] = await Promise.all([fetchJson(path), fetchJson(`${path}/snapshots`)]);
+  /** @type {[VolumeStatus, SnapshotStatus[] | Error]} */
+  const [volume, snapshotResult] = await Promise.all([
+    fetchJson(path),
+    fetchJson(`${path}/snapshots`).catch((error) => error),
+  ]);
+  const snapshots = snapshotResult instanceof Error ? [] : snapshotResult;
   const snapshotRows = snapshots.map((snapshot) => [
     snapshot.name,
     createTime(snapshot.created_millis),
@@ -93,6 +97,7 @@ export async function loadVolumeStatus(name) {
       ]),
     ),
     ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
+    snapshotResult instanceof Error && createMessage("p", {}, snapshotResult.message),
     ...createTitledTable("Snapshots", ["Name", "Created (UTC)", "Size", "Fault"], snapshotRows),
     ...createTitledTable("Attachments", attachmentHeader, listAttachmentRows(volume.attachments)),
     ...createTitledTable(

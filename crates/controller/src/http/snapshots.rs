@@ -13,7 +13,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent, cover_bytes},
-    id::{Name, SnapshotId},
+    id::{Name, SnapshotId, join_names},
     record::VolumeRecord,
     snapshot::{
         Creation, Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotReadError,
@@ -115,9 +115,19 @@ async fn list_snapshots(
     State(context): State<Arc<Context>>,
     Path(volume): Path<Name>,
 ) -> Reply<Vec<SnapshotStatus>> {
-    let record = context.read_volume(&volume).await?.record;
+    let mut record = context.read_volume(&volume).await?.record;
+    if record.snapshots.is_unconfirmed {
+        context.metadata.read_snapshot_record(&volume).await?;
+        record = context.read_volume(&volume).await?.record;
+    }
     check_record_current(&context, &record)?;
     let list = record.snapshots;
+    if list.is_unconfirmed {
+        let names = join_names(list.published.iter().map(|snapshot| &snapshot.name));
+        let message =
+            format!("{}. The unconfirmed list has [{names}]", SnapshotError::UnconfirmedList);
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    }
     let attachments = list_attachments(&context).await?;
     let published = list.published.iter().map(|it| describe_snapshot(&list, it, &attachments));
     Ok(Json(published.chain(list.iterate_pending().map(describe_pending)).collect()))
