@@ -12,7 +12,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    assessment::{Assessment, is_discarded, is_quarantined},
+    assessment::{Assessment, is_discarded, is_marked_outdated, is_quarantined},
     space::is_node_full,
     view::View,
 };
@@ -27,6 +27,21 @@ fn assess_volumes<'a>(
         |record: &&VolumeRecord| record.assignments.iter().any(|it| nodes.contains(&it.node));
     let records = view.volumes.values().map(|stored| &stored.record);
     records.filter(is_affected).map(|record| Assessment::new(view, record))
+}
+
+/// Yields the volumes whose replicas may have moved to any node since the backup of their record.
+fn iterate_outdated_volumes(view: &View) -> impl Iterator<Item = &Name> {
+    let records = view.volumes.values().map(|stored| &stored.record);
+    records.filter(|record| is_marked_outdated(record)).map(|record| &record.name)
+}
+
+/// Returns why the records may omit replicas that a node holds.
+pub fn explain_unknown_replicas(view: &View) -> Option<String> {
+    let name = iterate_outdated_volumes(view).next()?;
+    Some(format!(
+        "the record of volume {name} is outdated, so its replicas may be on any node until \
+         `mirrorvol cluster rebuild` refuses no volume"
+    ))
 }
 
 /// Returns each node that `check_stop_safety` can count as a substitute for `nodes`, with one of
@@ -85,8 +100,11 @@ pub fn check_stop_safety(
         record.discarded_writes.get_files().iter().any(|file| nodes.contains(&file.node))
     });
     last_copy_volumes.extend(with_saved_file.map(|record| &record.name));
-    last_copy_volumes.sort();
-    last_copy_volumes.dedup();
+    for volumes in [&mut blocking_volumes, &mut last_copy_volumes] {
+        volumes.extend(iterate_outdated_volumes(view));
+        volumes.sort();
+        volumes.dedup();
+    }
     let truncate_list =
         |names: &[&Name]| names.iter().take(MAX_LISTED_VOLUMES).copied().cloned().collect();
     StopSafety {

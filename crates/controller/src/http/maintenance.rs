@@ -66,7 +66,8 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     let earlier_requests =
         queue.list_earlier_requests(&nodes, |node| view.find_live_process(node).is_some());
     let safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
-    let etcd_blocker = etcd_health.find_stop_blocker(&earlier_requests);
+    let etcd_blocker = maintenance::explain_unknown_replicas(view)
+        .or_else(|| etcd_health.find_stop_blocker(&earlier_requests));
     let is_safe_to_stop = safety.is_safe_to_stop && etcd_blocker.is_none();
     Ok(Json(StopSafety { is_safe_to_stop, etcd_blocker, other_requests, ..safety }))
 }

@@ -16,7 +16,9 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{id::Name, record::VolumeRecord};
 use mirrorvol_metadata::NodeRecord;
-use mirrorvol_policy::{assessment::is_marked_outdated, summary, view::View};
+use mirrorvol_policy::{
+    assessment::is_marked_outdated, maintenance::explain_unknown_replicas, summary, view::View,
+};
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
@@ -89,7 +91,7 @@ async fn set_target_drain(
 ) -> Reply<Vec<NodeStatus>> {
     let names = find_nodes(&context.watcher.read_state().view, &target)?;
     update_drains(&context, &names, request.is_enabled).await?;
-    get_target_drain(State(context), Path(target)).await
+    describe_target(&context, &target)
 }
 
 /// Returns the status of a node, or of each node of a rack.
@@ -98,8 +100,23 @@ async fn get_target_drain(
     State(context): State<Arc<Context>>,
     Path(target): Path<Name>,
 ) -> Reply<Vec<NodeStatus>> {
-    let names = find_nodes(&context.watcher.read_state().view, &target)?;
-    let nodes = describe_nodes(&context).into_iter();
+    check_drain_progress(&context)?;
+    describe_target(&context, &target)
+}
+
+/// Fails while a node without assignments may still hold a current replica.
+fn check_drain_progress(context: &Context) -> Result<(), Failure> {
+    explain_unknown_replicas(&context.watcher.read_state().view).map_or(Ok(()), |reason| {
+        Err(Failure::new(
+            ErrorCode::Conflict,
+            format!("a drain continues, but cannot finish: {reason}"),
+        ))
+    })
+}
+
+fn describe_target(context: &Context, target: &Name) -> Reply<Vec<NodeStatus>> {
+    let names = find_nodes(&context.watcher.read_state().view, target)?;
+    let nodes = describe_nodes(context).into_iter();
     Ok(Json(nodes.filter(|node| names.contains(&node.name)).collect()))
 }
 
@@ -114,6 +131,7 @@ async fn update_drains(
     if is_draining {
         // A creation that has selected these nodes is then in the view, or must select again.
         lock_allocations(context).await?;
+        check_drain_progress(context)?;
     }
     Ok(())
 }

@@ -60,6 +60,7 @@ mod snapshot_restoration;
 mod snapshots;
 mod status;
 mod takeover;
+mod unconfirmed_answers;
 mod visibility;
 mod volumes;
 mod volumes_transfer;
