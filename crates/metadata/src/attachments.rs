@@ -25,7 +25,7 @@ use crate::{
 pub struct OrphanedFences {
     pub name: Name,
     pub fences: Attachments,
-    /// The deleted record was a restored one without replicas. A later volume may have had the name,
+    /// The deleted record was refused, or had no replicas. A later volume may have had the name,
     /// and has no record until the next rebuild.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub obsolete_id: Option<VolumeId>,

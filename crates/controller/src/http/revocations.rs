@@ -185,7 +185,7 @@ async fn can_interrupt_owner(
 }
 
 /// Fences, at the replicas, an owner that a rebuilt or refused record does not name. Returns whether
-/// that found the volume to have no replica.
+/// a successor may await a rebuild: the volume is refused, or has no replica.
 pub async fn fence_unknown_owner(
     context: &Context,
     record: &VolumeRecord,
@@ -219,7 +219,7 @@ pub async fn fence_unknown_owner(
         unfenced_nodes.extend((!is_fenced).then(|| node.clone()));
     }
     if unfenced_nodes.len() < record.min_write_replicas {
-        return Ok(highest_epoch.is_none());
+        return Ok(is_marked_outdated(record) || highest_epoch.is_none());
     }
     let message = format!(
         "a client from before the rebuild may still use volume {} through {}. Start those nodes, or \

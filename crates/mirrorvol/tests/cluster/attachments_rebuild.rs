@@ -17,7 +17,7 @@ use crate::{
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME, get_region},
         wait_until,
     },
-    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_live_nodes},
+    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_live_nodes, wait_for_nodes},
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
@@ -470,6 +470,35 @@ fn guest_of_a_recreated_volume_survives_the_restore_of_its_predecessors_record()
     cluster.wait_for_status(VOLUME, "is attached", |status| !status.attachments.is_empty());
     guest.write_block(3);
     assert!(get_socket(&uri).exists());
+}
+
+#[test]
+fn guest_of_a_recreated_volume_survives_the_deletion_of_a_predecessor_with_a_replica() {
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.create_volume(VOLUME, MIB);
+    cluster.fill_regions(&[(0, 1)]);
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let nodes = [0, 1, 2].map(|index| replicas[index].node.as_str());
+    let images = nodes.map(|node| cluster.get_image_path(VOLUME, node));
+    wait_until("the images exist", || images.iter().find(|it| !it.exists()).map_or(Ok(()), Err));
+    cluster.stop(&nodes[..1]);
+    let backup = cluster.snapshot_data_dir("etcd-0");
+    cluster.run(&FORCED_DELETION);
+    nodes[1..].iter().for_each(|node| cluster.wait_until_images_are_deleted(node));
+    cluster.create_volume(VOLUME, MIB);
+    let (_, uri) = cluster.create_attachment(VOLUME, "gateway-0", &[]);
+    let guest = Guest::start(&uri);
+    guest.write_block(2);
+
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&nodes[..1]);
+    wait_for_nodes(&cluster, 4);
+    cluster.assert_refused(&REBUILD_RESTORED, "refused 2 volumes");
+    cluster.run(&FORCED_DELETION);
+    Guest::start_reader(&uri).verify_block(2);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    cluster.wait_for_status(VOLUME, "is attached", |status| !status.attachments.is_empty());
+    guest.write_block(3);
 }
 
 #[test]
