@@ -5,6 +5,4 @@
 - **Cause:** Only epochs showed the rebuild that a record had missed an owner. A takeover before the detection of the restore had raised the record's epoch to that owner's.
 - **Fix:** A later generation by an owner that the record does not name shows it too. The rebuild then treats the record's epoch as outdated, also in a gateway's cache.
 - **Test:** `rebuild_fences_the_clients_of_a_backup_whose_epoch_was_raised_after_the_restore`.
-- **Cost:** After such a takeover, the missed owner's clients are fenced as well, since both gateways know the same epoch.
-  A model that tested the clients reproduced this lockout. `missed_owner_restores_its_clients_after_a_takeover_of_the_restored_record` is its expected failure.
-  The two gateways know different heads, so comparing those should end it.
+- **Regression:** The missed owner's clients were [fenced as well](missed-owner-fenced-after-takeover.md).

@@ -133,6 +133,9 @@ pub struct Generation {
     pub nonce: u64,
     #[serde(default)]
     pub quorum: WriteQuorum,
+    /// `VolumeRecord::does_owner_keep_clients` at its start, for a rebuild.
+    #[serde(default)]
+    pub keeps_clients: bool,
     /// At its start, the record needed no second member and listed no conflict. A rebuild then trusts
     /// one member. Earlier formats lack it.
     #[serde(default)]
@@ -170,6 +173,7 @@ impl Generation {
             reason,
             nonce,
             quorum: WriteQuorum::All,
+            keeps_clients: false,
             is_importing: false,
             is_compared: false,
             gateway: None,
@@ -179,6 +183,11 @@ impl Generation {
 
     pub fn with_quorum(mut self, quorum: WriteQuorum) -> Self {
         self.quorum = quorum;
+        Self { id: self.compute_id(), ..self }
+    }
+
+    pub fn with_client_state(mut self, keeps_clients: bool) -> Self {
+        self.keeps_clients = keeps_clients;
         Self { id: self.compute_id(), ..self }
     }
 
@@ -232,6 +241,9 @@ impl Generation {
         // The default adds nothing, so the ids that release 0.1.0 stored stay valid.
         if self.has_majority_quorum() {
             hasher.update(b"majority");
+        }
+        if self.keeps_clients {
+            hasher.update(b"keeps clients");
         }
         if self.is_compared {
             hasher.update(b"compared");

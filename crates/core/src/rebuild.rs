@@ -218,7 +218,7 @@ fn select_blank_nodes(input: &RebuildInput, nodes: &BTreeSet<Name>) -> BTreeSet<
 fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let RebuildInput { record, replicas, answered_nodes, term, .. } = *input;
     let holders = head.iterate_holders(input);
-    let Candidate { entry: head, history, .. } = head;
+    let candidate @ Candidate { entry: head, history, .. } = head;
     let newest =
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
@@ -288,7 +288,10 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     // Takeovers of the restored record can raise its epoch to the missed owner's, or beyond.
     let min_owner_epoch = base.epoch
         + u64::from(record.is_some_and(|record| has_missed_owner(record, history, replicas)));
-    let owner_epoch = owner_epochs.fold(min_owner_epoch, Epoch::max);
+    let fence_epoch = owner_epochs.fold(Epoch::ZERO, Epoch::max);
+    let owner_epoch = fence_epoch.max(min_owner_epoch);
+    rebuilt.attachments.client_heads =
+        list_client_heads(record, candidate, fence_epoch, owner_epoch).into();
     if record.is_some_and(|record| record.epoch < owner_epoch) {
         rebuilt.attachments.fence_all();
     }
@@ -299,6 +302,43 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         rebuilt.lost_blocks.is_check_pending = true;
     }
     rebuilt
+}
+
+/// Returns `Attachments::client_heads`. `fence_epoch` is that of the last owner that a replica has seen.
+/// `owner_epoch` also counts the takeovers that only `record` shows.
+fn list_client_heads(
+    record: Option<&VolumeRecord>,
+    head: Candidate,
+    fence_epoch: Epoch,
+    owner_epoch: Epoch,
+) -> Vec<(GenerationId, Epoch)> {
+    let mut heads = Vec::new();
+    // No gateway can have read these heads in the restored record, whatever its epoch has become.
+    if let Some(record) = record.filter(|it| it.epoch.max(fence_epoch) < owner_epoch) {
+        let entries = [head].into_iter().chain(head.find_unreplaced_parent()).map(|it| it.entry);
+        heads.extend(
+            entries.filter(|it| it.id != record.get_head_id()).map(|it| (it.id, fence_epoch)),
+        );
+    }
+    let mut entry = head.entry;
+    if owner_epoch > entry.epoch {
+        // Only the record describes an owner without a generation.
+        let keeps_clients = record.is_some_and(|it| {
+            (it.epoch, it.get_head_id()) == (owner_epoch, entry.id) && it.does_owner_keep_clients()
+        });
+        if !keeps_clients {
+            return heads;
+        }
+        heads.push((entry.id, entry.epoch));
+    }
+    while entry.keeps_clients
+        && let Some(parent) =
+            head.history.and_then(|all| all.iter().find(|it| it.id == entry.parent_id))
+    {
+        heads.push((parent.id, parent.epoch));
+        entry = parent;
+    }
+    heads
 }
 
 /// Returns whether `history` has a generation after the head of `record`, by an owner that it does not name.

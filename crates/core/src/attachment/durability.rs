@@ -8,7 +8,10 @@ use super::{
     revocation::Revocation,
     table::{Attachment, AttachmentState},
 };
-use crate::{id::AttachmentId, record::VolumeRecord};
+use crate::{
+    id::AttachmentId,
+    record::{OwnerKind, VolumeRecord},
+};
 
 impl Attachment {
     /// Returns whether only a command can give the volume back to this client.
@@ -38,6 +41,21 @@ impl VolumeRecord {
         let kept = (self.iter_unsaved_revocations(None))
             .filter(|earlier| !added.iter().any(|later| later.has_same_subject(earlier)));
         self.attachments.unsaved_revocations = kept.chain(&added).cloned().collect();
+    }
+
+    /// Returns whether a controller has directly followed the head's owner, and has no end of an
+    /// attachment to enforce. Its epoch then need not keep a gateway from restoring its clients.
+    pub fn does_owner_keep_clients(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.kind == OwnerKind::Controller)
+            && self.head.as_ref().is_some_and(|head| self.epoch <= head.epoch.get_next())
+            && self.attachments.iter_unfenced().next().is_some()
+            && self
+                .iter_unsaved_revocations(None)
+                .chain(self.iter_pending_revocations(None))
+                .next()
+                .is_none()
+            && self.reserved_gateway.is_none()
+            && self.migration_gateways.is_empty()
     }
 
     /// Returns the revocations of attachment `id`, or of all, that a rebuild could revert.

@@ -283,6 +283,9 @@ pub struct Attachments {
     /// The newest generations of which the last rebuild kept every acknowledged write.
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     complete_heads: Box<[GenerationId]>,
+    /// A gateway that knows one of these heads, with at least its epoch, counts as the last owner's.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub(crate) client_heads: Box<[(GenerationId, Epoch)]>,
     /// The last rebuild gave up nodes that may have had later writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_given_up_writes: bool,
@@ -498,7 +501,13 @@ impl Attachments {
         let Some(epoch) = self.rebuild_epoch else { return false };
         let has_all_writes = self.complete_heads.contains(&known_head)
             || (epoch == known_epoch.get_next() && !self.has_given_up_writes);
-        has_all_writes && epoch <= known_epoch.get_next() && known_epoch < self.last_rebuild_epoch
+        let knows_clients = !self.has_given_up_writes
+            && self
+                .client_heads
+                .iter()
+                .any(|&(id, epoch)| id == known_head && epoch <= known_epoch);
+        (knows_clients || (has_all_writes && epoch <= known_epoch.get_next()))
+            && known_epoch < self.last_rebuild_epoch
     }
 
     /// Adds a fence for each of `iter_restorable` that only `known` has. Returns whether any exists.

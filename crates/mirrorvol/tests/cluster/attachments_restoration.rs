@@ -261,9 +261,7 @@ fn unix_fence_and_snapshot_binding_hold_after_a_loss_of_etcd_and_of_the_gateways
     }
 }
 
-/// Known issue: the replicas show the controller's epoch, but not whether it enforced a detach.
 #[test]
-#[should_panic(expected = "the only guest is fenced")]
 fn guest_of_a_stopped_gateway_is_attached_again_if_only_the_controller_came_between() {
     let cluster = start_tcp_cluster();
     let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
@@ -278,6 +276,29 @@ fn guest_of_a_stopped_gateway_is_attached_again_if_only_the_controller_came_betw
         it.attachments.len() + it.fenced_clients.len() > 0
     });
     assert_eq!(status.fenced_clients, [], "the only guest is fenced");
+    guest.write_block(2);
+}
+
+#[test]
+fn scrub_after_the_detach_of_a_stopped_gateways_guest_does_not_let_a_rebuild_revert_it() {
+    let cluster = start_tcp_cluster();
+    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
+    guest.write_block(1);
+    let status = cluster.wait_for_status(VOLUME, "is attached", |it| it.attachments.len() == 1);
+    let _reader = Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["volume", "detach", VOLUME, "--attachment", &status.attachments[0].id]);
+    cluster.run(&["volume", "scrub", VOLUME, "--wait"]);
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    let status = cluster.wait_for_status(VOLUME, "lists both clients", |it| {
+        it.attachments.len() + it.fenced_clients.len() == 2
+    });
+    assert!(
+        status.fenced_clients.iter().any(|it| it.client == guest.describe_client()),
+        "{status:?}"
+    );
 }
 
 #[test]

@@ -196,6 +196,8 @@ define_stored_struct!(StoredGeneration for Generation {
     is_compared: bool,
     #[serde(default)]
     gateway: Option<Name>,
+    #[serde(default)]
+    keeps_clients: bool,
 });
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
