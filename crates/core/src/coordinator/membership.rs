@@ -356,6 +356,7 @@ impl Membership {
     /// Abandons an uncommitted change that has lost a member, that waits for a replica that it can do
     /// without, that ejects one that has recovered, or that is slow while a member of the head has
     /// returned. All its own members may be silent, and then none of them lags.
+    /// It also abandons a change to a majority quorum that the record no longer selects.
     pub fn abort_broken_change(&mut self, volume: &mut OwnedVolume) {
         let State::Preparing(change) = &self.state else { return };
         let is_open_member =
@@ -381,8 +382,12 @@ impl Membership {
                 && !selected.contains(&index)
                 && session.get_latency_state() == LatencyState::Stalled
         };
+        // `volume quorum NAME all` may already have succeeded on account of the present head.
+        let has_revoked_quorum = change.entry.has_majority_quorum()
+            && volume.record.get_stored().write_quorum != change.entry.quorum;
         if has_lost_member
             || is_needless
+            || has_revoked_quorum
             || volume.sessions.iter().enumerate().any(is_blocking)
             || (has_alternative && volume.context.poll_deadline(deadline))
         {

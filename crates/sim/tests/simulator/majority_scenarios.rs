@@ -1,7 +1,10 @@
 //! A volume that acknowledges each write on two of its three members.
 
 use mirrorvol_core::{
-    coordinator::IoError, counter::Sequence, message::Request, record::ReplicaState,
+    coordinator::IoError,
+    counter::Sequence,
+    message::{OwnerRequest, Request},
+    record::ReplicaState,
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
@@ -16,7 +19,7 @@ use mirrorvol_storage::FileId;
 
 use crate::{
     open_loop::MILLISECOND,
-    script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation},
+    script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request},
 };
 
 fn start_with_majority() -> Script {
@@ -300,4 +303,23 @@ fn generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node() {
     script.update_record(|record| *record = rebuilt);
     script.attach_writer();
     script.run_for(20 * SECOND);
+}
+
+#[test]
+fn majority_proposal_is_not_committed_after_the_record_requires_all_members() {
+    let mut script = Script::start(1);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.update_record(switch_quorum);
+    script.wait_until("the proposal", |script| script.get_summary(A).prepared.is_some());
+    script.update_record(switch_quorum);
+    script.release_messages();
+    let deadline = script.simulation.get_time() + SECOND;
+    while script.simulation.get_time() < deadline {
+        script.run_steps(1);
+        assert!(!script.get_record().has_majority_head(), "the revoked quorum was committed");
+    }
+    let stamp = script.write_block(0);
+    script.assert_converged(&[(0, stamp)]);
 }
