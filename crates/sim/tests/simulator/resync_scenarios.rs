@@ -13,6 +13,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::{BLOCK_SECTORS, Stamp},
+    naming::NodeIndex,
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault},
 };
@@ -331,4 +332,97 @@ fn damaged_replica_with_old_files_serves_no_old_block() {
         let [actual, _] = read_after_damage_of_unreadable_source(Fault::RestoreFiles(A, files));
         assert_eq!(actual, None);
     }
+}
+
+/// Restarts `node` with a background rate of one message of blocks in 2 s.
+fn restart_with_low_rate(script: &mut Script, node: NodeIndex, fault: Fault) {
+    let bytes_per_second = MAX_MESSAGE_BLOCKS * BLOCK_BYTES as u64 / 2;
+    let pacing = Pacing::FixedRate { bytes_per_second };
+    let default_pacing =
+        std::mem::replace(&mut script.simulation.cluster.node_config.pacing, pacing);
+    script.inject_fault(fault);
+    script.start_nodes(&[node]);
+    script.simulation.cluster.node_config.pacing = default_pacing;
+}
+
+/// Changes the owner every second, and returns whether C rejoins within 120 changes.
+fn is_resynced_during_owner_changes(script: &mut Script) -> bool {
+    (0..120).any(|_| {
+        script.release_writer();
+        script.crash_writer();
+        script.host %= 2;
+        script.attach_writer();
+        script.run_for(SECOND);
+        script.are_in_sync(&[A, B, C])
+    })
+}
+
+fn write_long_run(script: &mut Script) -> Stamp {
+    let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
+    let id =
+        script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors });
+    assert!(script.wait_for_acknowledgement(id));
+    Stamp::from_request(id)
+}
+
+#[test]
+fn damaged_replica_is_resynced_during_periodic_owner_changes() {
+    let mut script = Script::start(1);
+    let stamp = write_long_run(&mut script);
+    restart_with_low_rate(&mut script, C, Fault::RemoveFile(C, FileId::Watermark));
+    assert!(script.get_summary(C).is_damaged);
+    assert!(is_resynced_during_owner_changes(&mut script), "owner changes starve the scan");
+    script.assert_converged(&[(0, stamp)]);
+}
+
+/// The checksum of the corrupt block is current, so no comparison finds it.
+#[test]
+fn interrupted_scan_skips_no_corrupt_block() {
+    for step_count in (0..150).step_by(3) {
+        let mut script = Script::start(1);
+        let stamp = write_long_run(&mut script);
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
+        script.hold_messages(|_, message| {
+            matches!(
+                message,
+                Message::Request(Request::Peer { body: PeerRequest::Pull { .. }, .. })
+            )
+        });
+        script.start_nodes(&[C]);
+        let corruption = Corruption::DataBit;
+        script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: 1, corruption });
+        script.wait_until("the resync", |it| it.get_summary(C).stream_generation.is_some());
+        script.run_steps(step_count);
+        script.crash_writer();
+        script.attach_writer();
+        script.run_for(SECOND);
+        script.release_messages();
+        script.wait_until_in_sync(&[A, B, C]);
+        let copied_bytes = script.get_statistics(C).resync_copied_bytes;
+        assert_eq!(copied_bytes, BLOCK_BYTES as u64, "step_count={step_count}");
+        assert_eq!(script.get_stored_stamp(C, 1), stamp);
+    }
+}
+
+#[test]
+#[should_panic(expected = "owner changes starve the dependency check")]
+fn replica_with_a_snapshot_is_resynced_during_periodic_owner_changes() {
+    let mut script = Script::start(1);
+    write_long_run(&mut script);
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    script.inject_fault(Fault::ShutDownNode(C));
+    write_long_run(&mut script);
+    for node in [A, B] {
+        restart_with_low_rate(&mut script, node, Fault::ShutDownNode(node));
+        script.run_for(5 * SECOND);
+        script.wait_until_in_sync(&[A, B]);
+    }
+    script.start_nodes(&[C]);
+    let is_resynced = is_resynced_during_owner_changes(&mut script);
+    // One owner completes both the check and the resync in half that time.
+    script.run_for(60 * SECOND);
+    assert!(script.are_in_sync(&[A, B, C]));
+    assert!(is_resynced, "owner changes starve the dependency check");
 }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 pub use self::comparison::encode_differing_regions;
 use self::{
     catch_up::CatchUp,
-    target::{Rank, Resync},
+    target::{Rank, Resync, ScanProgress},
 };
 use super::{Context, OwnerAddress, require};
 use crate::{
@@ -37,6 +37,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Resyncs {
     slot_count: usize,
     running: BTreeMap<VolumeId, Resync>,
+    /// The progress of the last cancelled attempt of each damaged replica.
+    interrupted_scans: BTreeMap<VolumeId, ScanProgress>,
     /// The resyncs that have an input to handle.
     pending_volumes: BTreeSet<VolumeId>,
     /// The resyncs that may have an operation to start.
@@ -80,7 +82,9 @@ impl Resyncs {
         if self.running.is_empty() {
             self.catch_up = CatchUp::default();
         }
-        self.running.insert(owner.volume, Resync::begin(context, owner, plan)?);
+        let scan_progress = self.interrupted_scans.get(&owner.volume).cloned().unwrap_or_default();
+        self.running.insert(owner.volume, Resync::begin(context, owner, plan, scan_progress)?);
+        self.interrupted_scans.remove(&owner.volume);
         Ok(())
     }
 
@@ -100,6 +104,10 @@ impl Resyncs {
 
     pub fn cancel_resync(&mut self, context: &mut Context<impl Store>, volume: VolumeId) {
         if let Some(resync) = self.remove_resync(volume) {
+            self.interrupted_scans.insert(volume, resync.save_scan_progress());
+            self.interrupted_scans.retain(|&volume, _| {
+                context.store.get_replica(volume).is_some_and(|it| it.summary.is_damaged)
+            });
             resync.return_permits(&mut context.scheduler);
             for purpose in ReservationPurpose::INSTALLS {
                 context.store.cancel_reservation(volume, purpose);

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use self::scan::ScanProgress;
 use self::{
     comparisons::Comparisons,
     pulls::Pulls,
@@ -85,6 +86,7 @@ impl Resync {
         context: &mut Context<impl Store>,
         owner: OwnerAddress,
         plan: ResyncPlan,
+        scan_progress: ScanProgress,
     ) -> Result<Self, NodeError> {
         context.check_space()?;
         let replica = context.get_replica(owner.volume)?;
@@ -108,7 +110,7 @@ impl Resync {
                 &plan,
             ),
             sources: Sources::new(owner.volume, &plan),
-            scan: Scan::new(replica),
+            scan: Scan::new(replica, scan_progress),
             comparisons: Comparisons::new(replica.volume),
             pulls: Pulls::new(owner, replica.volume, plan.is_source_space_low),
             current_replica_count: plan.current_replica_count,
@@ -164,6 +166,10 @@ impl Resync {
         repairs: Vec<(u64, Bytes)>,
     ) -> Result<(), NodeError> {
         self.pulls.install_repairs(context, repairs)
+    }
+
+    pub fn save_scan_progress(&self) -> ScanProgress {
+        self.scan.save_progress(self.pulls.get_invalidated_blocks())
     }
 
     pub fn return_permits(self, scheduler: &mut Scheduler) {

@@ -58,6 +58,8 @@ pub struct Pulls {
     unrequested_blocks: BlockSet,
     /// No source knows their checksums, and the bitmaps do not prove the target's copies current.
     unproven_blocks: BlockSet,
+    /// This attempt has replaced their checksums without their data.
+    invalidated_blocks: BlockSet,
     /// By request id.
     running: BTreeMap<u64, Pull>,
     /// A report counts until the repairs of its answer are installed.
@@ -85,6 +87,7 @@ impl Pulls {
             streamed_blocks: BlockSet::default(),
             unrequested_blocks: BlockSet::default(),
             unproven_blocks: BlockSet::default(),
+            invalidated_blocks: BlockSet::default(),
             running: BTreeMap::new(),
             unanswered_report_count: 0,
             pending_repairs: VecDeque::new(),
@@ -396,8 +399,13 @@ impl Pulls {
         self.unproven_blocks.remove_range(range);
     }
 
-    fn set_checksums(&self, context: &mut Context<impl Store>, entries: Vec<(u64, Checksum)>) {
+    pub fn get_invalidated_blocks(&self) -> &BlockSet {
+        &self.invalidated_blocks
+    }
+
+    fn set_checksums(&mut self, context: &mut Context<impl Store>, entries: Vec<(u64, Checksum)>) {
         let (blocks, checksums): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+        blocks.iter().for_each(|&block| self.invalidated_blocks.insert_range(block..block + 1));
         if !blocks.is_empty() {
             let (extents, checksums) =
                 (Extent::merge_blocks(blocks), checksums.into_iter().collect());
