@@ -201,10 +201,10 @@ async fn run_maintenance_command(context: &Context, command: MaintenanceCommand)
     })?;
     ensure!(
         safety.is_safe_to_stop,
-        "{}. Restore {} first; `mirrorvol node maintenance start {target} --wait` returns when it \
+        "{}. {} first; `mirrorvol node maintenance start {target} --wait` returns when it \
          is safe",
         describe_blockers(&safety),
-        if safety.etcd_blocker.is_some() { "etcd" } else { "their other replicas" }
+        if safety.etcd_blocker.is_some() { "Resolve that" } else { "Restore their other replicas" }
     );
     Ok(())
 }

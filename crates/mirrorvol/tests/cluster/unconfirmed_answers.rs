@@ -23,6 +23,7 @@ fn no_stop_or_drain_is_approved_beside_a_refused_volume() {
     cluster.stop(&[absent_node]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
     cluster.assert_refused(&["node", "maintenance", "start", node], "cluster rebuild");
+    cluster.assert_refused(&["node", "maintenance", "check", node], "Resolve that first");
     cluster.run(&["node", "maintenance", "end", node]);
     cluster.assert_refused(&["node", "remove", node], "may hold the only copy");
     cluster.assert_refused(&["node", "drain", node, "--wait"], "cluster rebuild");
