@@ -128,6 +128,23 @@ fn shared_writer_that_resumed_and_wrote_last_outlasts_the_permit() {
 }
 
 #[test]
+fn refused_revocation_advises_ending_the_read_job_that_displaced_the_guest() {
+    let (cluster, source, destination) = start_migration();
+    destination.disconnect();
+    wait_for_attachment_count(&cluster, 1);
+    source.write_block(3);
+    drop(source);
+    wait_for_release(&cluster);
+    let job = Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", "vm/job"));
+    job.verify_block(3);
+    cluster.assert_refused(&REVOKE_MIGRATION, "end the job and repeat this command");
+    job.disconnect();
+    wait_for_release(&cluster);
+    revoke_keeping(&cluster, "source");
+    start_writer(&cluster, "gateway-0", "vm/source", 4);
+}
+
+#[test]
 fn source_that_a_read_job_displaced_stays_fenced_after_the_permit() {
     let (cluster, source, destination) = start_migration();
     drop(source);
