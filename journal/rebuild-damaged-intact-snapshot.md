@@ -8,3 +8,6 @@
 - **Tests:** `rebuild_keeps_an_intact_snapshot_of_format_2_after_a_promotion` and `rebuild_follows_the_lost_record_about_a_promotion_of_format_2`.
 - **Cost:** One log record for each replica with snapshots.
 - **Limit:** If etcd is lost before that owner, the replicas of an intact and of a partly resynced promotion have the same metadata, so both count as damaged.
+- **No exact fix exists,** by a reading of 6563faf. A resync keeps its target's lineage and sequence, and installs blocks with valid checksums. Both promotions have the reason `Forced`, whose activation clears
+  `resync_epoch` and `is_damaged`. Installed blocks mark the same bitmap as writes. A rule that served the intact snapshot would so serve the mixed one too.
+  `rebuild_before_the_first_upgraded_owner_keeps_an_intact_snapshot_of_format_2` stays an expected failure.

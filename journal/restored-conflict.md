@@ -9,3 +9,5 @@
 - **Cost:** Up to 40 kB in the record.
 - **Not fixed:** Only 2,048 blocks get fingerprints, and conflicts from an earlier release have none. The record stores the conflicts as a Roaring bitmap, so its 100 kB hold about 45,000 scattered blocks instead of 2,048 runs. More still cover intact blocks, since an exact list has no bound:
   `conflicts_beyond_the_limit_cover_no_intact_block`, and `overwrite_ends_a_conflict_beyond_the_fingerprint_limit` for the fingerprints. Both cases fail reads, and return no wrong data.
+- **No fix fits the record.** An arbitrary set of a 4 TiB volume's blocks needs up to 128 MiB, and etcd accepts 1.5 MiB by default. Whether two equal copies are old or overwritten is one more fact for each block.
+  A Bloom filter or another encoding would pass the two tests, and only move the limits. The conflicts would have to be stored on the replicas, in a new disk format. That was not built.
