@@ -14,4 +14,6 @@
 - **Fix:** After a gap, a known gateway notes in its `KnownGateway` entry that it has taken its clients from this etcd. If a rebuild follows and that note is still there, it removes the marker.
 - **Test:** `restore_that_no_witness_shows_does_not_complete_a_blank_state_directory`. It waited until no gateway was awaited, which the fix prevents, so it now waits for the gateways' reports.
 - **Cost:** A backup that follows such a reinstallation has the note too, so its restore needs `--lost-gateway` for that gateway.
-- **Limit:** A gateway whose first start followed the backup counts as new. A note for every new gateway would also cover all those of an upgraded cluster.
+- **Open:** A gateway whose first start followed the backup counts as new, so its fenced clients are still admitted. Start no stopped gateway before the rebuild.
+  A note for every new gateway would close that, but would also cover all those of an upgraded cluster, whose next restore would have to give up their fences. The nodes would have to save an id of each `state_dir`.
+  `backup_from_before_a_gateways_first_start_does_not_complete_its_blank_state_directory` is expected to fail.

@@ -105,3 +105,14 @@ fn controllers_takeover_without_a_generation_keeps_the_clients_unless_one_was_de
         assert_eq!(can_restore, is_expected, "kind={kind:?} is_detached={is_detached}");
     }
 }
+
+/// Known issue: journal/controller-epoch-fences-restored-guest.md.
+#[test]
+#[should_panic(expected = "the clients are fenced")]
+fn controllers_takeover_without_a_generation_keeps_the_clients_after_a_loss_of_etcd() {
+    let (lost, mut replica) = build_restored_volume();
+    let head = replica.summary.lineage.get_last().unwrap().clone();
+    replica.fence = Fence { epoch: head.epoch.get_next(), owner_id: OwnerId(10) };
+    let rebuilt = run_rebuild(&VolumeRecord::new(lost.name, lost.volume, 1, []), &replica);
+    assert!(rebuilt.can_restore_clients(head.epoch, head.id), "the clients are fenced");
+}

@@ -4,7 +4,7 @@ use std::fs;
 
 use mirrorvol_bench::client::NbdUri;
 use mirrorvol_core::id::{Name, VolumeId};
-use mirrorvol_metadata::{AwaitedGateway, GatewayRegistration};
+use mirrorvol_metadata::{AwaitedGateway, GatewayRegistration, KnownGateway};
 
 use crate::{
     attachments_rebuild::{
@@ -352,7 +352,23 @@ fn restored_etcd_does_not_complete_a_blank_state_directory() {
 
 #[test]
 fn restore_that_no_witness_shows_does_not_complete_a_blank_state_directory() {
+    check_restore_without_witness(restore_etcd_with_blank_gateway());
+}
+
+/// Known issue: journal/restored-etcd-completed-blank-state.md.
+#[test]
+#[should_panic(expected = "the fenced guest is served")]
+fn backup_from_before_a_gateways_first_start_does_not_complete_its_blank_state_directory() {
     let cluster = restore_etcd_with_blank_gateway();
+    let (client, name) = (cluster.connect_etcd(), "gateway-0".parse().unwrap());
+    // Such a backup lacks this entry.
+    let stored =
+        wait_until("etcd answers", || Disk::block_on(client.get_entry::<KnownGateway>(&name)));
+    Disk::block_on(client.delete_entry::<KnownGateway>(&name, stored.unwrap().revision)).unwrap();
+    check_restore_without_witness(cluster);
+}
+
+fn check_restore_without_witness(cluster: TestCluster) {
     for node in [NODE_A, NODE_B, NODE_C] {
         fs::remove_file(cluster.get_process(node).get_data_dir().join("etcd-witness.json")).ok();
     }
