@@ -10,4 +10,4 @@
   The tests in `metadata_restore` that kill all daemons now delete the floors, so that they still depend on the nodes' evidence.
 - **Cost:** A gateway keeps 256 bytes for each existing volume that it has served, and reads those records when it starts. A deliberate restore of etcd and of all nodes needs a promotion of each volume that was written since.
 - **Not fixed:** Another gateway serves the old data until that floor is added, unless the restored record [waits for its gateway](proof-ignored-absent-gateway.md). While that gateway is down, the running processes equal a cluster after a power loss.
-  If etcd is lost again within a minute of a rebuild that gave up a floor, that floor stops the volume until a promotion: `floor_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_etcd`.
+- **Regression:** [A floor that a rebuild had given up returned](given-up-floor-returned.md).

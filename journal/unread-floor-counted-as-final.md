@@ -6,4 +6,4 @@
 - **Fix:** A read error, or an invalid entry in the durable file, fails the start. The error names the file.
 - **Test:** `unreadable_or_corrupt_durable_file_is_an_error`.
 - **Cost:** That gateway stays down until the file is readable, or an operator deletes it.
-- **Not fixed:** A `state_dir` that is not mounted yet counts as one without floors, as in `rollback_of_every_disk_is_detected_without_the_saved_floor`. Generations would have to name the directory too.
+- **Later:** [A missing or empty file](missing-floor-file-counted-as-final.md) had the same effect.

@@ -231,7 +231,7 @@ mod tests {
         let (parent, reason) = (details.summary.lineage.get_last(), ChangeReason::MemberAdded);
         let entry =
             Generation::new(parent, Sequence::ZERO, Epoch(1), vec![member, peer], reason, 0);
-        details.summary.lineage.append_generation(entry.with_gateway(gateway));
+        details.summary.lineage.append_generation(entry.with_gateway(gateway, None));
         details
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     counter::{Epoch, Sequence},
-    id::{DiskId, Incarnation, InstanceId, Name},
+    id::{DiskId, FloorFileId, Incarnation, InstanceId, Name},
 };
 
 /// A lineage keeps this many of its newest generations.
@@ -143,6 +143,12 @@ pub struct Generation {
     /// The gateway that owns it, and so saves its floors. Earlier formats lack it.
     #[serde(default)]
     pub gateway: Option<Name>,
+    /// The file in which `gateway` saves them.
+    #[serde(default)]
+    pub floor_file_id: Option<FloorFileId>,
+    /// `VolumeRecord::get_min_floor_epoch` at its start, which thus outlasts a loss of etcd.
+    #[serde(default)]
+    pub min_floor_epoch: Option<Epoch>,
     /// `VolumeRecord::is_importing` at its start, for a rebuild. Fields are positional on the wire, so
     /// only the last one may be skipped.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -177,6 +183,8 @@ impl Generation {
             is_importing: false,
             is_compared: false,
             gateway: None,
+            floor_file_id: None,
+            min_floor_epoch: None,
         };
         Self { id: entry.compute_id(), ..entry }
     }
@@ -201,8 +209,13 @@ impl Generation {
         Self { id: self.compute_id(), ..self }
     }
 
-    pub fn with_gateway(mut self, gateway: Option<Name>) -> Self {
-        self.gateway = gateway;
+    pub fn with_gateway(mut self, gateway: Option<Name>, file_id: Option<FloorFileId>) -> Self {
+        (self.gateway, self.floor_file_id) = (gateway, file_id);
+        Self { id: self.compute_id(), ..self }
+    }
+
+    pub fn with_min_floor_epoch(mut self, epoch: Option<Epoch>) -> Self {
+        self.min_floor_epoch = epoch;
         Self { id: self.compute_id(), ..self }
     }
 
@@ -254,6 +267,14 @@ impl Generation {
         if let Some(gateway) = &self.gateway {
             hasher.update(b"gateway");
             hasher.update(gateway.as_str().as_bytes());
+        }
+        if let Some(file_id) = self.floor_file_id {
+            hasher.update(b"\0floor file");
+            hasher.update(&file_id.0.to_le_bytes());
+        }
+        if let Some(epoch) = self.min_floor_epoch {
+            hasher.update(b"\0floor epoch");
+            hasher.update(&epoch.0.to_le_bytes());
         }
         let mut id = [0; 16];
         hasher.finalize_xof().fill(&mut id);

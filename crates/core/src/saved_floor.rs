@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     counter::{Epoch, Sequence},
-    id::Name,
+    id::{FloorFileId, Name},
     lineage::{GenerationId, Lineage, Position},
     record::{Availability, VolumeRecord},
 };
@@ -65,7 +65,7 @@ pub fn classify_floor(
         }
     }
     let entry = (ancestry.find_since_promotion(generation))
-        .filter(|entry| Some(entry.epoch) >= record.min_floor_epoch);
+        .filter(|entry| Some(entry.epoch) >= record.get_min_floor_epoch());
     match entry.map(|entry| ancestry.find_takeover(entry)) {
         Some(None) => FloorVerdict::Required,
         Some(Some(takeover)) if takeover.start_sequence < floor.sequence => FloorVerdict::Lost,
@@ -78,7 +78,18 @@ impl VolumeRecord {
     /// a restore, that promotion can have any epoch.
     pub fn may_have_given_up(&self, floor: SavedFloor) -> bool {
         ![Epoch::ZERO, floor.last_forced_epoch].contains(&self.last_forced_epoch)
-            || Some(floor.epoch) < self.min_floor_epoch
+            || Some(floor.epoch) < self.get_min_floor_epoch()
+    }
+
+    /// Returns the epoch below which a rebuild has given up the saved floors.
+    pub fn get_min_floor_epoch(&self) -> Option<Epoch> {
+        self.min_floor_epoch.max(self.head.as_ref().and_then(|head| head.min_floor_epoch))
+    }
+
+    /// Returns false if the head's gateway saved its floors in another file than `file_id`. That file
+    /// may be intact and not mounted, so the gateway must not call `add_final_floor`.
+    pub fn matches_floor_file(&self, file_id: Option<FloorFileId>) -> bool {
+        self.head.as_ref().and_then(|head| head.floor_file_id).is_none_or(|id| Some(id) == file_id)
     }
 
     /// Returns whether the head can have continued from `floor`.

@@ -189,9 +189,15 @@ impl Gateway {
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+        let floor_file_id = Some(saved_floors.get_file_id());
         let owners = OwnerProcess::new(
             OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
-            CoordinatorConfig { io_timeout, eject_timeout, ..CoordinatorConfig::default() },
+            CoordinatorConfig {
+                io_timeout,
+                eject_timeout,
+                floor_file_id,
+                ..CoordinatorConfig::default()
+            },
             metadata.clone(),
             Some(saved_floors.clone()),
             registry,
@@ -207,6 +213,7 @@ impl Gateway {
             incarnation,
             load,
             client_certificates: Vec::new(),
+            floor_file_id,
         });
         let (volumes, initial_reads, tasks) = Default::default();
         Ok(Self {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    id::{DiskId, Incarnation, Name},
+    id::{DiskId, FloorFileId, Incarnation, Name},
     record::VolumeRecord,
     store::space::SpaceReport,
 };
@@ -80,6 +80,8 @@ pub struct GatewayRegistration {
     /// The certificates of open NBD connections, each with its `ROLE/NAME`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub client_certificates: Vec<(Serial, String)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor_file_id: Option<FloorFileId>,
 }
 
 /// Present while the controller process is running.

@@ -106,8 +106,9 @@ impl OwnerProcess {
                     process.ended_owners.lock().floor_requests.get(&volume).copied();
                 if !process.try_update_record(&volume).await {
                     process.ended_owners.lock().unchecked_volumes.insert(volume);
-                } else if let Some(revision) = request_revision {
-                    process.ended_owners.lock().floor_requests.remove(&volume);
+                } else if let Some(revision) = request_revision
+                    && process.ended_owners.lock().floor_requests.remove(&volume).is_some()
+                {
                     let request = Stored { revision, value: volume };
                     // A remaining key costs the next process one read.
                     process
@@ -140,7 +141,11 @@ impl OwnerProcess {
         let may_publish = !self.has_running_owner(volume) && !is_outdated;
         let (gateway, floors) =
             (&self.identity.name, self.saved_floors.as_ref().filter(|_| may_publish));
-        if floors.is_none() && previous.find_requested_gateway() == Some(gateway) {
+        let has_floor_file = previous.matches_floor_file(self.config.floor_file_id);
+        if !has_floor_file && previous.find_awaited_gateway() == Some(gateway) {
+            // The request stays in etcd for a later process that has the file.
+            self.ended_owners.lock().floor_requests.remove(volume);
+        } else if floors.is_none() && previous.find_requested_gateway() == Some(gateway) {
             return false;
         }
         let floor = floors.and_then(|floors| floors.find_floor(id));
@@ -152,8 +157,9 @@ impl OwnerProcess {
             || (floors.is_some_and(|floors| !floors.has_unrecorded_floor(id))
                 && floor
                     .is_some_and(|it| record.may_descend_from(it) || record.may_have_given_up(it)));
-        let has_new_floor = (floors.is_some() && record.add_final_floor(gateway, floor))
-            || (!is_published && floor.is_some_and(|floor| record.add_saved_floor(floor)));
+        let has_new_floor =
+            (floors.is_some() && has_floor_file && record.add_final_floor(gateway, floor))
+                || (!is_published && floor.is_some_and(|floor| record.add_saved_floor(floor)));
         if is_release || has_new_floor {
             let outcome = self.metadata.replace_record(stored.revision, previous, &record).await;
             if !matches!(outcome, SwapOutcome::Written { .. }) {

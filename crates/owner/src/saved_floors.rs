@@ -6,6 +6,9 @@
 //!
 //! Any position that was ever acknowledged is a valid floor, so a failed write only loses evidence, and
 //! stops no I/O. An unreadable file stops the start, since the gateway would report that it has no floor.
+//!
+//! The durable file has a random id, which each generation stores. A missing or incomplete file gets a
+//! new id, so that the lack of a floor in it proves nothing about earlier generations.
 
 use std::{
     collections::HashMap,
@@ -14,16 +17,16 @@ use std::{
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use mirrorvol_core::{
     counter::{Epoch, Sequence},
-    id::{MAX_NAME_LENGTH, Name, VolumeId},
+    id::{FloorFileId, MAX_NAME_LENGTH, Name, VolumeId},
     lineage::GenerationId,
     saved_floor::SavedFloor,
 };
-use mirrorvol_wire::durable_file;
+use mirrorvol_wire::{credentials::generate_random_bytes, durable_file};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_128;
 
@@ -35,6 +38,8 @@ const ENTRY_BYTES: usize = 256;
 const NAME_OFFSET: usize = 72;
 const DIGEST_OFFSET: usize = 240;
 const _: () = assert!(NAME_OFFSET + MAX_NAME_LENGTH <= DIGEST_OFFSET);
+/// Starts the first slot of the durable file. The file's id and its entry count follow, 8 bytes each.
+const HEADER_MAGIC: &[u8; 16] = b"mirrorvol floors";
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Entry {
@@ -87,6 +92,26 @@ fn decode_entry(bytes: &[u8]) -> Option<Entry> {
         is_recorded: is_recorded != 0,
     };
     (encode_entry(&entry) == bytes).then_some(entry)
+}
+
+fn iterate_used_slots(content: &[u8]) -> impl Iterator<Item = &[u8]> {
+    content.chunks(ENTRY_BYTES).filter(|it| *it != [0; ENTRY_BYTES])
+}
+
+fn encode_durable_file(id: FloorFileId, content: &[u8]) -> Vec<u8> {
+    let fields = [id.0, iterate_used_slots(content).count() as u64].map(u64::to_le_bytes);
+    let mut bytes = [HEADER_MAGIC, fields.as_flattened()].concat();
+    bytes.resize(ENTRY_BYTES, 0);
+    bytes.extend(content);
+    bytes
+}
+
+/// Returns the id, unless the header or an entry is missing, and the slots of the entries.
+fn decode_durable_file(bytes: &[u8]) -> (Option<FloorFileId>, &[u8]) {
+    let Some(fields) = bytes.strip_prefix(HEADER_MAGIC) else { return (None, bytes) };
+    let content = bytes.get(ENTRY_BYTES..).unwrap_or_default();
+    let id = fields.first_chunk().map(|id| FloorFileId(u64::from_le_bytes(*id)));
+    (id.filter(|&id| encode_durable_file(id, content) == bytes), content)
 }
 
 fn build_read_error(path: &Path, cause: impl std::fmt::Display) -> io::Error {
@@ -162,6 +187,7 @@ impl Table {
 pub struct SavedFloors {
     table: Mutex<Table>,
     durable_path: PathBuf,
+    file_id: FloorFileId,
 }
 
 impl SavedFloors {
@@ -184,17 +210,35 @@ impl SavedFloors {
             table.runtime_file = RuntimeFile::open(path);
         }
         let durable_path = state_dir.join(FILE_NAME);
-        let durable_content = read_table(&durable_path)?;
+        let durable_bytes = read_table(&durable_path)?;
+        let (file_id, durable_content) = decode_durable_file(&durable_bytes);
         // Unlike the runtime file, this one is replaced atomically, so no entry is torn.
-        for bytes in durable_content.chunks(ENTRY_BYTES).filter(|it| *it != [0; ENTRY_BYTES]) {
+        for bytes in iterate_used_slots(durable_content) {
             let entry = decode_entry(bytes)
                 .ok_or_else(|| build_read_error(&durable_path, "an entry is corrupt"))?;
             if table.find_entry(entry.volume).is_none_or(|it| it.version < entry.version) {
                 table.save_entry(&entry);
             }
         }
-        table.max_version = table.iterate_entries().map(|it| it.version).max().unwrap_or(0);
-        Ok(Self { table: Mutex::new(table), durable_path })
+        // The clock orders the new entries after those of a durable file that is not mounted.
+        let time_micros = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+        table.max_version =
+            table.iterate_entries().map(|it| it.version).fold(time_micros, u64::max);
+        let file_id = file_id.unwrap_or_else(|| {
+            let id = FloorFileId(u64::from_le_bytes(generate_random_bytes()));
+            let bytes = encode_durable_file(id, &table.content);
+            report_write_result(
+                &durable_path,
+                durable_file::replace_file(&durable_path, &bytes),
+                &mut false,
+            );
+            id
+        });
+        Ok(Self { table: Mutex::new(table), durable_path, file_id })
+    }
+
+    pub fn get_file_id(&self) -> FloorFileId {
+        self.file_id
     }
 
     pub(crate) fn list_volume_names(&self) -> Vec<Name> {
@@ -266,8 +310,9 @@ impl SavedFloors {
             if content == stored {
                 continue;
             }
-            let path = self.durable_path.clone();
-            let write_file = move || durable_file::replace_file(&path, &content).map(|()| content);
+            let (path, bytes) =
+                (self.durable_path.clone(), encode_durable_file(self.file_id, &content));
+            let write_file = move || durable_file::replace_file(&path, &bytes).map(|()| content);
             let Ok(result) = tokio::task::spawn_blocking(write_file).await else { return };
             let result = result.map(|content| stored = content);
             report_write_result(&self.durable_path, result, &mut is_failing);
@@ -302,6 +347,41 @@ mod tests {
                 .unwrap();
             assert!(SavedFloors::open(None, state_dir.path()).is_err(), "is_corrupt={is_corrupt}");
         }
+    }
+
+    #[test]
+    fn durable_file_keeps_its_id_only_with_every_entry() {
+        let state_dir = tempfile::tempdir().unwrap();
+        let open_floors = || SavedFloors::open(None, state_dir.path()).unwrap();
+        let floors = open_floors();
+        assert_eq!(open_floors().file_id, floors.file_id);
+        (1..=2).for_each(|id| save_floor(&floors, id, build_position(id)));
+        let bytes = encode_durable_file(floors.file_id, &floors.table.lock().content);
+        for intact_bytes in (0..=bytes.len()).step_by(ENTRY_BYTES) {
+            for length in [intact_bytes, bytes.len()] {
+                let mut content = bytes[..intact_bytes].to_vec();
+                content.resize(length, 0);
+                fs::write(&floors.durable_path, &content).unwrap();
+                let has_same_id = open_floors().file_id == floors.file_id;
+                assert_eq!(
+                    has_same_id,
+                    content == bytes,
+                    "intact_bytes={intact_bytes} length={length}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn entry_that_was_saved_without_the_durable_file_outlasts_its_return() {
+        let [runtime_dir, state_dir, mount_point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let floors = SavedFloors::open(None, state_dir.path()).unwrap();
+        (1..=2).for_each(|sequence| save_floor(&floors, 1, build_position(sequence)));
+        let bytes = encode_durable_file(floors.file_id, &floors.table.lock().content);
+        fs::write(&floors.durable_path, bytes).unwrap();
+        let open_floors = |path| SavedFloors::open(Some(runtime_dir.path()), path).unwrap();
+        save_floor(&open_floors(mount_point.path()), 1, build_position(3));
+        assert_eq!(open_floors(state_dir.path()).find_floor(VolumeId(1)), Some(build_position(3)));
     }
 
     /// The runtime file is the older one if it is on a disk, and the host has lost power.

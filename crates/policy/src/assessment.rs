@@ -341,9 +341,12 @@ fn has_witness(view: &View, record: &VolumeRecord) -> bool {
             && find_absent_gateway(view, record).is_none())
 }
 
-/// Returns the stopped gateway whose saved floor a proof needs, since too many members have restarted.
+/// Returns the gateway whose saved floor a proof needs, since too many members have restarted, if it
+/// is stopped or runs without that floor's file.
 pub fn find_absent_gateway<'a>(view: &View, record: &'a VolumeRecord) -> Option<&'a Name> {
-    let gateway = record.find_awaited_gateway().filter(|&it| !view.gateways.contains_key(it))?;
+    let gateway = record.find_awaited_gateway().filter(|&name| {
+        view.gateways.get(name).is_none_or(|it| !record.matches_floor_file(it.floor_file_id))
+    })?;
     let head = record.head.as_ref()?;
     let may_be_running = |member: &&Member| {
         let process = view.find_live_process(&member.node);

@@ -84,8 +84,8 @@ fn explain_absent_gateway(gateway: &Name, status: &mut VolumeStatus) {
         status.options.retain(|option| !option.contains("force-promote"));
     }
     let option = format!(
-        "Start or reconnect the gateway {gateway}, with its state_dir. This loses no data. If its host \
-         stays down, `mirrorvol gateway remove {gateway}` shows the risk, and how to confirm \
+        "Start or reconnect the gateway {gateway}, with its former state_dir. This loses no data. If its host \
+         stays down or that directory is lost, `mirrorvol gateway remove {gateway}` shows the risk, and how to confirm \
          it, once for all its volumes."
     );
     status.options.insert(0, option);

@@ -12,7 +12,7 @@ use std::{
 
 use mirrorvol_core::{
     continuity::Continuity,
-    id::{DiskId, Incarnation, Name},
+    id::{DiskId, FloorFileId, Incarnation, Name},
     record::{Assignment, Owner, OwnerKind, StoredRecord},
     store::space::SpaceReport,
 };
@@ -71,6 +71,7 @@ impl NodeView {
 #[derive(Clone, Debug, Default)]
 pub struct GatewayView {
     pub incarnation: Incarnation,
+    pub floor_file_id: Option<FloorFileId>,
     pub writes_per_second: u64,
     pub write_p99_micros: Option<u64>,
     pub failed_requests_per_second: u64,

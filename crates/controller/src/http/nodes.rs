@@ -216,7 +216,8 @@ async fn remove_former_disk(
     Ok(Json(RemovedNode { volume_count: volumes.len() }))
 }
 
-/// Declares the saved floors of a stopped gateway lost. Volumes stop waiting for them.
+/// Declares the saved floors of a stopped gateway lost, or those that a running one lacks. Volumes stop
+/// waiting for them.
 #[utoipa::path(delete, path = REMOVE_GATEWAY.path, params(("gateway" = String, Path)), responses((status = OK, body = RemovedNode)))]
 async fn remove_gateway(
     State(context): State<Arc<Context>>,
@@ -225,15 +226,19 @@ async fn remove_gateway(
     context.metadata.check_cluster().await?;
     let heads = {
         let view = &context.watcher.read_state().view;
-        if view.gateways.contains_key(&name) {
+        let process = view.gateways.get(&name);
+        let records = view.volumes.values().map(|stored| &stored.record);
+        let affected = records.filter(|record| {
+            record.find_awaited_gateway() == Some(&name)
+                && process.is_none_or(|it| !record.matches_floor_file(it.floor_file_id))
+        });
+        if process.is_some() && affected.clone().next().is_none() {
             let message = format!(
                 "gateway {name} is registered, and publishes its floors itself; if it has just \
                  stopped, repeat the command in 10 s"
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
-        let records = view.volumes.values().map(|stored| &stored.record);
-        let affected = records.filter(|record| record.find_awaited_gateway() == Some(&name));
         Vec::from_iter(affected.map(|record| (record.name.clone(), record.get_head_id())))
     };
     for (volume, head_id) in &heads {

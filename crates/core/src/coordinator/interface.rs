@@ -8,7 +8,7 @@ use crate::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     classification::Verdict,
     counter::Sequence,
-    id::Name,
+    id::{FloorFileId, Name},
     lineage::Generation,
     message::{NodeError, Request},
     record::{ScrubResult, VolumeRecord},
@@ -26,6 +26,8 @@ pub struct CoordinatorConfig {
     /// How long a takeover waits for silent nodes before it continues without them.
     pub takeover_timeout: Duration,
     pub floor_interval: Duration,
+    /// The file in which this process saves its floors.
+    pub floor_file_id: Option<FloorFileId>,
 }
 
 impl Default for CoordinatorConfig {
@@ -35,6 +37,7 @@ impl Default for CoordinatorConfig {
             eject_timeout: Duration::from_millis(20),
             takeover_timeout: Duration::from_millis(500),
             floor_interval: Duration::from_secs(10),
+            floor_file_id: None,
         }
     }
 }

@@ -338,7 +338,11 @@ impl Membership {
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
                 .with_client_state(record.does_owner_keep_clients())
                 .with_comparison_state(is_compared)
-                .with_gateway(volume.context.owner.get_gateway().cloned())
+                .with_gateway(
+                    volume.context.owner.get_gateway().cloned(),
+                    volume.context.config.floor_file_id,
+                )
+                .with_min_floor_epoch(record.get_min_floor_epoch())
                 .with_import_state(volume.record.get_stored().is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {

@@ -588,6 +588,7 @@ impl RecordAccess {
                 (record.owner, record.floor, record.report) = (None, *floor, report.clone());
                 if let (CloseReason::Released, Some(gateway)) =
                     (reason, context.owner.get_gateway())
+                    && record.matches_floor_file(context.config.floor_file_id)
                 {
                     record.add_final_floor(gateway, None);
                 }

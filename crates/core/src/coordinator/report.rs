@@ -40,7 +40,9 @@ impl Reporter<'_> {
         let OwnedVolume { record: access, context, .. } = self.volume;
         let mut record = access.build_ownership_record(context);
         if !access.is_acquired() {
-            if let Some(gateway) = context.owner.get_gateway() {
+            if let Some(gateway) = context.owner.get_gateway()
+                && record.matches_floor_file(context.config.floor_file_id)
+            {
                 record.add_final_floor(gateway, self.takeover.get_saved_floor());
             }
             return record;

@@ -40,9 +40,7 @@ fn start_with_backup() -> (TestCluster, [String; 3], String) {
 /// Also deletes the gateways' saved floors, so that only the nodes can show a restore.
 fn kill_daemons(cluster: &TestCluster) {
     cluster.kill(&DAEMONS);
-    for gateway in cluster.select_processes("gateway") {
-        cluster.list_floor_files(&gateway.name).iter().for_each(|it| _ = std::fs::remove_file(it));
-    }
+    cluster.clear_saved_floors();
 }
 
 fn start_daemons_except(cluster: &TestCluster, excluded: &[&str]) {

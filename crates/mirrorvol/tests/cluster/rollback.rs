@@ -5,7 +5,7 @@ use std::{fs, thread, time::Duration};
 use crate::fleet::list_nodes;
 use crate::harness::{
     BLOCK_BYTES, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
-    rollback::NO_EJECTION,
+    rollback::{FLOOR_HEADER_BYTES, NO_EJECTION},
     run_program,
     scenario::{
         NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
@@ -77,8 +77,10 @@ fn start_with_rollback_of_every_disk(has_host_restarted: bool) -> TestCluster {
     disk.fill_range(get_region(0), 2);
     let [runtime_path, durable_path] = cluster.list_floor_files("gateway-0");
     wait_until("the durable file is current", || {
-        let contents = [&runtime_path, &durable_path].map(|path| fs::read(path).ok());
-        (!has_host_restarted || contents[0] == contents[1]).then_some(()).ok_or(contents)
+        let contents = [&runtime_path, &durable_path].map(|path| fs::read(path).unwrap());
+        (!has_host_restarted || contents[0] == contents[1][FLOOR_HEADER_BYTES..])
+            .then_some(())
+            .ok_or(contents)
     });
     cluster.kill(&["gateway", "controller", "node"]);
     if has_host_restarted {
@@ -137,6 +139,46 @@ fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebui
     cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
 }
 
+/// Requires that both gateways refuse the volume after `gateway-0` has started without its floors.
+fn assert_floor_file_awaited(cluster: &TestCluster) {
+    cluster.start_processes(&["gateway-0"]);
+    wait_until("gateway-0 refuses the volume", || match cluster.try_attach("gateway-0", VOLUME) {
+        Ok(_) => panic!("gateway-0 serves the rolled-back replicas"),
+        Err(error) => error.to_string().contains("proven current").then_some(()).ok_or(error),
+    });
+    cluster.forget_clients(VOLUME);
+    assert_refused_by_other_gateway(cluster);
+    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
+}
+
+#[test]
+fn rollback_of_every_disk_is_refused_while_the_state_dir_is_not_mounted() {
+    let cluster = start_with_rollback_of_every_disk(true);
+    let [_, durable_path] = cluster.list_floor_files("gateway-0");
+    let state_dir = durable_path.parent().unwrap();
+    let unmounted_path = state_dir.with_extension("unmounted");
+    fs::rename(state_dir, &unmounted_path).unwrap();
+    assert_floor_file_awaited(&cluster);
+
+    cluster.stop(&["gateway-0"]);
+    fs::remove_dir_all(state_dir).unwrap();
+    fs::rename(unmounted_path, state_dir).unwrap();
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
+}
+
+#[test]
+fn removal_of_a_running_gateway_ends_the_wait_for_its_truncated_floor_file() {
+    let cluster = start_with_rollback_of_every_disk(true);
+    let [_, durable_path] = cluster.list_floor_files("gateway-0");
+    fs::write(durable_path, []).unwrap();
+    assert_floor_file_awaited(&cluster);
+    cluster.create_volume("later", VOLUME_BYTES);
+    let later_disk = cluster.attach("later");
+    later_disk.fill_range(get_region(0), 3);
+    continue_without_gateway(&cluster);
+}
+
 /// Only the gateway, which has released the volume, has a trace of the last generation.
 #[test]
 fn floor_of_a_released_volume_shows_a_restore_of_etcd_and_of_every_node() {
@@ -164,7 +206,7 @@ fn gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_floor() {
     let cluster = TestCluster::start_without_ejections();
     cluster.fill_regions(&[(0, 1)]);
     cluster.kill(&["gateway", "controller", "node"]);
-    cluster.list_floor_files("gateway-0").iter().for_each(|path| _ = fs::remove_file(path));
+    cluster.clear_saved_floors();
     replace_etcd(&cluster, None);
     cluster.start_processes(&["gateway", "controller", "node"]);
     wait_for_detection(&cluster, 3);

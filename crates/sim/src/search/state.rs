@@ -91,6 +91,7 @@ impl State {
                 eject_timeout: timeout,
                 takeover_timeout: timeout,
                 floor_interval: Duration::from_secs(3600),
+                floor_file_id: None,
             },
             node: NodeConfig {
                 pacing: Pacing::FixedRate { bytes_per_second: u64::MAX },

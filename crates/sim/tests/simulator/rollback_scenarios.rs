@@ -692,9 +692,8 @@ fn removal_of_a_gateway_ends_when_its_owner_reaches_the_record_again() {
     assert_eq!(actual, Some(&gateway), "the removal covers later writes");
 }
 
-/// Known issue: etcd is lost again before the gateway has deleted the floor that a rebuild gave up.
+/// etcd is lost again before the gateway has deleted the floor that a rebuild gave up.
 #[test]
-#[should_panic(expected = "a floor that was given up stops the volume")]
 fn floor_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_etcd() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
     let gateway = script.host;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{ChecksumKey, Checksums},
     counter::{Epoch, Sequence},
-    id::{DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
+    id::{DiskId, FloorFileId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
     index_set::IndexSet,
     lineage::GenerationId,
 };
@@ -99,7 +99,7 @@ macro_rules! define_newtypes {
 }
 
 define_identities!(bool, u16, u64, usize, Bytes, Name, IndexSet);
-define_newtypes!(u64: DiskId, Epoch, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
+define_newtypes!(u64: DiskId, Epoch, FloorFileId, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);
 

@@ -198,6 +198,10 @@ define_stored_struct!(StoredGeneration for Generation {
     gateway: Option<Name>,
     #[serde(default)]
     keeps_clients: bool,
+    #[serde(default)]
+    floor_file_id: Option<u64>,
+    #[serde(default)]
+    min_floor_epoch: Option<u64>,
 });
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]

@@ -230,9 +230,7 @@ impl TestCluster {
     pub fn crash_cluster(&self) {
         self.kill(&["gateway", "controller", "node", "etcd"]);
         // Only the replicas and etcd then show what was acknowledged.
-        for gateway in self.select_processes("gateway") {
-            self.list_floor_files(&gateway.name).iter().for_each(|it| _ = fs::remove_file(it));
-        }
+        self.clear_saved_floors();
         self.start_processes(&["etcd", "controller", "gateway"]);
     }
 
