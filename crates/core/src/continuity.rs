@@ -58,6 +58,11 @@ impl TermHistory {
         self.latest
     }
 
+    /// Returns the range before the last gap.
+    pub fn get_previous(&self) -> Option<TermRange> {
+        self.earlier.last().copied()
+    }
+
     /// Adds terms throughout which one etcd process ran, and joins the ranges that share a term.
     pub fn add_range(&mut self, range: TermRange) {
         let ranges = &mut self.earlier;

@@ -4,19 +4,25 @@ use std::{sync::Arc, time::Duration};
 
 use mirrorvol_core::{continuity::Continuity, id::Name};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::record::ClusterRecord;
 use crate::{
     Error,
     etcd::{
         survey::{MemberAnswer, survey_members},
+        terms::find_continuous_terms,
         transport::{CALL_TIMEOUT, Transport},
     },
 };
 
 /// How long a survey waits for further members. A takeover may be waiting for it.
 const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// Applies while a member that has not answered may show that the last gap was none.
+const SURVEY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct ClusterMonitor {
     transport: Arc<Transport>,
@@ -35,6 +41,10 @@ struct MonitorState {
     known_rebuild_ms: u64,
     unreported_evidence: Option<String>,
     answers: Vec<MemberAnswer>,
+    /// For a gap that `answers` show. A full etcd stores none, and each check must derive the same.
+    gap_id: u64,
+    /// When the survey is due again although no connection or term has changed.
+    retry_time: Option<Instant>,
     /// The `TermTracker`'s change counts for which `answers` and `continuity` are valid.
     surveyed_count: Option<u64>,
     checked_count: Option<u64>,
@@ -47,6 +57,8 @@ impl ClusterMonitor {
             known_rebuild_ms: 0,
             unreported_evidence: None,
             answers: Vec::new(),
+            gap_id: 0,
+            retry_time: None,
             surveyed_count: None,
             checked_count: None,
         });
@@ -63,12 +75,30 @@ impl ClusterMonitor {
     pub async fn update_survey(&self) -> Result<u64, Error> {
         let _guard = timeout(CALL_TIMEOUT, self.survey_lock.lock()).await;
         let change_count = self.transport.terms.get_change_count();
-        if self.state.lock().surveyed_count != Some(change_count) {
+        let is_retry_due = self.state.lock().retry_time.is_some_and(|it| it <= Instant::now());
+        if is_retry_due || self.state.lock().surveyed_count != Some(change_count) {
             let answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+            self.extend_connections(&answers, change_count);
             let mut state = self.state.lock();
+            if state.surveyed_count != Some(change_count) {
+                state.gap_id = fastrand::u64(..);
+            }
+            state.retry_time = None;
             (state.answers, state.surveyed_count) = (answers, Some(change_count));
         }
         Ok(change_count)
+    }
+
+    /// A full etcd stores no terms, so the connections keep them through a rolling restart.
+    fn extend_connections(&self, answers: &[MemberAnswer], change_count: u64) {
+        let (tracker, member_count) =
+            (&self.transport.terms, self.transport.iter_endpoints().len());
+        let connections = Vec::from_iter(answers.iter().map(|answer| answer.terms.clone()));
+        for answer in answers {
+            let terms = find_continuous_terms(&connections, member_count, *answer.terms.end());
+            let is_current = || tracker.get_change_count() == change_count;
+            tracker.extend_connection(answer.member_index, *terms.start(), is_current);
+        }
     }
 
     pub fn get_known_rebuild_ms(&self) -> u64 {
@@ -94,7 +124,18 @@ impl ClusterMonitor {
         if let Some(evidence) = &state.unreported_evidence {
             record.mark_outdated(evidence.clone());
         }
-        state.answers.iter().for_each(|answer| record.apply_answer(answer));
+        record.apply_survey(&state.answers, self.transport.iter_endpoints().len(), state.gap_id);
+        let gap_term = record.get_continuity().map_or(0, |it| it.terms.first.raft_term);
+        let may_close_gap = (0..self.transport.iter_endpoints().len()).any(|index| {
+            self.transport.get_connection_number(index).is_some()
+                && self.transport.terms.get_first_term(index).is_some_and(|it| it < gap_term)
+                && state
+                    .answers
+                    .iter()
+                    .all(|it| it.member_index != index || *it.terms.end() < gap_term)
+        });
+        let retry_time = state.retry_time.unwrap_or(Instant::now() + SURVEY_RETRY_DELAY);
+        state.retry_time = may_close_gap.then_some(retry_time);
     }
 
     pub fn store_continuity(&self, change_count: u64, continuity: Option<Continuity>) {

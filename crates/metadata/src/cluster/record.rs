@@ -1,6 +1,6 @@
 //! The value of the cluster record, and the rules by which it changes.
 
-use std::collections::BTreeSet;
+use std::{cmp::Ordering, collections::BTreeSet};
 
 use mirrorvol_core::{
     continuity::{Continuity, Term, TermHistory, TermRange},
@@ -8,7 +8,7 @@ use mirrorvol_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::etcd::survey::MemberAnswer;
+use crate::etcd::{survey::MemberAnswer, terms::find_continuous_terms};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterRecord {
@@ -34,6 +34,10 @@ pub struct EtcdHistory {
     /// A random number, which changes with the start of the latest range in `terms`.
     #[serde(default)]
     gap_id: u64,
+    /// The members of every quorum that has answered on connections from after the last gap. Any other
+    /// may have been partitioned from a restored quorum, so it cannot close that gap alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    gap_member_ids: Option<BTreeSet<u64>>,
     /// `Some` from a gap until every node has advanced its witness counter after this revision.
     #[serde(default)]
     pub unchecked_gap_revision: Option<i64>,
@@ -71,8 +75,19 @@ impl EtcdHistory {
             start,
             terms: TermHistory::new(terms),
             gap_id: 0,
+            gap_member_ids: None,
             unchecked_gap_revision: None,
             attestation: Attestation::default(),
+        }
+    }
+
+    fn add_range(&mut self, first: Term, last: Term) {
+        let previous_first = self.terms.get_latest().first;
+        self.terms.add_range(TermRange { first, last });
+        match self.terms.get_latest().first.cmp(&previous_first) {
+            Ordering::Greater => self.gap_member_ids = None,
+            Ordering::Less => self.gap_member_ids = Some(BTreeSet::new()),
+            Ordering::Equal => {}
         }
     }
 }
@@ -92,34 +107,100 @@ impl ClusterRecord {
         })
     }
 
-    /// Extends the history by the member's terms, or marks the record if its log was replaced.
-    pub fn apply_answer(&mut self, MemberAnswer { status, terms, .. }: &MemberAnswer) {
+    /// Extends the history by the terms of `answers`, or marks the record if a member's log was replaced.
+    /// `gap_id` applies if the last gap changes.
+    pub fn apply_survey(&mut self, answers: &[MemberAnswer], member_count: usize, gap_id: u64) {
         let Self { rebuilt_at_ms, rollback: None, history: Some(history), .. } = self else {
             return;
         };
-        let position =
-            LogPosition { raft_index: status.raft_index, revision: status.header.revision };
-        if !history.start.can_precede(position) {
-            let LogPosition { raft_index, revision } = position;
-            return self.mark_outdated(format!(
-                "its Raft log was replaced: it has {raft_index} entries at revision {revision}"
-            ));
+        for MemberAnswer { status, .. } in answers {
+            let (raft_index, revision) = (status.raft_index, status.header.revision);
+            if !history.start.can_precede(LogPosition { raft_index, revision }) {
+                return self.mark_outdated(format!(
+                    "its Raft log was replaced: it has {raft_index} entries at revision {revision}"
+                ));
+            }
         }
-        let build_term = |&raft_term| Term { rebuilt_at_ms: *rebuilt_at_ms, raft_term };
-        let previous = history.terms.get_latest();
-        history.terms.add_range(TermRange {
-            first: build_term(terms.start()),
-            last: build_term(terms.end()),
-        });
-        if history.terms.get_latest().first != previous.first {
-            (history.gap_id, history.attestation) = (fastrand::u64(..), Attestation::default());
+        let build_term = |&raft_term: &u64| Term { rebuilt_at_ms: *rebuilt_at_ms, raft_term };
+        let previous_first = history.terms.get_latest().first;
+        let connections = Vec::from_iter(answers.iter().map(|answer| answer.terms.clone()));
+        for connection in &connections {
+            let terms = find_continuous_terms(&connections, member_count, *connection.end());
+            history.add_range(build_term(terms.start()), build_term(terms.end()));
+        }
+        let gap_term = history.terms.get_latest().first;
+        let later_answers = answers.iter().filter(|it| build_term(it.terms.start()) >= gap_term);
+        let later_ids = BTreeSet::from_iter(later_answers.map(|it| it.status.header.member_id));
+        let previous_last = history.terms.get_previous().map(|range| range.last);
+        if previous_last.is_some() && later_ids.len() > member_count / 2 {
+            history.gap_member_ids =
+                Some(history.gap_member_ids.as_ref().unwrap_or(&later_ids) & &later_ids);
+        }
+        let gap_member_ids = history.gap_member_ids.clone();
+        for MemberAnswer { status, terms, .. } in answers {
+            let can_close_gap =
+                gap_member_ids.as_ref().is_none_or(|it| it.contains(&status.header.member_id));
+            let min_term = previous_last.filter(|_| can_close_gap).unwrap_or(gap_term);
+            let last = build_term(terms.end());
+            history.add_range(build_term(terms.start()).max(min_term).min(last), last);
+        }
+        if history.terms.get_latest().first != previous_first {
+            (history.gap_id, history.attestation) = (gap_id, Attestation::default());
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::RangeInclusive;
+
     use super::*;
+    use crate::etcd::messages::StatusResponse;
+
+    /// Returns the first term after the last gap, once a history up to term 2 has the `surveys` of three members.
+    fn find_gap_term(surveys: &[&[(usize, RangeInclusive<u64>)]]) -> u64 {
+        let terms =
+            TermRange { last: Term { rebuilt_at_ms: 0, raft_term: 2 }, ..Default::default() };
+        let history = Some(EtcdHistory::new(LogPosition { raft_index: 0, revision: 0 }, terms));
+        let mut record = ClusterRecord { history, ..Default::default() };
+        for survey in surveys {
+            let answers = survey.iter().cloned().map(|(member_index, terms)| {
+                let mut status = StatusResponse::default();
+                status.header.member_id = member_index as u64;
+                MemberAnswer { member_index, status, terms }
+            });
+            record.apply_survey(&Vec::from_iter(answers), 3, 1);
+        }
+        record.get_continuity().unwrap().terms.first.raft_term
+    }
+
+    #[test]
+    fn member_outside_a_restarted_quorum_never_closes_its_gap() {
+        let later_survey = &[(1, 3..=4), (2, 2..=4)];
+        assert_eq!(find_gap_term(&[&[(0, 3..=3), (1, 3..=3)], &[(2, 2..=3)], later_survey]), 3);
+        let full_survey = &[(0, 3..=3), (1, 3..=3), (2, 2..=3)];
+        assert_eq!(find_gap_term(&[full_survey, later_survey]), 3);
+        assert_eq!(find_gap_term(&[full_survey, &[(2, 4..=4)], later_survey, later_survey]), 3);
+    }
+
+    #[test]
+    fn surviving_members_close_the_gap_that_a_new_process_has_recorded() {
+        let new_survey = &[(0, 3..=3), (1, 3..=3)];
+        assert_eq!(find_gap_term(&[new_survey, &[(1, 2..=3)]]), 0);
+        let other_survey = &[(0, 3..=3), (2, 3..=3)];
+        assert_eq!(find_gap_term(&[new_survey, other_survey, &[(1, 2..=3), (2, 2..=3)]]), 0);
+    }
+
+    /// Known issue: journal/partial-restore-unnoticed.md.
+    #[test]
+    #[should_panic(expected = "a surviving minority hides the gap")]
+    fn restart_of_one_member_while_another_is_down_is_a_gap() {
+        assert_eq!(
+            find_gap_term(&[&[(0, 3..=3), (2, 2..=3)]]),
+            3,
+            "a surviving minority hides the gap"
+        );
+    }
 
     #[test]
     fn only_a_replaced_log_has_fewer_entries_than_revisions() {

@@ -1,7 +1,8 @@
 //! The Raft terms that each connection has seen.
 //!
 //! A connection does not outlive its etcd process. So answers in two terms on one connection show
-//! that etcd was not restored between them.
+//! that this member was not restored between them. It may have been partitioned from a restored
+//! majority, so that is certain for etcd as a whole only if such members intersect every quorum.
 
 use std::ops::RangeInclusive;
 
@@ -29,16 +30,16 @@ impl TermTracker {
         let mut connections = self.connections.lock();
         let is_new_term = connections.iter().flatten().all(|terms| *terms.end() < term);
         let known = connections[member_index].take();
-        let mut is_changed = known.is_none() || is_new_term;
+        let is_changed = known.is_none() || is_new_term;
         let (first, last) = known.map_or((term, term), RangeInclusive::into_inner);
-        // This member still runs, so the members that were connected later continue its history.
-        for terms in connections.iter_mut().flatten().filter(|terms| *terms.start() > first) {
-            (*terms, is_changed) = (first..=*terms.end(), true);
-        }
         if is_changed {
             self.change_count.send_modify(|count| *count += 1);
         }
         connections[member_index].insert(first..=last.max(term)).clone()
+    }
+
+    pub fn get_first_term(&self, member_index: usize) -> Option<u64> {
+        self.connections.lock()[member_index].as_ref().map(|terms| *terms.start())
     }
 
     /// Adds the terms from `first_term` on to the member's connection. Returns false unless `is_current`
@@ -79,33 +80,48 @@ impl TermTracker {
     }
 }
 
+/// Returns the terms up to `last_term` that one of `connections` in each quorum has outlasted.
+/// `connections` must come from one survey: a closed one may have ended before a restore.
+pub fn find_continuous_terms(
+    connections: &[RangeInclusive<u64>],
+    member_count: usize,
+    last_term: u64,
+) -> RangeInclusive<u64> {
+    let current = connections.iter().filter(|terms| terms.contains(&last_term));
+    let mut first_terms = Vec::from_iter(current.map(|terms| *terms.start()));
+    first_terms.sort();
+    first_terms.get(member_count.div_ceil(2) - 1).copied().unwrap_or(last_term)..=last_term
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn new_connection_inherits_terms_only_from_a_member_that_answers_later() {
-        let tracker = TermTracker::new(2);
-        assert_eq!((tracker.record_term(0, 2), tracker.record_term(1, 2)), (2..=2, 2..=2));
-        tracker.record_connection(0);
-        assert_eq!(tracker.record_term(0, 3), 3..=3);
-        assert_eq!(tracker.record_term(1, 2), 2..=2, "a member may lag");
-        assert_eq!(tracker.record_term(0, 4), 2..=4);
-
+    /// Restarts the first `restart_count` members after term 2, and surveys all in `later_terms`.
+    fn survey_after_restart(restart_count: usize, later_terms: &[u64]) -> RangeInclusive<u64> {
+        let tracker = TermTracker::new(later_terms.len());
+        (0..later_terms.len()).for_each(|index| _ = tracker.record_term(index, 2));
         let change_count = tracker.get_change_count();
-        (0..2).for_each(|index| tracker.record_connection(index));
-        assert_eq!((tracker.record_term(0, 5), tracker.record_term(1, 5)), (5..=5, 5..=5));
+        (0..restart_count).for_each(|index| tracker.record_connection(index));
+        let answers = later_terms.iter().enumerate();
+        let connections =
+            Vec::from_iter(answers.map(|(index, &it)| tracker.record_term(index, it)));
         assert!(tracker.get_change_count() > change_count);
+        find_continuous_terms(&connections, later_terms.len(), later_terms[0])
     }
 
-    /// Known issue: journal/partial-restore-unnoticed.md.
     #[test]
-    #[should_panic(expected = "a surviving minority hides the gap")]
+    fn new_connection_inherits_terms_only_from_members_that_answer_in_its_term() {
+        assert_eq!(survey_after_restart(1, &[3, 3]), 2..=3);
+        assert_eq!(survey_after_restart(1, &[3, 3, 3]), 2..=3);
+        assert_eq!(survey_after_restart(2, &[3; 5]), 2..=3);
+        assert_eq!(survey_after_restart(1, &[3, 3, 2]), 3..=3, "a member may be partitioned");
+        assert_eq!(survey_after_restart(2, &[5, 5]), 5..=5);
+    }
+
+    #[test]
     fn simultaneous_restart_of_a_majority_is_a_gap() {
-        let tracker = TermTracker::new(3);
-        (0..3).for_each(|index| _ = tracker.record_term(index, 2));
-        (0..2).for_each(|index| tracker.record_connection(index));
-        (0..3).for_each(|index| _ = tracker.record_term(index, 3));
-        assert_eq!(tracker.record_term(0, 3), 3..=3, "a surviving minority hides the gap");
+        assert_eq!(survey_after_restart(2, &[3; 3]), 3..=3, "a surviving minority hides the gap");
+        assert_eq!(survey_after_restart(3, &[3; 5]), 3..=3, "a surviving minority hides the gap");
     }
 }

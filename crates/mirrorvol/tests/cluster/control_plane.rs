@@ -16,7 +16,7 @@ use rustix::process::Signal;
 
 use crate::harness::{
     BINARY, Disk, MIB, NODES, TestCluster, Topology, VolumeState,
-    etcd::RequestCapture,
+    etcd::{EtcdProcess, RequestCapture},
     run_program,
     scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
     wait_until,
@@ -192,6 +192,25 @@ fn ejection_that_a_full_etcd_refuses_stops_writes_only_until_the_member_answers(
     free_etcd(&cluster);
     cluster.stop(&[NODE_C]);
     assert_undisturbed(&cluster, &disk, epoch);
+}
+
+/// Each node advances its witness counter after every new gap.
+#[test]
+fn gap_that_a_full_etcd_cannot_store_keeps_its_id() {
+    const QUOTA_OPTION: &str = "--quota-backend-bytes=2000000";
+    let cluster = TestCluster::start_with_volume(&[]);
+    let command_line = cluster.read_command_line("etcd-0");
+    let etcd = cluster.restart_etcd_with_option("etcd-0", QUOTA_OPTION);
+    let client = cluster.connect_etcd();
+    let read_continuity = || wait_until("etcd answers", || Disk::block_on(client.check_cluster()));
+    let term = read_continuity().terms.last;
+    fill_etcd(&cluster);
+    drop(etcd);
+    let _etcd = EtcdProcess::start(&command_line, QUOTA_OPTION);
+    wait_until("two checks find the same gap", || {
+        let results = [read_continuity(), read_continuity()];
+        (results[0] == results[1] && results[0].terms.first > term).then_some(()).ok_or(results)
+    });
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod disk_faults;
 mod divergence;
 mod ended_owners;
 mod etcd_certificates;
+mod etcd_gaps;
 mod etcd_health;
 mod etcd_usage;
 mod field_scenarios;

@@ -1,0 +1,36 @@
+//! A restart of a majority of etcd's members is a gap, although another member keeps running.
+
+use crate::harness::{Disk, TestCluster, Topology, wait_until};
+
+#[test]
+fn restart_of_two_members_is_a_gap_and_that_of_one_is_not() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.stop(&["gateway", "controller", "node"]);
+    let client = cluster.connect_etcd();
+    let read_terms = || {
+        wait_until("every member answers", || {
+            let health = Disk::block_on(client.read_etcd_health());
+            health.unreachable_members.is_empty().then_some(()).ok_or(health.unreachable_members)
+        });
+        wait_until("etcd answers", || Disk::block_on(client.check_cluster())).terms
+    };
+    cluster.move_etcd_leader("etcd-0");
+    let term = read_terms().last;
+    cluster.kill(&["etcd-0"]);
+    cluster.start_processes(&["etcd-0"]);
+    let term = wait_until("the election is no gap", || {
+        let terms = read_terms();
+        (terms.first <= term && term < terms.last).then_some(terms.last).ok_or(terms)
+    });
+
+    cluster.pause(&["etcd-2"]);
+    cluster.kill(&["etcd-0", "etcd-1"]);
+    cluster.start_processes(&["etcd-0", "etcd-1"]);
+    wait_until("both restarted members answer", || {
+        let members = Disk::block_on(client.read_etcd_health()).unreachable_members;
+        (members.len() == 1).then_some(()).ok_or(members)
+    });
+    wait_until("etcd answers", || Disk::block_on(client.check_cluster()));
+    cluster.resume(&["etcd-2"]);
+    assert!(read_terms().first > term, "a surviving minority hides the gap");
+}
