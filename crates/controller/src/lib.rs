@@ -13,6 +13,7 @@ mod context;
 mod failure;
 mod http;
 mod inventory;
+mod member_lag;
 mod metrics;
 mod ownership;
 mod reconciler;

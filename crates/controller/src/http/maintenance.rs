@@ -28,6 +28,7 @@ use super::{
 use crate::{
     context::Context,
     failure::Failure,
+    member_lag::list_lagging_nodes,
     replicas::{MAX_CONCURRENT_NODES, query_replica},
 };
 
@@ -51,8 +52,11 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     let mut queue = context.metadata.read_maintenance_queue().await?;
     // A node that has left the queue may have stopped or restarted, so the queries follow that read.
     context.synchronize_view().await?;
-    let (incarnations, etcd_health) =
-        tokio::join!(query_substitutes(context, &nodes), context.metadata.probe_etcd_health());
+    let (incarnations, lagging_nodes, etcd_health) = tokio::join!(
+        query_substitutes(context, &nodes),
+        list_lagging_nodes(context, &nodes, PROBE_TIMEOUT),
+        context.metadata.probe_etcd_health()
+    );
     context.refresh_view().await?;
     let view = &context.watcher.read_state().view;
     let nodes = list_target_nodes(view, target)?;
@@ -61,7 +65,7 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
         incarnations.get(node) != view.find_live_process(node).map(|process| &process.incarnation)
     };
     let substitutes = maintenance::list_substitute_nodes(view, &nodes);
-    let silent_nodes = substitutes.into_keys().filter(is_silent).collect();
+    let silent_nodes = substitutes.into_keys().filter(is_silent).chain(lagging_nodes).collect();
     let other_requests = queue.list_other_requests(target, &nodes);
     let earlier_requests =
         queue.list_earlier_requests(&nodes, |node| view.find_live_process(node).is_some());

@@ -39,6 +39,7 @@ mod interface;
 mod isolation;
 mod local_ports;
 mod lost_blocks;
+mod majority_maintenance;
 mod metadata_loss;
 mod metadata_restore;
 mod migration;
