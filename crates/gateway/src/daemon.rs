@@ -157,7 +157,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             "not all volumes were released"
         );
     }
-    gateway.registration.deregister().await;
+    // The host may restart next, which removes the runtime file.
+    let final_copy = timeout(SHUTDOWN_TIMEOUT, gateway.saved_floors.clone().copy_to_durable_file());
+    if tokio::join!(final_copy, gateway.registration.deregister()).0.is_err() {
+        tracing::warn!("the last acknowledged positions were not copied to state_dir");
+    }
     Ok(result?)
 }
 

@@ -184,8 +184,16 @@ impl Table {
     }
 }
 
+#[derive(Default)]
+struct DurableCopy {
+    stored: Vec<u8>,
+    is_failing: bool,
+}
+
 pub struct SavedFloors {
     table: Mutex<Table>,
+    /// Locked throughout a copy, so that an older one cannot replace a later one.
+    durable_copy: Mutex<DurableCopy>,
     durable_path: PathBuf,
     file_id: FloorFileId,
 }
@@ -234,7 +242,7 @@ impl SavedFloors {
             );
             id
         });
-        Ok(Self { table: Mutex::new(table), durable_path, file_id })
+        Ok(Self { table: Mutex::new(table), durable_copy: Mutex::default(), durable_path, file_id })
     }
 
     pub fn get_file_id(&self) -> FloorFileId {
@@ -303,20 +311,27 @@ impl SavedFloors {
 
     /// Keeps the durable file at most `COPY_INTERVAL`, and the duration of a sync, behind.
     pub async fn copy_periodically(self: Arc<Self>) {
-        let (mut stored, mut is_failing) = (Vec::new(), false);
         loop {
             tokio::time::sleep(COPY_INTERVAL).await;
-            let content = self.table.lock().content.clone();
-            if content == stored {
-                continue;
-            }
-            let (path, bytes) =
-                (self.durable_path.clone(), encode_durable_file(self.file_id, &content));
-            let write_file = move || durable_file::replace_file(&path, &bytes).map(|()| content);
-            let Ok(result) = tokio::task::spawn_blocking(write_file).await else { return };
-            let result = result.map(|content| stored = content);
-            report_write_result(&self.durable_path, result, &mut is_failing);
+            self.clone().copy_to_durable_file().await;
         }
+    }
+
+    pub async fn copy_to_durable_file(self: Arc<Self>) {
+        let write_file = move || {
+            let DurableCopy { stored, is_failing } = &mut *self.durable_copy.lock();
+            let content = self.table.lock().content.clone();
+            if content != *stored {
+                let bytes = encode_durable_file(self.file_id, &content);
+                let result = durable_file::replace_file(&self.durable_path, &bytes);
+                report_write_result(
+                    &self.durable_path,
+                    result.map(|()| *stored = content),
+                    is_failing,
+                );
+            }
+        };
+        tokio::task::spawn_blocking(write_file).await.ok();
     }
 }
 

@@ -179,6 +179,20 @@ fn removal_of_a_running_gateway_ends_the_wait_for_its_truncated_floor_file() {
     continue_without_gateway(&cluster);
 }
 
+#[test]
+fn clean_stop_copies_the_last_floor_to_the_state_dir() {
+    let cluster = TestCluster::start_without_ejections();
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(0), 1);
+    cluster.stop(&["gateway-0"]);
+    let [runtime_content, durable_content] =
+        cluster.list_floor_files("gateway-0").map(|path| fs::read(path).unwrap());
+    assert!(
+        runtime_content == durable_content[FLOOR_HEADER_BYTES..],
+        "state_dir has an earlier floor"
+    );
+}
+
 /// Only the gateway, which has released the volume, has a trace of the last generation.
 #[test]
 fn floor_of_a_released_volume_shows_a_restore_of_etcd_and_of_every_node() {
