@@ -176,6 +176,8 @@ pub struct Inspections {
     answered_bytes: Range<u64>,
     /// The most checksums that the last query read.
     query_block_count: Option<u64>,
+    /// Until then, `queries` wait for the end of the present generation change.
+    change_deadline: Option<Duration>,
     running: BTreeMap<u64, Inspection>,
 }
 
@@ -251,12 +253,23 @@ impl Inspections {
                 inspection.note_write(Extent::from_range(run));
             }
         }
+        // A change lasts as long as an outage of the metadata store.
+        let now = io.volume.get_time();
+        if !io.state.is_changing() {
+            self.change_deadline = None;
+        } else if !self.queries.is_empty() {
+            self.change_deadline.get_or_insert(now + ALLOCATION_TIMEOUT);
+        }
         while self.running.len() < MAX_INSPECTION_COUNT
-            && !io.state.is_changing()
+            && self.change_deadline.is_none_or(|deadline| deadline <= now)
             && let Some(query) = self.queries.pop_front()
         {
             let extent = self.choose_query_extent(&query.1);
-            self.start_inspection(io, extent, Some(query));
+            let inspection = self.start_inspection(io, extent, Some(query));
+            if io.state.is_changing() {
+                // Either generation may be the head, so the whole range is reported as allocated.
+                inspection.is_incomplete = true;
+            }
         }
         verifications
     }
