@@ -466,7 +466,17 @@ impl<S: Store> Cluster<S> {
                             || (owner.knowledge.has_pre_reset_answer(get_node_index(node))
                                 && oracle.is_affected_by_restore(owner.epoch))
                     }
-                    CloseReason::SavedFloorMissing { sequence } => oracle.has_reset_below(sequence),
+                    CloseReason::SavedFloorMissing { sequence } => {
+                        let position = owner.coordinator.get_acked_position();
+                        oracle.has_reset_below(sequence)
+                            || position.is_some_and(|it| {
+                                oracle.lacks_erased_floor(
+                                    owner.coordinator.get_record(),
+                                    it.sequence,
+                                    sequence,
+                                )
+                            })
+                    }
                     CloseReason::PromotionFailed { .. } => true,
                 };
                 ensure!(is_explained, UnexpectedError, "host {host} closed: {reason}");

@@ -220,6 +220,24 @@ impl Oracle {
         self.resets.iter().any(|it| it.sequence < sequence && Some(sequence) <= it.max_sequence)
     }
 
+    /// Returns whether the restored `record` has a saved floor of `sequence` in a generation that the
+    /// restore has erased, and its owner, at `acked_sequence`, is below that floor.
+    pub fn lacks_erased_floor(
+        &self,
+        record: &VolumeRecord,
+        acked_sequence: Sequence,
+        sequence: Sequence,
+    ) -> bool {
+        let head = Position { generation: record.get_head_id(), sequence: Sequence::ZERO };
+        acked_sequence < sequence
+            && self.is_restored()
+            && record.saved_floors.iter().any(|floor| {
+                floor.sequence == sequence
+                    && floor.generation != head.generation
+                    && self.history.is_ancestor(head, floor.get_position())
+            })
+    }
+
     /// Returns whether the unfinished resync of `summary` copies a promotion that its position precedes.
     fn is_copying_promotion(&self, summary: &ReplicaSummary) -> bool {
         self.lacks_promotion(summary.lineage.get_last_id())

@@ -230,10 +230,8 @@ fn new_volume_is_not_unavailable_while_its_replicas_await_verification() {
     });
 }
 
-/// Known issue, from seed 94934527: the former owner lacks the saved floor of a generation that a restore
-/// has erased, and closes. The oracle accepts that reason only after a reset.
+/// From seed 94934527: the former owner lacks the saved floor of a generation that a restore has erased.
 #[test]
-#[should_panic(expected = "host 1 closed: a gateway has acknowledged write 1")]
 fn oracle_explains_a_missing_saved_floor_after_a_restore() {
     let mut script = Script::start(1);
     let (former_host, backup) = (script.host, script.simulation.cluster.read_record(0));
@@ -245,6 +243,31 @@ fn oracle_explains_a_missing_saved_floor_after_a_restore() {
 
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.publish_saved_floors(0).unwrap();
+    let (oracle, record) = (script.simulation.cluster.get_oracle(0), script.get_record());
+    let sequence = record.saved_floors[0].sequence;
+    assert!(!oracle.lacks_erased_floor(record, sequence, sequence), "the owner has that write");
     script.reconnect_host(former_host, &[Process::Metadata]);
     script.run_for(SECOND);
+    assert!(script.simulation.cluster.get_coordinator(former_host).is_none());
+}
+
+/// Known issue: journal/pause-after-gap-stops-volume.md.
+#[test]
+#[should_panic(expected = "the volume waits for its absent node")]
+fn owner_outlasts_the_pause_of_a_required_member_after_a_gap() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.wait_until_in_sync(&[A, B]);
+    script.simulation.cluster.restart_metadata();
+    script.simulation.cluster.resume_watches();
+    script.inject_fault(Fault::SetPaused(Process::Node(B), true));
+    script.submit_write(BLOCKS[1]);
+    script.run_for(15 * SECOND);
+    script.inject_fault(Fault::SetPaused(Process::Node(B), false));
+    if script.simulation.cluster.get_coordinator(script.host).is_none() {
+        script.simulation.start_owner(script.host, None).unwrap();
+    }
+    script.run_for(20 * SECOND);
+    assert!(script.read_block(BLOCKS[0]).is_some(), "the volume waits for its absent node");
 }
