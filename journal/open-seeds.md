@@ -267,8 +267,8 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
-| 94934527 restores, 94934662 restores | 95b1625 | open | `UnexpectedError`. By one unchecked trace each, a restored record names a former owner, which closes because it lacks the saved floor of an erased generation. The oracle accepts that reason only after a reset | `oracle_explains_a_missing_saved_floor_after_a_restore` |
-| 94867576 majority | d0870a3 | open | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
+| 94934527 restores, 94934662 restores | 95b1625 | simulator | `UnexpectedError`. By one unchecked trace each, a restored record names a former owner, which closes because it lacks the saved floor of an erased generation. That is correct, and the oracle accepted it only after a reset. It now also does if the owner is below a floor of a descendant that a restore has erased | `oracle_explains_a_missing_saved_floor_after_a_restore` |
+| 94867576 majority | d0870a3 | product, [fixed](lost-node-hid-rollback.md) | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
 | 94824404 disk-faults S | b9f46fc | [fixed](repair-missed-joining-member.md) | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | `snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds` |
 | 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | `open_seeds.rs` |
 | 94972848 disk-faults | c3b4e07 | open | `ContentMismatch`. After the final power loss, a node whose checkpoint writes were misdirected recovers from its older checkpoint, and one block is unreadable there. The other members hold it. The cause is not traced further | `open_seeds.rs` |

@@ -64,11 +64,14 @@ pub fn classify_floor(
             None => {}
         }
     }
-    let entry = (ancestry.find_since_promotion(generation))
-        .filter(|entry| Some(entry.epoch) >= record.get_min_floor_epoch());
-    match entry.map(|entry| ancestry.find_takeover(entry)) {
-        Some(None) => FloorVerdict::Required,
-        Some(Some(takeover)) if takeover.start_sequence < floor.sequence => FloorVerdict::Lost,
+    let Some(entry) = ancestry.find_since_promotion(generation) else {
+        return FloorVerdict::Obsolete;
+    };
+    match ancestry.find_takeover(entry) {
+        // The members that a rebuild has kept lack this floor only if they were rolled back.
+        None => FloorVerdict::Required,
+        Some(_) if Some(entry.epoch) < record.get_min_floor_epoch() => FloorVerdict::Obsolete,
+        Some(takeover) if takeover.start_sequence < floor.sequence => FloorVerdict::Lost,
         _ => FloorVerdict::Obsolete,
     }
 }

@@ -14,7 +14,7 @@ use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     content::Stamp,
     naming::NodeIndex,
-    oracle::OperationKind,
+    oracle::{Operation, OperationKind},
     simulation::{Fault, NodeDelay},
 };
 
@@ -467,7 +467,7 @@ fn uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head() {
 }
 
 #[test]
-fn gateway_requires_no_write_that_a_rebuild_has_given_up() {
+fn gateway_refuses_rolled_back_members_after_a_rebuild_has_given_up_the_third() {
     let mut script = Script::start(1);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.write_block(BLOCKS[0]);
@@ -479,5 +479,22 @@ fn gateway_requires_no_write_that_a_rebuild_has_given_up() {
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt);
     script.simulation.start_owner(script.host, None).unwrap();
-    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.assert_awaited(&[]);
+    script.force_promote(A);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
+
+#[test]
+fn block_status_is_answered_during_an_unsettled_ejection() {
+    for is_applied in [false, true] {
+        let mut script = start_unsettled_ejection(is_applied);
+        for timeout in [2 * SECOND, MAX_WRITE_LATENCY] {
+            let operation = Operation::from_block(OperationKind::ReadAllocation, BLOCKS[0]);
+            let expected_count = script.get_count("request: block status served") + 1;
+            script.submit_operation(script.host, operation);
+            script.run_for(timeout);
+            let served_count = script.get_count("request: block status served");
+            assert_eq!(served_count, expected_count, "is_applied={is_applied} timeout={timeout:?}");
+        }
+    }
 }

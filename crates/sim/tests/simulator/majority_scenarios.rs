@@ -288,10 +288,8 @@ fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
     }
 }
 
-/// Known issue, from seed 94867576: a rebuild gives up the wiped B, and with it the write that A has lost
-/// by a rollback. The oracle still requires that write, because the gateway has saved its floor.
+/// From seed 94867576: a rebuild gives up the wiped B, and only the saved floor shows the rollback of A.
 #[test]
-#[should_panic(expected = "starts with Stamp(0) in sector 0 of block 0")]
 fn generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node() {
     let (mut script, _) = start_with_lagging_member();
     script.simulation.cluster.enable_floor_publication();
@@ -303,6 +301,9 @@ fn generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node() {
     script.update_record(|record| *record = rebuilt);
     script.attach_writer();
     script.run_for(20 * SECOND);
+    script.assert_unavailable();
+    script.force_promote(A);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
 
 #[test]
