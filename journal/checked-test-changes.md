@@ -174,3 +174,22 @@ The scrubs of `many_scrubs_do_not_fail_a_resync` are charged the same bytes as b
 | --- | --- |
 | [A writer that leaves without a write](sibling-disconnect-ended-attachment.md), [a paused guest of 0.1.0](paused-guest-of-0-1-0.md) | Right. The gateway receives the same bytes from a client that needs the opposite result |
 | [A reverted `snapshot unfence`](rebuild-reverted-snapshot-unfence.md) | No impossibility. The command could also store the unfence on the nodes, or fail while that gateway is stopped. The result is a refusal, and no wrong data |
+
+## Sixth check
+
+Another model that wrote none of the changes read the removed and changed lines of tests, harnesses, the oracle and the fault runner from 32becc86 to **073eba0c**, and one test's split in b77551f.
+The verdicts are model-labelled, and it ran nothing. No change must be reverted. Changes that are not listed are as strict, or stricter.
+
+| weaker or different check | verdict |
+| --- | --- |
+| 4f7dc05b, `oracle/limits.rs` and `cluster/hosts.rs`: `lacks_erased_floor` also explains `SavedFloorMissing` | **A wider exemption,** accepted. It needs a restore, and an owner below a floor whose generation descends from its head in the oracle's history. No data check changes. It trusts the owner's own position, and only the comparison of sequences has a counterexample |
+| 8f51530f, `faults/operator.rs`: the fault runner adds `--keep` when `--revoke` asks for it | Accepted. No invariant changes, but the runner no longer detects a needless refusal of that kind |
+| `migration.rs`, `attachments_migration.rs` and `attachments_revocation.rs`: three cluster tests use `--keep`, and a unit test expects a refusal for `NoWrites` | Accepted as the cost of 8f51530f. The final assertions remain, but no longer test an automatic choice |
+| 8069ec29, `policy/src/maintenance.rs`, and b369dd77, `tombstone.rs`: two expected failures pass with other inputs, a qualified target and a peer that has deleted its replica | Accepted as partial fixes. The former cases still give the former results, which the tests now require |
+| ef683f81, `attachments_restoration.rs` and `metadata_restore.rs`: one test waits only for the reports, and one starts a gateway before its last attach | Accepted as that fix's cost. Their assertions remain |
+| 873a6958, `etcd_usage.rs`: the test of a member without a quorum first waits for three connections | Accepted. A new test covers a connection to a member without a leader |
+| `generation_change_scenarios.rs`: `gateway_requires_no_write_that_a_rebuild_has_given_up` became a test of a refusal and a promotion | Accepted. The expectation is reversed, from old data to unavailability |
+| `cluster/rebuild.rs`: a refused deletion need not advise `--force` | Accepted. A new test forbids that advice for a live successor |
+
+b77551f split a test in `snapshot_loss_scenarios.rs` with the same steps and both expected counts, so it is as strict. It added an expected failure for the opposite count of format 2.
+7cf4d092 only adds tests.
