@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use crate::fleet::list_nodes;
 use crate::harness::{
-    BLOCK_BYTES, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
+    BLOCK_BYTES, Guest, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
     rollback::{FLOOR_HEADER_BYTES, NO_EJECTION},
     run_program,
     scenario::{
@@ -133,7 +133,14 @@ fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebui
     replace_etcd(&cluster, None);
     wait_for_nodes(&cluster, 3);
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
-    assert_refused_by_other_gateway(&cluster);
+    // This process precedes the rebuild, so a fence or the wait for gateway-0 can refuse it first.
+    let uri = cluster.get_uri("gateway-1", VOLUME);
+    wait_until("gateway-1 refuses a new process", || {
+        match Guest::try_start(&uri, |it| it.arg("--read-only")) {
+            Ok(_) => panic!("gateway-1 serves the rolled-back replicas"),
+            Err(output) => output.contains("proven current").then_some(()).ok_or(output),
+        }
+    });
     cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
     cluster.start_processes(&["gateway-0"]);
     cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
