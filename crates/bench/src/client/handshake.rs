@@ -1,10 +1,11 @@
 //! Fixed newstyle negotiation.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use mirrorvol_nbd::protocol as nbd;
 use mirrorvol_wire::{Credentials, credentials::Role};
+use rustix::net::sockopt;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
     net::{TcpStream, UnixStream},
@@ -15,6 +16,9 @@ use super::{Address, ClientError, NbdUri};
 
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 const MAX_OPTION_REPLY_BYTES: u32 = 64 << 10;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A silent server gets 15 minutes, which is about Linux's limit for unacknowledged data.
+const KEEPALIVE_PROBE_COUNT: u32 = 90;
 
 pub type Reader = BufReader<Box<dyn AsyncRead + Send + Unpin>>;
 pub type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
@@ -31,9 +35,7 @@ pub struct Session {
 pub async fn open_session(uri: &NbdUri) -> Result<Session, ClientError> {
     let mut session = match &uri.address {
         Address::Tcp(address) | Address::Tls { address, .. } => {
-            let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
-            Session::new(stream.into_split())
+            Session::new(connect_tcp(address).await?.into_split())
         }
         Address::Unix(path) => Session::new(UnixStream::connect(path).await?.into_split()),
     };
@@ -43,6 +45,18 @@ pub async fn open_session(uri: &NbdUri) -> Result<Session, ClientError> {
     }
     session.negotiate_export(&uri.export).await?;
     Ok(session)
+}
+
+/// A client that waits for replies sends nothing. So only a keepalive probe shows it that the server
+/// has dropped the connection during an outage.
+async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(&stream, KEEPALIVE_PROBE_COUNT)?;
+    Ok(stream)
 }
 
 fn put_string(buffer: &mut Vec<u8>, text: &str) {
@@ -150,6 +164,21 @@ impl Session {
                 return Ok(Ok(replies));
             }
             replies.push(reply.into());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_tcp_connection_probes_its_server() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = connect_tcp(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        assert!(sockopt::socket_keepalive(&stream).unwrap(), "SO_KEEPALIVE is not set");
+        for delay in [sockopt::tcp_keepidle(&stream), sockopt::tcp_keepintvl(&stream)] {
+            assert!(delay.unwrap() <= Duration::from_secs(30), "delay={delay:?}");
         }
     }
 }
