@@ -333,3 +333,24 @@ At 5cf7c0d, 3 of 308 survived. Each was caught in a run of its own after these c
 | `two-replicas-confirm-any-record` | A new scenario |
 | `prepared-parent-of-head-stays-unsettled` | The volume converges without that rule, so its scenario now checks the activation itself |
 | `replaced-page-is-not-merged` | The directory writes for a loss intent restart the merge, so its patch now removes both rules. A restoration writes no loss intent, and no scenario covers the first rule for it |
+
+### Seeds from 95000000 on
+
+These failures are not traced. `96004267 --profile restores` fails with `LostWrite` at 32becc8.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| a19b611 | 2,850,000 | 122 |
+| 073eba0 | 348,000 | 17 |
+
+| signature | count | first seed |
+| --- | --- | --- |
+| `UnexpectedError: host _ closed: _` | 30 | `95005722 --profile general` |
+| `NoConvergence: _ ended with _` | 82 | `95027152 --profile disk-faults --snapshots` |
+| `Unavailable: guest _ was a writer, and got a read-only export` | 15 | `95041800 --attachments` |
+| `NoConvergence: the volume is unavailable` | 6 | `95226392 --profile general` |
+| `Unavailable: the working nodes serve no write or no read: _` | 1 | `95548439 --profile space --snapshots` |
+| `UnexpectedError: _ failed: _` | 1 | `95623309 --profile general` |
+| `LostWrite: generation _ starts with _ in _` | 2 | `95669172 --profile majority` |
+| `ContentMismatch: node _ at _ _ is _ not _` | 1 | `95830876 --profile general` |
+| `MissingSpace: node _ has no space to apply the writes in its log` | 1 | `96756492 --profile restores` |

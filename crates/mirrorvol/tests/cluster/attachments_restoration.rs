@@ -321,7 +321,8 @@ fn damaged_file_of_clients_counts_as_a_lost_state_directory() {
 
 /// Returns a cluster without running daemons, in which neither the restored etcd nor `gateway-0` has the
 /// fence of `vm/former`.
-fn restore_etcd_with_blank_gateway() -> TestCluster {
+/// With `keeps_floor_file_id`, an empty `floors` file remains, so the volume does not wait for it.
+fn restore_etcd_with_blank_gateway(keeps_floor_file_id: bool) -> TestCluster {
     let cluster = start_tcp_cluster();
     let format_uri = || format_tcp_uri(&cluster, "gateway-0", "vm/former");
     let backup = back_up_etcd(&cluster, "etcd-0");
@@ -329,7 +330,14 @@ fn restore_etcd_with_blank_gateway() -> TestCluster {
     wait_for_release(&cluster);
     write_and_disconnect(&cluster, "gateway-0", "vm/successor");
     cluster.kill(&DAEMONS);
-    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    let directory = get_state_directory(&cluster, "gateway-0");
+    cluster.clear_saved_floors();
+    let floors = keeps_floor_file_id.then(|| fs::read(directory.join("floors")).unwrap());
+    fs::remove_dir_all(&directory).unwrap();
+    if let Some(floors) = floors {
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join("floors"), floors).unwrap();
+    }
     remove_runtime_files(&cluster, "gateway-0");
     replace_etcd(&cluster, Some(&backup));
     cluster
@@ -337,7 +345,7 @@ fn restore_etcd_with_blank_gateway() -> TestCluster {
 
 #[test]
 fn restored_etcd_does_not_complete_a_blank_state_directory() {
-    let cluster = restore_etcd_with_blank_gateway();
+    let cluster = restore_etcd_with_blank_gateway(false);
     cluster.start_processes(&["gateway", "controller"]);
     // The command marks etcd as outdated before any node can confirm it.
     wait_until("the restore is reported", || {
@@ -352,14 +360,14 @@ fn restored_etcd_does_not_complete_a_blank_state_directory() {
 
 #[test]
 fn restore_that_no_witness_shows_does_not_complete_a_blank_state_directory() {
-    check_restore_without_witness(restore_etcd_with_blank_gateway());
+    check_restore_without_witness(restore_etcd_with_blank_gateway(false));
 }
 
 /// Known issue: journal/restored-etcd-completed-blank-state.md.
 #[test]
 #[should_panic(expected = "the fenced guest is served")]
 fn backup_from_before_a_gateways_first_start_does_not_complete_its_blank_state_directory() {
-    let cluster = restore_etcd_with_blank_gateway();
+    let cluster = restore_etcd_with_blank_gateway(true);
     let (client, name) = (cluster.connect_etcd(), "gateway-0".parse().unwrap());
     // Such a backup lacks this entry.
     let stored =
