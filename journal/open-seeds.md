@@ -354,3 +354,5 @@ These failures are not traced. `96004267 --profile restores` fails with `LostWri
 | `LostWrite: generation _ starts with _ in _` | 2 | `95669172 --profile majority` |
 | `ContentMismatch: node _ at _ _ is _ not _` | 1 | `95830876 --profile general` |
 | `MissingSpace: node _ has no space to apply the writes in its log` | 1 | `96756492 --profile restores` |
+
+`open_seeds.rs` pins 95830876, 96004267, 96756492 and 97155093, which fail at 073eba0. Seed 95669172 passes there, without a known fix.
