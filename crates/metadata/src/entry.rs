@@ -17,7 +17,7 @@ use crate::{Error, etcd::messages::KeyValue};
 
 pub const KEY_ROOT: &str = "/mirrorvol/";
 pub const ENTRY_ROOT: &str = "/mirrorvol/entries/";
-pub const ETCD_FORMAT: u8 = 4;
+pub const ETCD_FORMAT: u8 = 5;
 /// The version byte and the hash. Format 1 has no hash.
 pub const HEADER_BYTES: usize = 17;
 

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The ALPN protocol name, which carries the version of the frames and messages.
-pub const PROTOCOL_NAME: &str = "mirrorvol/4";
+pub const PROTOCOL_NAME: &str = "mirrorvol/5";
 pub const WIRE_VERSION: u8 = PROTOCOL_NAME.as_bytes()[PROTOCOL_NAME.len() - 1] - b'0';
 
 const RECEIVE_BATCH_BYTES: usize = 256 << 10;

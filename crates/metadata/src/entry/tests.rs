@@ -64,7 +64,7 @@ fn values_of_every_format_keep_all_their_fields() {
         for (key, text) in fixture.lines().map(|line| line.split_once(' ').unwrap()) {
             let stored = hex::decode(text).unwrap();
             let rewritten = rewrite_value(key, &stored).unwrap();
-            assert_eq!(rewritten[0], 4, "the releases of formats 1 to 3 must refuse {key}");
+            assert_eq!(rewritten[0], 5, "the releases of formats 1 to 4 must refuse {key}");
             let pair = KeyValue { value: stored.clone().into(), ..KeyValue::default() };
             assert_eq!(rewrite_value(key, &convert_value(&pair).unwrap()).unwrap(), rewritten);
             let actual = read_value(&mut &rewritten[HEADER_BYTES..]).unwrap();
@@ -79,9 +79,9 @@ fn later_format_and_truncated_value_are_refused() {
     for length in 0..value.len() {
         assert!(rewrite_value("cluster", &value[..length]).is_err(), "length={length}");
     }
-    value[0] = 5;
+    value[0] = 6;
     let message = rewrite_value("cluster", &value).unwrap_err().to_string();
-    assert!(message.contains("format version is 5"), "{message}");
+    assert!(message.contains("format version is 6"), "{message}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::buffer::copy_to_pages;
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// Digest (16), magic (8), version (4) and payload length (4), all little-endian.
 pub const FRAME_HEADER_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 16;

@@ -127,5 +127,5 @@ fn frame_of_a_later_version_is_not_taken_for_damage() {
     let digest = UNKEYED_HASHER.compute_digest(&bytes[16..]);
     bytes[..16].copy_from_slice(&digest.to_le_bytes());
     let error = CheckpointHeader::decode_header(&bytes).unwrap_err();
-    assert!(error.to_string().contains("format version 4"), "{error}");
+    assert!(error.to_string().contains("format version 5"), "{error}");
 }

@@ -84,7 +84,7 @@ fn no_format_changes_while_an_older_daemon_is_registered() {
         (daemon_counts == [5]).then_some(status).ok_or(daemon_counts)
     });
     assert_eq!(status.versions[0].release, env!("CARGO_PKG_VERSION"));
-    let version = concat!(env!("CARGO_PKG_VERSION"), " (etcd format 4, wire version 4");
+    let version = concat!(env!("CARGO_PKG_VERSION"), " (etcd format 5, wire version 5");
     assert_contains(&cluster.run(&["cluster", "status"]), version);
     assert_contains(&run_program(BINARY, &["--version"]), version);
 
@@ -120,7 +120,7 @@ fn directory_of_format_2_changes_only_after_the_older_daemons_stop() {
     cluster.run_etcdctl("etcd-0", &["del", OLD_KEY]);
     NODES.iter().for_each(|node| wait_for_log(&cluster, node, "node started"));
     cluster.stop(&["node"]);
-    assert_eq!(NODES.map(read_versions), [3; 3]);
+    assert_eq!(NODES.map(read_versions), [4; 3]);
 }
 
 #[test]
@@ -182,9 +182,9 @@ fn older_controller_that_registers_after_the_raise_is_reported_and_not_elected()
 #[test]
 fn cluster_of_a_later_format_is_refused() {
     let cluster = TestCluster::start(Topology::default());
-    store_value(&cluster, FORMAT_KEY, b"5");
+    store_value(&cluster, FORMAT_KEY, b"6");
     let error = Disk::block_on(cluster.connect_etcd().get_revision()).unwrap_err();
-    assert_contains(&error.to_string(), "the cluster has format 5");
+    assert_contains(&error.to_string(), "the cluster has format 6");
 }
 
 #[test]
