@@ -14,7 +14,7 @@ use mirrorvol_core::{
     message::ReplicaDetails,
     record::VolumeRecord,
 };
-use mirrorvol_metadata::{Entry, get_unix_time_ms};
+use mirrorvol_metadata::{Entry, TOMBSTONE_TABLE, get_unix_time_ms};
 use mirrorvol_policy::{assessment::is_marked_outdated, lineage::Answer};
 use serde::{Deserialize, Serialize};
 
@@ -135,7 +135,7 @@ impl Tombstone {
 }
 
 impl Entry for Tombstone {
-    const TABLE: &str = "tombstones";
+    const TABLE: &str = TOMBSTONE_TABLE;
 
     fn get_name(&self) -> &Name {
         &self.key

@@ -106,6 +106,15 @@ impl Client {
         })
     }
 
+    /// Like `watch_prefix`, without the listing: each snapshot is empty.
+    pub(crate) fn watch_changes(&self, prefix: String) -> mpsc::Receiver<StoreUpdate> {
+        // No name starts with a slash.
+        let (client, empty_prefix) = (self.clone(), format!("{prefix}/"));
+        spawn_watch(move |sender| {
+            client.clone().follow_prefix(empty_prefix.clone(), prefix.clone(), sender)
+        })
+    }
+
     /// Watches the entries of all types, until the receiver is dropped. Every write of the cluster
     /// causes an update, so the updates reach each revision that `get_revision` returns.
     pub fn watch_store(&self) -> mpsc::Receiver<StoreUpdate> {

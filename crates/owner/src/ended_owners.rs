@@ -9,11 +9,11 @@ use std::{
 use mirrorvol_core::{
     continuity::Continuity,
     ended_owner::build_release,
-    id::Name,
+    id::{Name, VolumeId},
     record::{Availability, Owner, SwapOutcome, VolumeRecord},
     saved_floor::SavedFloor,
 };
-use mirrorvol_metadata::Stored;
+use mirrorvol_metadata::{DeletionUpdate, Error, Stored};
 use tokio::task::JoinSet;
 
 use crate::OwnerProcess;
@@ -59,12 +59,14 @@ impl OwnerProcess {
     }
 
     /// Never returns. It reads a record only after its owner has ended without a release, after
-    /// etcd has started another term, on a floor request, and while a published floor is pending.
+    /// etcd has started another term, on a floor request or a deletion, and while a published floor is pending.
     pub async fn release_ended_owners(self: Arc<Self>) {
         let mut checked_continuity = None;
         let mut request_watch = self.metadata.watch_floor_requests(&self.identity.name);
+        let mut deletion_watch = self.metadata.watch_deletions();
         for check_count in 1u64.. {
             tokio::select! {
+                Some(update) = deletion_watch.receive_update() => self.note_deletions(update),
                 () = tokio::time::sleep(CHECK_INTERVAL) => {}
                 Some(requests) = request_watch.receive_volumes() => {
                     let mut ended_owners = self.ended_owners.lock();
@@ -130,10 +132,12 @@ impl OwnerProcess {
         let is_outdated = (stored.as_ref()).is_some_and(|it| {
             matches!(it.record.report.availability, Availability::MetadataOutdated { .. })
         });
-        if let Some(floors) =
-            self.saved_floors.as_ref().filter(|_| continuity.is_some() && !is_outdated)
+        let current_id = stored.as_ref().map(|it| it.record.volume.id);
+        if continuity.is_some()
+            && !is_outdated
+            && self.forget_deleted_volumes(volume, current_id).await.is_err()
         {
-            floors.remove_deleted_volumes(volume, stored.as_ref().map(|it| it.record.volume.id));
+            return false;
         }
         let Some(stored) = stored else { return continuity.is_some() };
         let (previous, id) = (&stored.record, stored.record.volume.id);
@@ -178,6 +182,43 @@ impl OwnerProcess {
             floors.mark_recorded(id, floor);
         }
         true
+    }
+
+    fn note_deletions(&self, update: DeletionUpdate) {
+        let Some(floors) = &self.saved_floors else { return };
+        let volumes = match update {
+            DeletionUpdate::Unknown => floors.list_volume_names(),
+            DeletionUpdate::Deleted(ids) => {
+                ids.into_iter().filter_map(|id| floors.find_volume_name(id)).collect()
+            }
+        };
+        self.ended_owners.lock().unchecked_volumes.extend(volumes);
+    }
+
+    /// Removes what this process keeps for the volumes named `name`, except for `current_id`. A floor
+    /// that no record has included needs a tombstone, since a restore of etcd also removes records.
+    async fn forget_deleted_volumes(
+        &self,
+        name: &Name,
+        current_id: Option<VolumeId>,
+    ) -> Result<(), Error> {
+        if let Some(floors) = &self.saved_floors {
+            let all_floors = floors.list_floors(name).into_iter();
+            for (id, floor) in all_floors.filter(|&(id, _)| Some(id) != current_id) {
+                if !floors.has_unrecorded_floor(id)
+                    || self.metadata.find_deletion_epoch(id).await? >= Some(floor.epoch)
+                {
+                    floors.remove_floor(id, floor);
+                }
+            }
+        }
+        let has_floor = self.saved_floors.iter().any(|it| !it.list_floors(name).is_empty());
+        let mut ended_owners = self.ended_owners.lock();
+        // `record_close` may have followed the read, for a later volume of this name.
+        if current_id.is_none() && !has_floor && !ended_owners.unchecked_volumes.contains(name) {
+            ended_owners.volumes.remove(name);
+        }
+        Ok(())
     }
 
     fn has_running_owner(&self, volume: &Name) -> bool {

@@ -253,6 +253,10 @@ impl SavedFloors {
         self.table.lock().iterate_entries().map(|entry| entry.name).collect()
     }
 
+    pub(crate) fn find_volume_name(&self, volume: VolumeId) -> Option<Name> {
+        self.table.lock().find_entry(volume).map(|entry| entry.name)
+    }
+
     pub(crate) fn find_floor(&self, volume: VolumeId) -> Option<SavedFloor> {
         self.table.lock().find_entry(volume).map(|entry| entry.position)
     }
@@ -284,18 +288,13 @@ impl SavedFloors {
         }
     }
 
-    /// Removes the recorded floors of the volumes named `name`, except that of `current_id`.
-    pub(crate) fn remove_deleted_volumes(&self, name: &Name, current_id: Option<VolumeId>) {
+    /// Returns the floors of the volumes named `name`.
+    pub(crate) fn list_floors(&self, name: &Name) -> Vec<(VolumeId, SavedFloor)> {
         // The digests take too long to verify while the shards wait for the lock.
         let has_name = |bytes: &&[u8]| bytes[NAME_OFFSET..].starts_with(name.as_str().as_bytes());
-        let entries = Vec::from_iter(
-            self.table.lock().content.chunks(ENTRY_BYTES).filter(has_name).filter_map(decode_entry),
-        );
-        for entry in entries {
-            if entry.is_recorded && entry.name == *name && Some(entry.volume) != current_id {
-                self.remove_floor(entry.volume, entry.position);
-            }
-        }
+        let table = self.table.lock();
+        let entries = table.content.chunks(ENTRY_BYTES).filter(has_name).filter_map(decode_entry);
+        entries.filter(|it| it.name == *name).map(|it| (it.volume, it.position)).collect()
     }
 
     /// Removes the entry unless it has changed from `position`.

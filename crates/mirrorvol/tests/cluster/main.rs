@@ -21,6 +21,7 @@ mod corruption;
 mod crashes;
 mod creation;
 mod creation_overlap;
+mod deleted_floors;
 mod disk_faults;
 mod divergence;
 mod ended_owners;
