@@ -174,7 +174,7 @@ mod tests {
         let mut details = ReplicaDetails {
             member,
             volume: VolumeDescriptor::new(VolumeId(1), 1 << 20, ChecksumKey(0)),
-            label: VolumeLabel { name: "volume-0".parse().unwrap(), min_write_replicas: 1 },
+            label: VolumeLabel::new("volume-0".parse().unwrap(), 1),
             fence: Fence { epoch: Epoch(1), owner_id: OwnerId(1) },
             summary: ReplicaSummary::default(),
         };

@@ -103,7 +103,9 @@ impl Continuity {
 /// `next`. A restore can bring back the value that a displaced owner's swap expects. Any other swap
 /// leaves a restored record as unconfirmed as it was.
 pub fn needs_continuity(previous: &VolumeRecord, next: &VolumeRecord) -> bool {
-    next.head != previous.head || next.confirmed_term != previous.confirmed_term
+    next.head != previous.head
+        || next.confirmed_term != previous.confirmed_term
+        || next.needs_confirmed_record(previous)
 }
 
 /// What one node's answer says about generations after the record's head.

@@ -133,7 +133,7 @@ pub struct Generation {
     pub nonce: u64,
     #[serde(default)]
     pub quorum: WriteQuorum,
-    /// `VolumeRecord::does_owner_keep_clients` at its start, for a rebuild.
+    /// Only format 4 sets it. It is part of the ids of those generations.
     #[serde(default)]
     pub keeps_clients: bool,
     /// At its start, the record needed no second member and listed no conflict. A rebuild then trusts
@@ -191,11 +191,6 @@ impl Generation {
 
     pub fn with_quorum(mut self, quorum: WriteQuorum) -> Self {
         self.quorum = quorum;
-        Self { id: self.compute_id(), ..self }
-    }
-
-    pub fn with_client_state(mut self, keeps_clients: bool) -> Self {
-        self.keeps_clients = keeps_clients;
         Self { id: self.compute_id(), ..self }
     }
 

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    attachment::RevocationNotice,
     bitmap::{BitmapSummary, BlockSet, Changes},
     block::{Blocks, Checksums, Extent},
     counter::{Epoch, Sequence},
@@ -297,8 +296,6 @@ pub enum OwnerReply {
     FenceChecked {
         id: u64,
     },
-    /// From `AdminRequest::RelayRevocations`.
-    Revocations(RevocationNotice),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -404,12 +401,6 @@ pub enum AdminRequest {
     ListKnownNodes,
     /// The same for gateways. Its reply is `KnownGateways`.
     ListKnownGateways,
-    /// Sends `notice` to the owner `owner_id`, if that has the replica's session.
-    RelayRevocations {
-        volume: VolumeId,
-        owner_id: OwnerId,
-        notice: RevocationNotice,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -445,7 +436,6 @@ pub enum AdminReply {
         disk_id: DiskId,
     },
     KnownGateways(Vec<Name>),
-    RevocationsRelayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use crate::{
     continuity::{NodeSurvey, Term},
     counter::{Epoch, Sequence},
     id::{Name, OwnerId, join_names},
-    lineage::{Generation, GenerationId, Lineage, Position},
+    lineage::{GenerationId, Position},
     message::ReplicaDetails,
     record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
 };
@@ -132,11 +132,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     if has_given_up_writes {
         rebuilt.min_floor_epoch = Some(rebuilt.epoch);
     }
-    // An owner that was committing `head` knows only its parent.
-    let parent_id = head.find_unreplaced_parent().map(|parent| parent.entry.id);
-    let is_complete = !has_given_up_writes || has_running_quorum(input, head.entry);
-    let heads = [head.entry.id].into_iter().chain(parent_id).filter(|_| is_complete);
-    rebuilt.attachments.note_rebuilt_history(heads.collect(), has_given_up_writes);
+    rebuilt.rebuild_attachments(input.replicas, has_given_up_writes);
     Ok(rebuilt)
 }
 
@@ -148,14 +144,6 @@ fn may_give_up_writes(input: &RebuildInput, head: Candidate) -> bool {
     nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
     !(&nodes - &intact_members).is_disjoint(input.lost_nodes)
         || input.kept_generations.contains(&head.entry.id)
-}
-
-/// Returns whether each write that `head` has acknowledged is on a member that has not restarted, and
-/// so cannot have been rolled back.
-fn has_running_quorum(input: &RebuildInput, head: &Generation) -> bool {
-    let is_running =
-        |it: &&ReplicaDetails| head.members.contains(&it.member) && it.summary.is_intact();
-    input.replicas.iter().filter(is_running).count() >= head.count_takeover_quorum()
 }
 
 fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRefusal> {
@@ -218,7 +206,7 @@ fn select_blank_nodes(input: &RebuildInput, nodes: &BTreeSet<Name>) -> BTreeSet<
 fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let RebuildInput { record, replicas, answered_nodes, term, .. } = *input;
     let holders = head.iterate_holders(input);
-    let candidate @ Candidate { entry: head, history, .. } = head;
+    let Candidate { entry: head, history, .. } = head;
     let newest =
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
@@ -280,80 +268,12 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
                 Some(intact_epochs.fold(rebuilt.last_forced_epoch, Epoch::min));
         }
     }
-    // A restored record that has missed an owner may name clients that were displaced since.
-    // A fence without an owner is a rebuild's own, one above that of the last owner.
-    let owner_epochs = replicas.iter().map(|ReplicaDetails { fence, .. }| {
-        Epoch(fence.epoch.0.saturating_sub(u64::from(fence.owner_id == OwnerId::NONE)))
-    });
-    // Takeovers of the restored record can raise its epoch to the missed owner's, or beyond.
-    let min_owner_epoch = base.epoch
-        + u64::from(record.is_some_and(|record| has_missed_owner(record, history, replicas)));
-    let fence_epoch = owner_epochs.fold(Epoch::ZERO, Epoch::max);
-    let owner_epoch = fence_epoch.max(min_owner_epoch);
-    rebuilt.attachments.client_heads =
-        list_client_heads(record, candidate, fence_epoch, owner_epoch).into();
-    if record.is_some_and(|record| record.epoch < owner_epoch) {
-        rebuilt.attachments.fence_all();
-    }
-    rebuilt.attachments.note_rebuild(owner_epoch, rebuilt.epoch);
     // The lost record may have been keeping a surplus replica for the last valid copy of a block.
     if rebuilt.assignments.len() > REPLICA_COUNT {
         rebuilt.lost_blocks.extents = vec![Extent::from_range(0..rebuilt.volume.get_block_count())];
         rebuilt.lost_blocks.is_check_pending = true;
     }
     rebuilt
-}
-
-/// Returns `Attachments::client_heads`. `fence_epoch` is that of the last owner that a replica has seen.
-/// `owner_epoch` also counts the takeovers that only `record` shows.
-fn list_client_heads(
-    record: Option<&VolumeRecord>,
-    head: Candidate,
-    fence_epoch: Epoch,
-    owner_epoch: Epoch,
-) -> Vec<(GenerationId, Epoch)> {
-    let mut heads = Vec::new();
-    // No gateway can have read these heads in the restored record, whatever its epoch has become.
-    if let Some(record) = record.filter(|it| it.epoch.max(fence_epoch) < owner_epoch) {
-        let entries = [head].into_iter().chain(head.find_unreplaced_parent()).map(|it| it.entry);
-        heads.extend(
-            entries.filter(|it| it.id != record.get_head_id()).map(|it| (it.id, fence_epoch)),
-        );
-    }
-    let mut entry = head.entry;
-    if owner_epoch > entry.epoch {
-        // Only the record describes an owner without a generation.
-        let keeps_clients = record.is_some_and(|it| {
-            (it.epoch, it.get_head_id()) == (owner_epoch, entry.id) && it.does_owner_keep_clients()
-        });
-        if !keeps_clients {
-            return heads;
-        }
-        heads.push((entry.id, entry.epoch));
-    }
-    while entry.keeps_clients
-        && let Some(parent) =
-            head.history.and_then(|all| all.iter().find(|it| it.id == entry.parent_id))
-    {
-        heads.push((parent.id, parent.epoch));
-        entry = parent;
-    }
-    heads
-}
-
-/// Returns whether `history` has a generation after the head of `record`, by an owner that it does not name.
-fn has_missed_owner(
-    record: &VolumeRecord,
-    history: Option<&Lineage>,
-    replicas: &[ReplicaDetails],
-) -> bool {
-    let head_epoch = record.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
-    let has_recorded_fence = record.owner.as_ref().is_some_and(|owner| {
-        replicas.iter().any(|it| (it.fence.epoch, it.fence.owner_id) == (record.epoch, owner.id))
-    });
-    (history.into_iter().flat_map(Lineage::iter)).any(|entry| {
-        entry.epoch > head_epoch && !(has_recorded_fence && entry.epoch == record.epoch)
-    })
 }
 
 /// Returns the nodes that are known to be possible members of a generation after `head`.

@@ -273,11 +273,9 @@ pub struct VolumeRecord {
     pub min_connection_bytes: u64,
     /// The only gateway that may attach next. Its takeover clears this.
     pub reserved_gateway: Option<Name>,
-    /// Gateways that may hold clients at the same time, and hand the volume to each other.
-    pub migration_gateways: Vec<Name>,
-    /// One of `migration_gateways` that asks the owner to release. Any takeover clears this.
+    /// The other gateway of a migration, which asks the owner to release. Any takeover clears this.
     pub handover_request: Option<Name>,
-    /// The clients that may use the volume, and those that have lost it. Gateways change this too.
+    /// The clients that may use the volume. Gateways change this too.
     #[serde(default)]
     pub attachments: Attachments,
     /// How often sharing or a migration has been permitted. An export compares it to detect a
@@ -379,7 +377,6 @@ impl VolumeRecord {
             limits: IoLimits::default(),
             min_connection_bytes: 0,
             reserved_gateway: None,
-            migration_gateways: Vec::new(),
             handover_request: None,
             attachments: Attachments::default(),
             writer_permit_count: 0,

@@ -8,6 +8,7 @@ use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    attachment::AttachmentList,
     bitmap::{Departure, IntentBitmap, RegionSet, list_departed_members},
     block::{
         BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
@@ -90,6 +91,15 @@ impl VolumeDescriptor {
 pub struct VolumeLabel {
     pub name: Name,
     pub min_write_replicas: usize,
+    /// As the owner in the replica's fence has it.
+    pub attachments: AttachmentList,
+}
+
+impl VolumeLabel {
+    /// Returns the label of a volume that has never had an attachment.
+    pub fn new(name: Name, min_write_replicas: usize) -> Self {
+        Self { name, min_write_replicas, attachments: AttachmentList::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -263,6 +273,8 @@ pub enum ReplicaRecord {
     /// A rebuild has changed the volume's name, which the next one must keep.
     Rename(Name),
     SetIntactSnapshotEpoch(Epoch),
+    /// A fence and the changed list of its owner. No crash separates them.
+    FenceWithList(Fence, Box<AttachmentList>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -332,6 +344,9 @@ impl Replica {
                 self.bitmap.limit_changed_blocks();
             }
             ReplicaRecord::Fence(fence) => self.fence = *fence,
+            ReplicaRecord::FenceWithList(fence, list) => {
+                (self.fence, self.label.attachments) = (*fence, AttachmentList::clone(list))
+            }
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
             ReplicaRecord::Abandon => summary.prepared = None,
             ReplicaRecord::Rename(name) => self.label.name = name.clone(),

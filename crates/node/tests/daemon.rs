@@ -144,7 +144,7 @@ impl TestOwner {
     }
 
     fn send_open(&self) {
-        let label = VolumeLabel { name: parse_name("volume"), min_write_replicas: 1 };
+        let label = VolumeLabel::new(parse_name("volume"), 1);
         self.send_request(OwnerRequest::Open {
             volume: self.volume,
             label,

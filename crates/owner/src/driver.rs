@@ -222,7 +222,6 @@ impl Driver {
             && published.close_reason == state.close_reason
             && published.availability == state.coordinator.get_availability()
             && published.is_settled == state.is_settled()
-            && published.revocation_notice == *state.coordinator.get_revocation_notice()
         {
             return None;
         }
@@ -378,7 +377,6 @@ impl DriverState {
             record,
             availability: self.coordinator.get_availability(),
             is_settled: self.is_settled(),
-            revocation_notice: self.coordinator.get_revocation_notice().clone(),
             close_reason: self.close_reason.clone(),
         }
     }

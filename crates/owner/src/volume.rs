@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use mirrorvol_core::{
-    attachment::RevocationNotice,
     coordinator::CloseReason,
     record::{Availability, StoredRecord, VolumeRecord},
 };
@@ -19,7 +18,6 @@ pub struct VolumeStatus {
     /// No resync, scrub or generation change is running or possible now. Always false in a gateway,
     /// where every write would change it twice and wake the watchers.
     pub is_settled: bool,
-    pub revocation_notice: RevocationNotice,
     pub close_reason: Option<CloseReason>,
 }
 

@@ -188,7 +188,7 @@ impl Fleet {
         let details = ReplicaDetails {
             member: find_member(&self.view, &node).unwrap(),
             volume: record.volume,
-            label: VolumeLabel { name: record.name.clone(), min_write_replicas: 2 },
+            label: VolumeLabel::new(record.name.clone(), 2),
             fence: Fence { epoch: record.epoch, owner_id: OwnerId(1) },
             summary,
         };

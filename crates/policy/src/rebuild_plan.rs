@@ -222,7 +222,6 @@ fn derive_record(
     let mut rebuilt = rebuild_record(&input)?;
     check_former_disks(&input, &rebuilt, &survey.answered_disks)?;
     mark_replaced_disks(&input, &mut rebuilt, &survey.answered_disks);
-    rebuilt.remove_revocable_access();
     // No replica shows a change to `all` that no generation has followed.
     Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })
 }
@@ -232,9 +231,7 @@ fn plan_recorded(
     stored: &StoredRecord,
     name_use: NameUse,
 ) -> Option<RebuildStep> {
-    let mut record = stored.record.clone();
-    record.attachments.mark_backup_entries();
-    let record = &record;
+    let record = &stored.record;
     let is_marked = is_marked_outdated(record);
     if !survey.is_outdated && !is_marked {
         return None;
@@ -248,16 +245,19 @@ fn plan_recorded(
     if !is_marked
         && record.owner.is_none()
         && record.write_quorum == WriteQuorum::All
-        && !record.has_revocable_access()
-        && result.as_ref().is_ok_and(|rebuilt| {
-            rebuilt.head == record.head && !rebuilt.attachments.has_given_up_writes()
-        })
+        && result
+            .as_ref()
+            .is_ok_and(|rebuilt| rebuilt.head == record.head && !has_given_up_writes(rebuilt))
         && !replicas.iter().any(|details| is_newer_than_record(record, details))
     {
         return None;
     }
     let fallback = VolumeRecord { version: record.version + 1, ..record.clone() };
     Some(build_step(survey, Some(stored.revision), result, fallback, replicas, name_use))
+}
+
+fn has_given_up_writes(rebuilt: &VolumeRecord) -> bool {
+    rebuilt.min_floor_epoch == Some(rebuilt.epoch)
 }
 
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
@@ -300,7 +300,6 @@ fn build_step(
             let availability = Availability::MetadataOutdated { node };
             (fallback.owner, fallback.report) =
                 (None, OwnerReport { availability, replicas: Vec::new() });
-            fallback.remove_revocable_access();
             (Some(fallback), Err(cause))
         }
     };
@@ -336,9 +335,9 @@ fn describe_rebuild(
 ) -> String {
     let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
     let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
-    if rebuilt.attachments.has_given_up_writes() {
+    if has_given_up_writes(rebuilt) {
         description += "; other histories and writes that only its lost nodes hold are given up, \
-                        and clients that may have seen them are fenced";
+                        and its attachments have ended";
     }
     if is_head_quarantined(rebuilt, replicas) {
         description += &format!(

@@ -23,7 +23,7 @@ fn stop_and_recover_replicas() {
     let (mut engine, _) = Engine::open(&mut disk, config.clone(), &identity, 1).unwrap();
     for id in (0..REPLICA_COUNT).map(VolumeId) {
         let volume = VolumeDescriptor::new(id, 4096, ChecksumKey(1));
-        let label = VolumeLabel { name: "volume".parse().unwrap(), min_write_replicas: 2 };
+        let label = VolumeLabel::new("volume".parse().unwrap(), 2);
         engine.create_replica(Replica::new(volume, label, InstanceId(1)));
     }
     engine.shut_down(&mut disk).unwrap();

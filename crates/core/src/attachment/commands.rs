@@ -1,8 +1,12 @@
-//! What operators' commands change in a volume's attachments. An error leaves the record unchanged.
+//! What operators' commands change in a volume's attachments.
+//!
+//! Every command has one path: `apply_command`, a takeover whose first swap writes the result if it
+//! `has_list_change`, and a wait until `is_list_stored`.
+
+use std::collections::BTreeSet;
 
 use super::{
-    admission::can_coexist,
-    table::{Access, Attachment, MAX_ATTACHMENT_COUNT},
+    Attachment, AttachmentState, admission::get_owning_gateway, table::MAX_ATTACHMENT_COUNT,
 };
 use crate::{
     id::{AttachmentId, Name},
@@ -12,132 +16,158 @@ use crate::{
 /// Bounds the size of a volume's record.
 const MAX_DETACHED_ID_COUNT: usize = 16;
 
+/// Each is idempotent.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    /// Adds an explicit attachment. With `is_migration`, one other gateway keeps its attachments.
+    Attach { attachment: Attachment, is_migration: bool },
+    /// Ends one attachment, or all.
+    Detach(Option<AttachmentId>),
+    /// Ends the attachments of a gateway.
+    Evacuate(Name),
+    /// Lets several clients of a gateway write, or ends all but its oldest connected writer.
+    Share(bool),
+    /// Reserves the volume for a gateway, and takes it from the clients of all others.
+    TakeOver(Name),
+}
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum CommandError {
-    #[error("it has {0}, and no migration permit names both gateways")]
+    #[error("it has {0}")]
     AttachedElsewhere(Box<Attachment>),
+    #[error("a live migration between two other gateways has not ended; it has {0}")]
+    MigrationInProgress(Box<Attachment>),
     #[error("{0} already writes to it")]
     WriterExists(Box<Attachment>),
-    #[error("it has {MAX_ATTACHMENT_COUNT} attachments and fenced clients, which is the limit")]
+    #[error("it has {MAX_ATTACHMENT_COUNT} attachments, which is the limit")]
     TooManyAttachments,
     #[error("it already has an attachment {0}")]
     DuplicateAttachment(AttachmentId),
     #[error("it has no attachment {0}")]
     UnknownAttachment(AttachmentId),
-    #[error("its gateways cannot show which guest continues; it has {}", join_attachments(.0))]
-    AmbiguousMigration(Vec<Attachment>),
-}
-
-fn join_attachments(attachments: &[Attachment]) -> String {
-    Vec::from_iter(attachments.iter().map(Attachment::to_string)).join(" and ")
+    #[error("its nodes have not confirmed its record since etcd restarted")]
+    Unconfirmed,
 }
 
 impl VolumeRecord {
-    /// `volume attach`. It never displaces an active client.
-    pub fn add_explicit_attachment(&mut self, attachment: Attachment) -> Result<(), CommandError> {
-        assert!(attachment.is_explicit() && attachment.is_active(), "{attachment:?}");
-        let Self { attachments, migration_gateways, .. } = &*self;
-        if attachments.find_by_id(attachment.id).is_some() {
-            return Err(CommandError::DuplicateAttachment(attachment.id));
+    /// Returns the changed record. `is_confirmed` is the result of `Continuity::covers_record`.
+    pub fn apply_command(
+        &self,
+        command: &Command,
+        is_confirmed: bool,
+    ) -> Result<Self, CommandError> {
+        let mut record = self.clone();
+        match command {
+            Command::Attach { attachment, is_migration } => {
+                record.add_attachment(attachment, *is_migration)?
+            }
+            Command::Detach(Some(id)) => record.remove_attachment(*id)?,
+            Command::Detach(None) => record.attachments.entries.clear(),
+            Command::Evacuate(name) => record.attachments.remove_entries(|it| it.gateway == *name),
+            Command::Share(is_shared) => record.set_shared(*is_shared),
+            Command::TakeOver(name) => record.reserve_for_gateway(name),
         }
-        let is_foreign = |entry: &&Attachment| {
-            !can_coexist(migration_gateways, &entry.gateway, &attachment.gateway)
+        // A restored record may have sharing that was revoked since.
+        if !is_confirmed && record.attachments.is_empty() && *command != Command::Share(true) {
+            record.attachments.is_shared = false;
+        }
+        record.note_list_change(&self.attachments);
+        if !is_confirmed && record.needs_confirmed_record(self) {
+            return Err(CommandError::Unconfirmed);
+        }
+        Ok(record)
+    }
+
+    /// Returns the owning gateway if the takeover that writes `changed` would interrupt a writer of
+    /// it, and ends none. That gateway needs the metadata store to acquire the volume again, so the
+    /// command first waits for it in `Attachments::unconfirmed_gateways`.
+    pub fn needs_owner_probe(&self, changed: &Self) -> Option<&Name> {
+        let is_kept = |entry: &Attachment| {
+            changed.attachments.find_by_id(entry.id).is_some_and(|it| it.gateway == entry.gateway)
         };
-        if let Some(other) = attachments.iter_active().find(is_foreign) {
-            return Err(CommandError::AttachedElsewhere(other.clone().into()));
+        let mut writers = self.attachments.iter_writers();
+        let is_deferrable = changed.has_list_change()
+            && writers.clone().all(is_kept)
+            && (changed.attachments.is_shared || !self.attachments.is_shared);
+        get_owning_gateway(self).filter(|&it| is_deferrable && writers.any(|w| w.gateway == *it))
+    }
+
+    /// It replaces only the implicit attachments whose processes have closed their connections.
+    fn add_attachment(&mut self, new: &Attachment, is_migration: bool) -> Result<(), CommandError> {
+        assert!(new.is_explicit(), "{new} must be explicit");
+        let attachments = &mut self.attachments;
+        match attachments.find_by_id(new.id).map(Attachment::build_list_entry) {
+            Some(entry) if entry == new.build_list_entry() => return Ok(()),
+            Some(_) => return Err(CommandError::DuplicateAttachment(new.id)),
+            None => {}
         }
-        if let Some(writer) = attachments.find_exclusive_writer(&attachment.gateway)
-            && attachment.access == Access::ReadWrite
+        // A gateway of a running migration may get further readers.
+        let can_join = is_migration || (!new.is_writer() && attachments.has_gateway(&new.gateway));
+        let is_exclusive = new.is_writer() && !attachments.is_shared;
+        let is_conflicting = |entry: &Attachment| match entry.gateway == new.gateway {
+            true => is_exclusive && entry.is_writer(),
+            false => !can_join,
+        };
+        if let Some(other) =
+            attachments.iter_all().find(|it| is_conflicting(it) && !it.is_disconnected())
         {
-            return Err(CommandError::WriterExists(writer.clone().into()));
+            return Err(match other.gateway == new.gateway {
+                true => CommandError::WriterExists(other.clone().into()),
+                false => CommandError::AttachedElsewhere(other.clone().into()),
+            });
+        }
+        attachments.remove_entries(is_conflicting);
+        if attachments.is_migrating() && !attachments.has_gateway(&new.gateway) {
+            let other = attachments.iter_all().next().expect("two gateways have attachments");
+            return Err(CommandError::MigrationInProgress(other.clone().into()));
         }
         if attachments.is_full() {
             return Err(CommandError::TooManyAttachments);
         }
-        let previous = attachments.clone();
-        self.insert_attachment(attachment);
-        self.note_departed_writers(&previous, |_| true);
+        attachments.entries.push(new.clone());
+        self.reserved_gateway.take_if(|reserved| *reserved != new.gateway);
+        self.writer_permit_count += u64::from(is_migration);
         Ok(())
     }
 
-    /// `volume detach`: fences the client of attachment `id`, or all clients.
-    pub fn detach_clients(&mut self, id: Option<AttachmentId>) -> Result<(), CommandError> {
-        if let Some(id) = id.filter(|id| !self.attachments.detached_ids.contains(id)) {
-            let is_known = self.attachments.find_by_id(id).is_some()
-                || self.attachments.revocations.iter().any(|revocation| revocation.id == id);
-            if !is_known {
-                return Err(CommandError::UnknownAttachment(id));
-            }
-            let detached_ids = &mut self.attachments.detached_ids;
-            detached_ids.insert(0, id);
-            detached_ids.truncate(MAX_DETACHED_ID_COUNT);
+    fn remove_attachment(&mut self, id: AttachmentId) -> Result<(), CommandError> {
+        let attachments = &mut self.attachments;
+        if !attachments.detached_ids.contains(&id) {
+            attachments.find_by_id(id).ok_or(CommandError::UnknownAttachment(id))?;
+            attachments.detached_ids.insert(0, id);
+            attachments.detached_ids.truncate(MAX_DETACHED_ID_COUNT);
         }
-        self.revoke_attachments(|attachments| match id {
-            Some(id) => attachments.fence_client(id),
-            None => attachments.fence_all(),
-        });
+        attachments.remove_entries(|entry| entry.id == id);
         Ok(())
     }
 
-    /// `volume unfence`.
-    pub fn remove_client_fences(&mut self) {
-        self.attachments.remove_fences(self.reserved_gateway.as_ref());
+    fn set_shared(&mut self, is_shared: bool) {
+        let attachments = &mut self.attachments;
+        let was_shared = std::mem::replace(&mut attachments.is_shared, is_shared);
+        self.writer_permit_count += u64::from(is_shared && !was_shared);
+        if was_shared && !is_shared {
+            // A disconnected writer would resend writes that another may have replaced since.
+            let mut gateways = BTreeSet::new();
+            attachments.entries.retain(|entry| {
+                !entry.is_writer()
+                    || (entry.state == AttachmentState::Active
+                        && gateways.insert(entry.gateway.clone()))
+            });
+        }
     }
 
-    /// `volume share`. Revoking it fences all but the oldest writer of each gateway.
-    pub fn set_shared(&mut self, is_shared: bool) {
-        let previous = self.attachments.clone();
-        self.revoke_attachments(|attachments| {
-            if attachments.is_shared && !is_shared {
-                attachments.fence_suspended_writers();
-            }
-            attachments.is_shared = is_shared;
-            if !is_shared {
-                attachments.fence_surplus_writers();
-            }
+    /// No other client has written since an implicit attachment that moves to an unused `gateway`.
+    /// So its process may continue there, until a new client replaces it.
+    fn reserve_for_gateway(&mut self, gateway: &Name) {
+        (self.reserved_gateway, self.handover_request) = (Some(gateway.clone()), None);
+        let attachments = &mut self.attachments;
+        let can_move = !attachments.has_gateway(gateway) && !attachments.is_migrating();
+        attachments.remove_entries(|entry| {
+            let is_movable = !entry.is_explicit() && entry.state != AttachmentState::Ended;
+            entry.gateway != *gateway && !(can_move && is_movable)
         });
-        self.note_departed_writers(&previous, |_| true);
-    }
-
-    /// `volume takeover`. `is_owner` tells whether the running process of `gateway` is the owner.
-    /// Requires `check_kept_writers`.
-    pub fn reserve_for_gateway(&mut self, gateway: &Name, is_owner: bool) {
-        (self.reserved_gateway, self.attachments.rebuild_epoch) = (Some(gateway.clone()), None);
-        if !self.migration_gateways.is_empty() {
-            self.end_permit(Some(gateway));
-            self.migration_gateways.clear();
+        for entry in attachments.entries.iter_mut().filter(|it| it.gateway != *gateway) {
+            (entry.gateway, entry.state) = (gateway.clone(), AttachmentState::Disconnected);
         }
-        self.handover_request = None;
-        self.attachments.resume_entries(|entry| entry.gateway == *gateway);
-        self.revoke_attachments(|it| it.suspend_entries(|entry| entry.gateway != *gateway));
-        if is_owner {
-            self.end_reservation();
-        }
-    }
-
-    /// Returns whether the record has a socket, or permits several writers. No replica shows that a
-    /// command has revoked those.
-    pub fn has_revocable_access(&self) -> bool {
-        self.attachments.is_shared
-            || !self.migration_gateways.is_empty()
-            || self.attachments.iter_all().any(Attachment::is_explicit)
-    }
-
-    /// `cluster rebuild`: ends what `has_revocable_access` finds. Running gateways restore their own.
-    pub fn remove_revocable_access(&mut self) {
-        if self.has_competing_writers() {
-            self.attachments.fence_entries(|entry| entry.access == Access::ReadWrite);
-        }
-        if self.attachments.is_shared || !self.migration_gateways.is_empty() {
-            self.attachments.fence_suspended_writers();
-        }
-        self.attachments.has_departed_writer = false;
-        self.migration_gateways.clear();
-        self.attachments.is_shared = false;
-        self.attachments.remove_entries(Attachment::is_explicit);
-        let has_several_gateways = self.find_unpermitted_gateways(&[]).is_some();
-        self.attachments.fence_entries(|_| has_several_gateways);
-        self.attachments.fence_surplus_writers();
-        self.attachments.fence_displaced_entries(&[]);
     }
 }

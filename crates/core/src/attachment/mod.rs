@@ -1,43 +1,31 @@
-//! Attachments: which clients may use a volume, and through which gateway.
+//! Attachments: the allow list of the clients that may use a volume, and of their gateways.
 //!
-//! QEMU reconnects by name whenever it has a request, and then resends its unanswered writes,
-//! however old they are. So the right to use a volume belongs to a client and not to a connection,
-//! and it is stored in the volume's record.
+//! QEMU reconnects whenever it has a request, and then resends its unanswered writes, however old
+//! they are. So the right to use a volume belongs to an attachment id, and not to a connection.
 //!
 //! Invariants:
-//! - A connection is served only under an active attachment that the metadata store has held.
-//! - A client that another has displaced is fenced. It reaches neither the volume nor a later
-//!   volume of that name, through any gateway, until it has exited or an operator removes the fence.
-//! - The active attachments are on one gateway, or on the two gateways of a migration permit.
-//! - Each gateway has one writing attachment at most, unless the volume is shared. So has each
-//!   socket of `volume attach` one writing process. A TCP client has one writing connection.
-//! - A command that ends an attachment succeeds only once no gateway can serve its client, even
-//!   after a loss of the metadata store.
+//! - A gateway serves a write only under an id in the volume's `AttachmentList`.
+//! - Only the swap that starts an ownership changes the list, and so raises the epoch. Each replica
+//!   stores the list with that owner's fence, and refuses an owner with an earlier list.
+//! - A record that may come from a restored metadata store can only empty the list.
+//! - Only a command ends an explicit attachment. The end of any attachment is final.
+//! - The attachments are on one gateway, or on the two gateways of a live migration.
+//! - Each gateway has one writing attachment at most, unless the volume is shared.
 
 mod admission;
 mod commands;
-mod durability;
+mod format_4;
+mod list;
 mod manager;
-mod migration;
-#[cfg(test)]
-mod rebuild_tests;
 mod requests;
-mod restoration;
-mod revocation;
 mod table;
-#[cfg(test)]
-mod tests;
 
 pub use admission::{Refusal, check_selection, list_competitors};
-pub use commands::CommandError;
+pub use commands::{Command, CommandError};
+pub use list::{AttachmentList, ListEntry};
 pub use manager::{
-    Action, AttachmentManager, CloseCause, ConnectionId, MetadataFailure, Observation,
-    SavedClients, StoredVolume, WriterChange, WriterScope,
+    Action, AttachmentManager, Binding, Client, CloseCause, ConnectionId, MetadataFailure,
+    Observation, OpenRequest, ProcessIdentity, WriterScope,
 };
-pub use migration::WriteEvidence;
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
-pub use restoration::PendingRestoration;
-pub use revocation::{Enforcement, Revocation, RevocationNotice};
-pub use table::{
-    Access, Attachment, AttachmentState, Attachments, ClientIdentity, ProcessIdentity, SocketState,
-};
+pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, ops::Deref, time::Duration};
 
 use slab::Slab;
 
-use super::{ConnectionId, WriteEvidence};
+use super::ConnectionId;
 use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
 
 const DISCONNECTED: &str = "the client closed the connection";
@@ -73,7 +73,6 @@ struct PendingRequest {
 struct ConnectionState<C> {
     connection: C,
     requests: Slab<PendingRequest>,
-    write_evidence: WriteEvidence,
 }
 
 /// Every `sink` argument is the present owner of the volume.
@@ -105,9 +104,7 @@ fn is_write(request: &IoRequest) -> bool {
 impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Withdraws the requests of all connections that their clients have closed.
     pub fn add_connection(&mut self, id: ConnectionId, connection: C, sink: &mut dyn RequestSink) {
-        let write_evidence = WriteEvidence::Unknown;
-        let state = ConnectionState { connection, requests: Slab::new(), write_evidence };
-        self.connections.insert(id, state);
+        self.connections.insert(id, ConnectionState { connection, requests: Slab::new() });
         self.close_disconnected(sink);
         self.has_had_several_connections |= self.connections.len() > 1;
     }
@@ -157,9 +154,6 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
             state.requests.remove(id.tag as usize);
         let error = result.as_ref().err().cloned();
         self.has_answered_read |= error.is_none() && !is_write(&request);
-        if error.is_none() && is_write(&request) {
-            state.write_evidence = WriteEvidence::LastWriter;
-        }
         state.connection.complete_request(tag, result);
         FinishedRequest { request, start_time, error }
     }
@@ -187,16 +181,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Returns whether that one has answered a read.
     pub fn recall_requests(&mut self) -> bool {
         self.first_waiting_serial = Some(0);
-        for state in self.connections.values_mut() {
-            state.write_evidence = WriteEvidence::Unknown;
-        }
         std::mem::take(&mut self.has_answered_read)
-    }
-
-    /// Omits the connections that their clients have closed.
-    pub fn list_write_evidence(&self) -> BTreeMap<ConnectionId, WriteEvidence> {
-        let open = self.connections.iter().filter(|(_, it)| !it.connection.is_disconnected());
-        open.map(|(&id, state)| (id, state.write_evidence)).collect()
     }
 
     pub fn is_forwarding(&self) -> bool {

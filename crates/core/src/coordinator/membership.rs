@@ -336,7 +336,6 @@ impl Membership {
         let entry =
             Generation::new(parent, start_sequence, record.epoch, members.collect(), reason, nonce)
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
-                .with_client_state(record.does_owner_keep_clients())
                 .with_comparison_state(is_compared)
                 .with_gateway(
                     volume.context.owner.get_gateway().cloned(),

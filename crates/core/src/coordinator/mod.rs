@@ -58,7 +58,6 @@ use self::{
     volume_access::VolumeAccess,
 };
 use crate::{
-    attachment::RevocationNotice,
     continuity::Continuity,
     health::Health,
     id::Name,
@@ -78,7 +77,6 @@ pub struct Coordinator {
     io: Io,
     health_reporter: HealthReporter,
     last_tick: Duration,
-    revocation_notice: RevocationNotice,
 }
 
 impl Coordinator {
@@ -97,7 +95,6 @@ impl Coordinator {
             io: Io::default(),
             health_reporter: HealthReporter::default(),
             last_tick: now,
-            revocation_notice: RevocationNotice::default(),
         };
         if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
         {
@@ -128,11 +125,6 @@ impl Coordinator {
     /// unless it is `FloorVerdict::Obsolete`.
     pub fn set_saved_floor(&mut self, position: Option<SavedFloor>) {
         self.takeover.set_saved_floor(position);
-    }
-
-    /// Returns the newest notice that a node has relayed.
-    pub fn get_revocation_notice(&self) -> &RevocationNotice {
-        &self.revocation_notice
     }
 
     /// Returns a position that includes every write that this owner has acknowledged, if it can have.
@@ -407,11 +399,6 @@ impl Coordinator {
                 let session = self.volume.sessions[index].id;
                 self.takeover.handle_fence_checked(&mut self.volume, session, id);
             }
-            OwnerReply::Revocations(notice) => {
-                if notice.is_newer_than(&self.revocation_notice) {
-                    self.revocation_notice = notice;
-                }
-            }
             OwnerReply::Contended => self.set_contended(true),
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);
@@ -432,7 +419,7 @@ impl Coordinator {
 
     fn handle_refusal(&mut self, index: usize, error: NodeError) -> Result<(), SessionFailure> {
         if let NodeError::Fenced { epoch } = error {
-            // A lower `epoch` means that the replica has a size that the record has lost. And after
+            // A lower `epoch` means that the replica has a size or a list that the record lost. And after
             // a gap the record may lack the successor, so that it would name this owner for ever.
             let record = &self.volume.record;
             let may_be_outdated = epoch < record.get_stored().epoch

@@ -441,6 +441,7 @@ impl OwnedVolume {
         let label = VolumeLabel {
             name: record.name.clone(),
             min_write_replicas: record.min_write_replicas,
+            attachments: record.attachments.build_list(),
         };
         let request = OwnerRequest::Open {
             volume: record.volume,

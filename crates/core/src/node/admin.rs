@@ -11,7 +11,7 @@ use crate::{
     counter::{Epoch, Sequence},
     id::{InstanceId, OwnerId, VolumeId},
     lineage::Position,
-    message::{AdminReply, AdminRequest, NodeError, OwnerReply, Priority, ReplicaDetails, Reply},
+    message::{AdminReply, AdminRequest, NodeError, Priority, ReplicaDetails, Reply},
     replica::{Fence, ReplicaRecord},
     store::Store,
 };
@@ -62,13 +62,6 @@ impl<S: Store> Node<S> {
             AdminRequest::QueryHeartbeat { volume } => AdminReply::Heartbeat(
                 self.sessions.find_heard_owner(volume, self.context.get_time()),
             ),
-            AdminRequest::RelayRevocations { volume, owner_id, notice } => {
-                let owner = (self.sessions.list_owners())
-                    .find(|owner| owner.volume == volume && owner.session.owner_id == owner_id);
-                let owner = owner.ok_or(NodeError::SessionClosed)?;
-                self.context.reply_to_owner(owner, OwnerReply::Revocations(notice));
-                AdminReply::RevocationsRelayed
-            }
             AdminRequest::QueryReplica { volume } => {
                 AdminReply::Replica(Box::new(self.describe_replica(volume)?))
             }

@@ -128,7 +128,9 @@ impl Sessions {
         }
         let fence = Fence { epoch, owner_id: id.owner_id };
         let is_same_owner = fence == replica.fence;
-        let is_outdated = epoch <= replica.fence.epoch || !descriptor.can_follow(&replica.volume);
+        let is_outdated = epoch <= replica.fence.epoch
+            || !descriptor.can_follow(&replica.volume)
+            || !label.attachments.can_follow(&replica.label.attachments);
         if !is_same_owner && is_outdated {
             return Err(NodeError::Fenced { epoch: replica.fence.epoch });
         }
@@ -140,6 +142,10 @@ impl Sessions {
             return Err(NodeError::DiskFull);
         }
         let is_renamed = replica.label.name != label.name;
+        let fence_record = match replica.label.attachments == label.attachments {
+            true => ReplicaRecord::Fence(fence),
+            false => ReplicaRecord::FenceWithList(fence, label.attachments.into()),
+        };
         let needs_intact_epoch = replica.volume.snapshot_area.is_some()
             && replica.summary.intact_snapshot_epoch.is_none();
         let intact_epoch = needs_intact_epoch
@@ -166,7 +172,7 @@ impl Sessions {
             if let Some(epoch) = intact_epoch {
                 context.store.append_record(volume, ReplicaRecord::SetIntactSnapshotEpoch(epoch));
             }
-            context.store.append_record(volume, ReplicaRecord::Fence(fence));
+            context.store.append_record(volume, fence_record);
         }
         let hasher = BlockHasher::new(descriptor.checksum_key);
         self.open_sessions.insert(volume, Session { owner, heartbeat_time: None, hasher, is_full });

@@ -7,7 +7,6 @@
 //! own map and those of the later directory entries, or by the volume's block `b` if there is none.
 
 mod area;
-mod binding;
 mod creation;
 mod directory;
 mod format_2;
@@ -22,7 +21,6 @@ mod tests;
 
 pub use self::{
     area::SnapshotArea,
-    binding::{NameReused, SnapshotBinding},
     creation::{Creation, answer_area_request},
     directory::{DAMAGE_MARKER, decode_header, list_header_blocks},
     format_2::{IntactSnapshots, find_intact_epoch},

@@ -89,7 +89,7 @@ impl EngineTarget {
         let (mut engine, _) = Engine::open(disk, config, &identity, fastrand::u128(..))?;
         for id in (0..options.volume_count).map(VolumeId) {
             let volume = VolumeDescriptor::new(id, options.volume_mib << 20, CHECKSUM_KEY);
-            let label = VolumeLabel { name: "bench".parse()?, min_write_replicas: 2 };
+            let label = VolumeLabel::new("bench".parse()?, 2);
             engine.create_replica(Replica::new(volume, label, InstanceId(1)));
             if options.install {
                 engine.append_record(

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{ChecksumKey, Checksums},
     counter::{Epoch, Sequence},
-    id::{DiskId, FloorFileId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
+    id::{AttachmentId, DiskId, FloorFileId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
     index_set::IndexSet,
     lineage::GenerationId,
 };
@@ -98,8 +98,8 @@ macro_rules! define_newtypes {
     )*};
 }
 
-define_identities!(bool, u16, u64, usize, Bytes, Name, IndexSet);
-define_newtypes!(u64: DiskId, Epoch, FloorFileId, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
+define_identities!(bool, i32, u16, u32, u64, usize, Bytes, Name, IndexSet);
+define_newtypes!(u64: AttachmentId, DiskId, Epoch, FloorFileId, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);
 

@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use mirrorvol_core::{
+    attachment::{Access, AttachmentList, ListEntry, Principal},
     bitmap::{BlockSet, ChangedBlocks, Changes, Departure, IntentBitmap, RegionSet},
     block::{Blocks, Extent},
     id::Name,
@@ -64,6 +65,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     AddCopyTarget(target: StoredCopyTarget),
     Rename(name: Name),
     SetIntactSnapshotEpoch(epoch: u64),
+    FenceWithList(fence: StoredFence, list: Box<StoredList>),
 });
 
 define_stored_struct!(StoredState for Replica {
@@ -95,6 +97,37 @@ define_stored_struct!(StoredArea for SnapshotArea {
 define_stored_struct!(StoredLabel for VolumeLabel {
     name: Name,
     min_write_replicas: usize,
+    #[serde(default = "build_empty_list")]
+    attachments: StoredList,
+});
+
+fn build_empty_list() -> StoredList {
+    StoredList::from_domain(&AttachmentList::default())
+}
+
+define_stored_struct!(StoredList for AttachmentList {
+    epoch: u64,
+    is_shared: bool,
+    entries: Vec<StoredListEntry>,
+});
+
+define_stored_struct!(StoredListEntry for ListEntry {
+    id: u64,
+    gateway: Name,
+    principal: StoredPrincipal,
+    access: StoredAccess,
+    alias: Option<Name>,
+});
+
+define_stored_enum!(StoredPrincipal for Principal {
+    Process { pid: i32 },
+    User { uid: Option<u32> },
+    Certificate { name: Option<Name> },
+});
+
+define_stored_enum!(StoredAccess for Access {
+    ReadOnly,
+    ReadWrite,
 });
 
 define_stored_struct!(StoredFence for Fence {

@@ -24,7 +24,7 @@ const CASE_COUNT: u64 = 20_000;
 
 fn build_entries() -> (Replica, Vec<LogEntry>) {
     let volume = VolumeDescriptor::new(VolumeId(1), 1 << 30, ChecksumKey(2));
-    let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 2 };
+    let label = VolumeLabel::new("disk".parse().unwrap(), 2);
     let mut replica = Replica::new(volume, label, InstanceId(3));
     let blocks = Blocks::from_data(&UNKEYED_HASHER, 9, vec![7; BLOCK_BYTES].into());
     let write = Write {

@@ -50,7 +50,7 @@ fn build_history() -> History {
         Created, Forced, MemberAdded, MemberRemoved, MemberRestarted, OwnerChanged,
     };
     let volume = VolumeDescriptor::new(VOLUME, 1 << 30, ChecksumKey(2));
-    let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 3 };
+    let label = VolumeLabel::new("disk".parse().unwrap(), 3);
     let replica = Replica::new(volume, label, InstanceId(4));
     let mut history = History { entries: Vec::new(), replicas: vec![replica] };
     history.append_record(ReplicaRecord::Fence(Fence { epoch: Epoch(5), owner_id: OwnerId(6) }));

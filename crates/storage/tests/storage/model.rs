@@ -214,7 +214,7 @@ impl<D: Disk> TestStore<D> {
     pub fn create_replica(&mut self, volume: VolumeId, block_count: u64) {
         let checksum_key = ChecksumKey(self.random.u128(..));
         let size_bytes = block_count * BLOCK_BYTES as u64;
-        let label = VolumeLabel { name: "disk".parse().unwrap(), min_write_replicas: 2 };
+        let label = VolumeLabel::new("disk".parse().unwrap(), 2);
         let descriptor = VolumeDescriptor::new(volume, size_bytes, checksum_key);
         let replica = Replica::new(descriptor, label, InstanceId(self.random.u64(..)));
         self.engine.create_replica(replica.clone());

@@ -264,7 +264,7 @@ async fn idle_link_closes_only_without_sessions() {
     let open = OwnerRequest::Open {
         intact_snapshots: None,
         volume: VolumeDescriptor::new(VolumeId(1), 512, ChecksumKey(1)),
-        label: VolumeLabel { name: parse_name("volume"), min_write_replicas: 2 },
+        label: VolumeLabel::new(parse_name("volume"), 2),
         epoch: Epoch(1),
     };
     for is_closed_by_client in [true, false] {

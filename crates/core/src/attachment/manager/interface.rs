@@ -1,14 +1,10 @@
-//! The attachment manager's inputs and outputs.
+//! The attachment manager's inputs and outputs. They are the same for every frontend protocol.
 
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize};
 
-pub use super::{saved_clients::SavedClients, writers::WriterChange};
 use crate::{
-    attachment::{
-        Access, Attachments, ClientIdentity, PendingRestoration, ProcessIdentity, Refusal,
-        SocketState, WriteEvidence,
-    },
-    id::{AttachmentId, Incarnation, Name},
+    attachment::{Access, Principal, Refusal, SocketState},
+    id::{AttachmentId, Incarnation, Name, VolumeId},
     record::{StoredRecord, VolumeRecord},
 };
 
@@ -16,59 +12,75 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// Which connections of a writing attachment get a writable export.
+/// No two processes ever have the same identity, on any machine.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProcessIdentity {
+    pub boot_id: String,
+    pub pid: i32,
+    /// Clock ticks between the boot and the start of the process.
+    pub start_ticks: u64,
+}
+
+/// The id that a host holds for a process that has opened the volume's name. All gateways of the host
+/// share these. They outlast a gateway's crash, and end with the processes at a restart of the host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Binding {
+    pub process: ProcessIdentity,
+    pub id: AttachmentId,
+    /// The last one that accepted a connection of the process. Only it removes the binding.
+    pub gateway: Name,
+}
+
+/// Which connections of an explicit attachment may write at the same time.
 #[derive(Clone, Debug, PartialEq)]
 pub enum WriterScope {
-    /// All of them, because the client's identity names one client.
-    Attachment,
-    /// Those of one process. This one has connected to the socket of an explicit attachment.
+    /// Those of this process. Another process only reads meanwhile, unless the volume is shared.
     Process(ProcessIdentity),
-    /// One at a time. Another TCP connection with the same identity may be a second client's, or
-    /// replace a lost connection that can still deliver an old write.
+    /// Only this one. Another connection may be a second client's, or replace a lost connection that
+    /// can still deliver an old write. So it waits until this one has ended, or is refused.
     Connection,
 }
 
-/// Decides what becomes of an implicit attachment when its last connection ends. A greater cause
-/// keeps more of the client's rights.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CloseCause {
-    /// The client got no export after `Action::Accept`. It counts as `ClientWithoutWrites`.
-    Refused,
-    /// Like `Client`, on a connection that has carried no write. An interruption of another connection
-    /// of the client outweighs it.
-    ClientWithoutWrites,
-    /// The client is finished with the volume, and its attachment ends.
-    Client,
-    /// What the manager derives from `ClientWithoutWrites` for a TCP reader that was interrupted. A second
-    /// program with its identity may still reconnect. So its attachment ends, but a deletion fences it.
-    ClientAfterInterruption,
-    /// Like `Hangup`, on a connection that has carried no write. It enables `Preemption` if no other
-    /// connection of the client has left one to resend.
-    HangupWithoutWrites,
-    /// The peer closed the socket without `NBD_CMD_DISC`. A proxy or a firewall may have done that,
-    /// or a client that will reconnect. So it counts as `Timeout`, except for an anonymous TCP
-    /// reader, whose fence would refuse every anonymous program of its host. Only a deletion fences that.
-    Hangup,
-    /// The connection was interrupted, and its attachment is suspended.
-    Timeout,
-    /// The client will reconnect and resend, and its attachment stays.
-    Gateway,
+/// How a connection selects its attachment. `principal` is what the frontend has authenticated.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Client {
+    ByName(ProcessIdentity),
+    ById {
+        id: AttachmentId,
+        principal: Principal,
+        scope: WriterScope,
+    },
+    /// See `Attachment::alias`. Its scope is `WriterScope::Connection`.
+    ByAlias {
+        alias: Name,
+        principal: Principal,
+    },
 }
 
 #[derive(Clone, Debug)]
-pub enum StoredVolume {
-    Present(Box<StoredRecord>),
-    /// No volume has the name. The fences are those that a deleted one left.
-    Missing(Box<Attachments>),
+pub struct OpenRequest {
+    pub client: Client,
+    /// Random. It is used if the client needs a new implicit attachment.
+    pub new_id: AttachmentId,
+    /// See `check_selection`.
+    pub expected_volume: Option<VolumeId>,
+    pub certificate_serial: Option<String>,
 }
 
-impl StoredVolume {
-    pub fn get_attachments(&self) -> &Attachments {
-        match self {
-            Self::Present(stored) => &stored.record.attachments,
-            Self::Missing(fences) => fences,
-        }
-    }
+/// Decides what becomes of an implicit attachment when its last connection ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseCause {
+    /// The client has announced the end, on a connection that has carried a write. The attachment ends.
+    Client,
+    /// The same without a write, or the client got no export after `Action::Accept`. If another
+    /// connection of the process was interrupted, it counts as `Hangup`: a process or a proxy may
+    /// hold several independent connections.
+    ClientWithoutWrites,
+    /// The peer has closed the socket without an announcement, and may reconnect and resend. The
+    /// attachment becomes `AttachmentState::Disconnected`.
+    Hangup,
+    /// The client will reconnect and resend, and its attachment stays.
+    Gateway,
 }
 
 /// What the caller found after it read the volume.
@@ -76,37 +88,12 @@ impl StoredVolume {
 pub struct Observation {
     /// This gateway's own registration is present.
     pub is_registered: bool,
-    /// The boot id of this gateway's host.
-    pub boot_id: String,
+    /// The result of `Continuity::covers_record`.
+    pub is_confirmed: bool,
     /// The registered gateways among `list_competitors`.
     pub live_gateways: Vec<(Name, Incarnation)>,
-    /// Those that have exited, among `list_known_processes` and this gateway's entries.
-    pub exited_processes: Vec<ProcessIdentity>,
     /// The sockets of this gateway's explicit attachments.
     pub sockets: Vec<(AttachmentId, SocketState)>,
-    /// The certificate of each connection that uses TLS.
-    pub certificate_serials: Vec<(ClientIdentity, String)>,
-    /// The result of `RequestTable::list_write_evidence`.
-    pub write_evidence: BTreeMap<ConnectionId, WriteEvidence>,
-    /// Identifies the last `cluster rebuild`. `None` while the metadata store is not trusted.
-    pub rebuilt_at_ms: Option<u64>,
-    /// See `Continuity::gap_id`.
-    pub gap_id: u64,
-    /// Required only if a connection was opening at the start of the read.
-    pub pending_restoration: Option<PendingRestoration>,
-    /// This gateway has not lost its `SavedClients` since the metadata store was last trusted.
-    pub has_complete_state: bool,
-    /// The last rebuild awaits `SavedClients` that this gateway has lost.
-    pub has_lost_state: bool,
-    /// See `ClientIdentity::may_precede_rebuild`.
-    pub rebuild_ticks: u64,
-}
-
-impl Observation {
-    /// Returns the last rebuild and gap. The metadata store loses nothing while they are unchanged.
-    pub(super) fn get_history_id(&self) -> Option<(u64, u64)> {
-        Some((self.rebuilt_at_ms?, self.gap_id))
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -134,11 +121,11 @@ pub enum Action {
     /// The former owner is fenced, so the connections' requests can go to this one.
     StartForwarding,
     Release,
-    /// Replaces what the next `AttachmentManager::new` for this volume gets, even after a crash of
-    /// the gateway. It need not survive a restart of the host.
-    SaveWriterChanges(Vec<WriterChange>),
-    /// Like `SaveWriterChanges`. It precedes the `Accept` of each client that it adds.
-    SaveClients(Box<SavedClients>),
+    /// Adds or replaces the host's binding of the process. If that fails, the connection of the
+    /// following `Accept` must get no export.
+    Bind(Binding),
+    /// Removes the host's binding of the process, if it equals this one.
+    Unbind(Binding),
     Accept {
         connection: ConnectionId,
         size_bytes: u64,

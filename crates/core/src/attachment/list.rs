@@ -1,0 +1,138 @@
+//! The part of the attachments that the replicas store, and that outlasts the metadata store.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Attachment, AttachmentState, Attachments, Principal};
+use crate::{
+    counter::Epoch,
+    id::{AttachmentId, Name, OwnerId},
+    message::ReplicaDetails,
+    record::VolumeRecord,
+};
+
+/// An attachment without its gateway's reports.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListEntry {
+    pub id: AttachmentId,
+    pub gateway: Name,
+    pub principal: Principal,
+    pub access: Access,
+    pub alias: Option<Name>,
+}
+
+/// All explicit attachments, and the implicit writers. An implicit reader is only in the record, so
+/// that its arrival interrupts no writer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttachmentList {
+    /// The epoch of the last change.
+    pub epoch: Epoch,
+    pub is_shared: bool,
+    pub entries: Vec<ListEntry>,
+}
+
+impl AttachmentList {
+    /// A list for which this is false is from a record that has lost a change of `earlier`.
+    pub fn can_follow(&self, earlier: &Self) -> bool {
+        self.epoch > earlier.epoch || self == earlier
+    }
+}
+
+impl Attachment {
+    pub(super) fn is_listed(&self) -> bool {
+        self.is_explicit() || self.is_writer()
+    }
+
+    pub fn build_list_entry(&self) -> ListEntry {
+        let Self { id, gateway, principal, access, alias, .. } = self.clone();
+        ListEntry { id, gateway, principal, access, alias }
+    }
+}
+
+impl Attachments {
+    pub fn build_list(&self) -> AttachmentList {
+        let listed = self.entries.iter().filter(|entry| entry.is_listed());
+        let entries = listed.map(Attachment::build_list_entry).collect();
+        AttachmentList { epoch: self.epoch, is_shared: self.is_shared, entries }
+    }
+}
+
+impl VolumeRecord {
+    /// Returns whether this unwritten record may be written only by the first swap of a takeover.
+    pub fn has_list_change(&self) -> bool {
+        self.attachments.epoch > self.epoch
+    }
+
+    /// Follows each change from `previous` that a gateway or a command has decided on. The removal
+    /// of an implicit reader counts too, since only a fence stops a gateway that cannot read it.
+    pub(super) fn note_list_change(&mut self, previous: &Attachments) {
+        let attachments = &mut self.attachments;
+        let is_revoked = |entry: &Attachment| {
+            attachments.find_by_id(entry.id).is_none_or(|it| it.gateway != entry.gateway)
+        };
+        if attachments.build_list() != previous.build_list() || previous.iter_all().any(is_revoked)
+        {
+            attachments.epoch = self.epoch.get_next();
+            attachments.remove_entries(|entry| entry.state == AttachmentState::Ended);
+        }
+    }
+
+    /// Returns whether a change from `previous` needs a record that is known not to be restored. It
+    /// could otherwise give a detached id a later epoch than that of its removal.
+    pub fn needs_confirmed_record(&self, previous: &Self) -> bool {
+        let Attachments { epoch, is_shared, .. } = self.attachments;
+        epoch != previous.attachments.epoch && (is_shared || !self.attachments.is_empty())
+    }
+
+    /// Returns whether `replicas` show that no owner with an earlier list can acknowledge a request,
+    /// and that a rebuild would find this list or a later one. Removed members do not count.
+    pub fn is_list_stored<'a>(
+        &self,
+        replicas: impl IntoIterator<Item = &'a ReplicaDetails>,
+    ) -> bool {
+        let list = self.attachments.build_list();
+        let (nodes, quorum): (Vec<_>, _) = match &self.head {
+            Some(head) => {
+                let nodes = head.members.iter().map(|member| &member.node);
+                (
+                    nodes.filter(|it| !self.is_member_removed(it)).collect(),
+                    head.count_takeover_quorum(),
+                )
+            }
+            None => (self.assignments.iter().map(|assignment| &assignment.node).collect(), 1),
+        };
+        let stored = replicas.into_iter().filter(|details| {
+            nodes.contains(&&details.member.node) && details.label.attachments.can_follow(&list)
+        });
+        stored.count() >= quorum.min(nodes.len())
+    }
+
+    /// Replaces the attachments of a rebuilt record by the newest list of `replicas`. If the rebuild
+    /// `has_given_up_replicas`, none remains: those may have held a later detach, or writes that a
+    /// client has seen.
+    pub fn rebuild_attachments(
+        &mut self,
+        replicas: &[ReplicaDetails],
+        has_given_up_replicas: bool,
+    ) {
+        let lists = replicas.iter().map(|details| &details.label.attachments);
+        let newest = lists.max_by_key(|list| list.epoch).filter(|_| !has_given_up_replicas);
+        let mut list = newest.cloned().unwrap_or_default();
+        // A later owner with another list had a restored record, and either list may lack a detach.
+        for ReplicaDetails { label, fence, .. } in replicas {
+            if fence.owner_id != OwnerId::NONE && fence.epoch >= list.epoch {
+                list.entries.retain(|entry| label.attachments.entries.contains(entry));
+                list.is_shared &= label.attachments.is_shared;
+            }
+        }
+        let restore_entry = |ListEntry { id, gateway, principal, access, alias }| Attachment {
+            alias,
+            ..Attachment::new(id, gateway, principal, access)
+        };
+        self.attachments = Attachments {
+            epoch: self.epoch,
+            entries: list.entries.into_iter().map(restore_entry).collect(),
+            is_shared: list.is_shared,
+            ..Attachments::default()
+        };
+    }
+}
