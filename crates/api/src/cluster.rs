@@ -125,10 +125,6 @@ pub struct RebuildCluster {
     /// writes that only they held are given up.
     #[schema(value_type = Vec<String>)]
     pub lost_nodes: Vec<Name>,
-    /// Gateways that will not return with their `state_dir`. New TCP clients stop waiting for them, and
-    /// any fences that only they held are given up.
-    #[schema(value_type = Vec<String>)]
-    pub lost_gateways: Vec<Name>,
     /// For each volume with divergent histories, the id that its refusal gives for the history to
     /// keep. The other histories are quarantined.
     pub kept_generations: Vec<String>,
@@ -140,11 +136,6 @@ pub struct RebuildReport {
     pub node_count: usize,
     #[schema(value_type = Vec<String>)]
     pub absent_nodes: Vec<Name>,
-    /// Gateways that are down or have lost their `state_dir`. New TCP clients are refused until each
-    /// has restored its fences, or is named in `lost_gateways`.
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    pub absent_gateways: Vec<Name>,
     /// Volumes whose record already agrees with their replicas.
     pub unchanged_volume_count: usize,
     pub rebuilt: Vec<RebuildOutcome>,

@@ -68,16 +68,14 @@ define_routes! {
     GET_VOLUME = Get "/v1/volumes/{volume}", Empty => VolumeStatus;
     /// Refused while the volume is attached, unless it is forced.
     DELETE_VOLUME = Delete "/v1/volumes/{volume}", DeleteVolume => Empty;
-    /// Returns when the attachment's socket accepts connections.
+    /// Returns when the replicas have stored the attachment, and its gateway accepts connections.
     ATTACH_VOLUME = Post "/v1/volumes/{volume}/attachments", AttachVolume => AttachmentStatus;
     /// Returns when the clients can neither read nor write.
     DETACH_VOLUME = Delete "/v1/volumes/{volume}/attachments", DetachVolume => VolumeStatus;
-    UNFENCE_VOLUME = Delete "/v1/volumes/{volume}/fences", Empty => Option<VolumeStatus>;
     SET_SHARING = Put "/v1/volumes/{volume}/sharing", SetEnabled => VolumeStatus;
     RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;
     SET_LIMITS = Put "/v1/volumes/{volume}/limits", SetLimits => VolumeStatus;
     SET_WRITE_QUORUM = Put "/v1/volumes/{volume}/write-quorum", SetWriteQuorum => VolumeStatus;
-    SET_MIGRATION = Put "/v1/volumes/{volume}/migration", MigrationPermit => VolumeStatus;
     GET_LINEAGE = Get "/v1/volumes/{volume}/lineage", Empty => VolumeLineage;
     GET_LINEAGE_GRAPH = Get "/v1/volumes/{volume}/lineage/graph", Empty => LineageGraph;
     /// Oldest first.
@@ -99,7 +97,6 @@ define_routes! {
     CREATE_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots", CreateSnapshot => SnapshotStatus;
     DELETE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => Empty;
     ATTACH_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", AttachVolume => AttachmentStatus;
-    UNFENCE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/fences", Empty => Empty;
     DETACH_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", DetachVolume => Empty;
     /// Ascending, and at most `MAX_DIFF_RANGE_COUNT`.
     DIFF_SNAPSHOTS = Get "/v1/volumes/{volume}/snapshots/{snapshot}/diff", DiffSnapshots => Vec<ByteRange>;
@@ -108,8 +105,10 @@ define_routes! {
     GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;
     /// Declares the node lost for good. Refused while it is up.
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
-    /// Declares the disks lost that a running node had before its present one.
     REMOVE_GATEWAY = Delete "/v1/gateways/{gateway}", Empty => RemovedNode;
+    /// Returns when no client of that gateway can read or write.
+    EVACUATE_GATEWAY = Delete "/v1/gateways/{gateway}/attachments", Empty => EvacuatedGateway;
+    /// Declares the disks lost that a running node had before its present one.
     REMOVE_FORMER_DISK = Delete "/v1/nodes/{node}/former-disk", Empty => RemovedNode;
     /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.
     SET_DRAIN = Put "/v1/nodes/{node}/drain", SetEnabled => NodeStatus;

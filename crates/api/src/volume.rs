@@ -71,12 +71,8 @@ pub struct VolumeStatus {
     /// The only gateway that may attach next, after a takeover.
     #[schema(value_type = Option<String>)]
     pub reserved_gateway: Option<Name>,
-    #[schema(value_type = Vec<String>)]
-    pub migration_gateways: Vec<Name>,
     /// The clients that may use the volume, connected or not. Oldest first.
     pub attachments: Vec<crate::AttachmentStatus>,
-    /// The clients that have lost the volume, and are refused.
-    pub fenced_clients: Vec<crate::AttachmentStatus>,
     /// Several clients of one gateway may write.
     pub is_shared: bool,
     /// How often sharing or a migration has been permitted.
@@ -247,19 +243,6 @@ pub struct SetLimits {
     pub keeps_request_limit: bool,
     /// Keeps the stored limit instead of `bytes_per_second`.
     pub keeps_byte_limit: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct MigrationPermit {
-    /// The two gateways that may hold clients at once. One gateway stands for itself and the
-    /// gateway of the volume's attachments. An empty list revokes the permit.
-    #[schema(value_type = Vec<String>)]
-    pub gateways: Vec<Name>,
-    /// For a revocation, the id of the attachment whose guest continues. Without it, the request
-    /// fails unless the gateways can show which guest that is.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub kept_attachment: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

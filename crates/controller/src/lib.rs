@@ -6,7 +6,6 @@
 
 mod actor;
 mod allocation;
-mod awaited_gateways;
 mod certificates;
 mod config;
 mod context;
@@ -113,7 +112,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(watcher::follow_etcd_health(context.clone()));
     tasks.spawn(certificates::follow_expiries(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
-    tasks.spawn(http::relay_pending_revocations(context.clone()));
     tasks.spawn(allocation::release_unused_locks(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));

@@ -56,6 +56,16 @@ impl Ownership {
         Self { volume: context.owners.acquire(stored), claim }
     }
 
+    /// Like `acquire`, and writes the changes of `record` in the same swap.
+    pub fn acquire_with_change(
+        context: &Arc<Context>,
+        stored: StoredRecord,
+        record: VolumeRecord,
+    ) -> Self {
+        let claim = Arc::new(Claim::new(context, stored.record.volume.id));
+        Self { volume: context.owners.acquire_with_change(stored, record), claim }
+    }
+
     pub fn promote(context: &Arc<Context>, stored: StoredRecord, node: Name) -> Self {
         let claim = Arc::new(Claim::new(context, stored.record.volume.id));
         Self { volume: context.owners.promote(stored, node), claim }

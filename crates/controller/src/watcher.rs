@@ -13,8 +13,8 @@ use mirrorvol_core::{
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
-    AwaitedGateway, Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration,
-    MaintenanceQueue, NodeRecord, NodeRegistration, SnapshotSocket, StoreUpdate, Stored, Version,
+    Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, MaintenanceQueue,
+    NodeRecord, NodeRegistration, SnapshotSocket, StoreUpdate, Stored, Version,
 };
 use mirrorvol_policy::{
     resync_meter::ResyncMeter,
@@ -40,7 +40,6 @@ pub struct WatchedState {
     pub is_etcd_available: bool,
     pub etcd_health: EtcdHealth,
     pub certificate_warning: Option<String>,
-    pub awaited_gateways: HashMap<Name, AwaitedGateway>,
     /// By `ROLE/NAME`.
     pub daemon_versions: BTreeMap<String, Version>,
     /// 0 until the view is loaded.
@@ -157,7 +156,6 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.apply_update::<NodeRegistration>(&update, now);
                 state.apply_update::<GatewayRegistration>(&update, now);
                 state.apply_update::<ControllerRegistration>(&update, now);
-                state.apply_update::<AwaitedGateway>(&update, now);
                 state.apply_update::<SnapshotSocket>(&update, now);
                 update.apply_to_versions(&mut state.daemon_versions);
                 state.revision = update.revision;
@@ -387,23 +385,13 @@ impl WatchedEntry for ControllerRegistration {
     }
 }
 
-impl WatchedEntry for AwaitedGateway {
-    fn list_names(state: &WatchedState) -> HashSet<Name> {
-        state.awaited_gateways.keys().cloned().collect()
-    }
-
-    fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
-        replace_value(&mut state.awaited_gateways, &name, entry.map(|entry| entry.value));
-    }
-}
-
 impl WatchedEntry for SnapshotSocket {
     fn list_names(state: &WatchedState) -> HashSet<Name> {
         state.view.snapshot_attachments.keys().cloned().collect()
     }
 
     fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
-        let target = entry.map(|entry| entry.value.target).filter(|it| it.attachment.is_active());
+        let target = entry.filter(|it| !it.value.is_detached()).map(|it| it.value.target);
         let attachment = target
             .map(|it| SnapshotAttachmentView { volume: it.volume, gateway: it.attachment.gateway });
         replace_value(&mut state.view.snapshot_attachments, &name, attachment);

@@ -79,7 +79,6 @@ interface VolumeStatus {
   discarded_writes: { node: string; path: string }[];
   lost_ranges: { offset_bytes: number; length_bytes: number }[];
   attachments: AttachmentStatus[];
-  fenced_clients: AttachmentStatus[];
 }
 
 interface AttachmentStatus {

@@ -107,11 +107,6 @@ export async function loadVolumeStatus(name) {
         listAttachmentRows(attachments).map((row) => [name, ...row]),
       ),
     ),
-    ...createTitledTable(
-      "Fenced clients",
-      attachmentHeader,
-      listAttachmentRows(volume.fenced_clients),
-    ),
   ];
 }
 

@@ -399,8 +399,6 @@ pub enum AdminRequest {
     },
     /// Lists every node that this one has seen in the metadata store, also before a loss of that.
     ListKnownNodes,
-    /// The same for gateways. Its reply is `KnownGateways`.
-    ListKnownGateways,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -435,7 +433,6 @@ pub enum AdminReply {
         names: Vec<Name>,
         disk_id: DiskId,
     },
-    KnownGateways(Vec<Name>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

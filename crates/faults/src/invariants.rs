@@ -55,7 +55,7 @@ impl Run {
         self.retry_operation(|| Ok(self.cluster.run_command(arguments).map(drop)?))
     }
 
-    pub(crate) fn retry_operation(&self, operation: impl Fn() -> Result<()>) -> Result<()> {
+    pub(crate) fn retry_operation<T>(&self, operation: impl Fn() -> Result<T>) -> Result<T> {
         wait_until("the command succeeds", RECOVERY_TIMEOUT, || {
             operation().inspect_err(|_| {
                 self.list_volumes().iter().flatten().for_each(|it| self.remove_former_disks(it));

@@ -13,8 +13,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use mirrorvol_api::VolumeStatus;
-use mirrorvol_bench::local_cluster::Topology;
+use mirrorvol_api::{AttachmentStatus, VolumeStatus};
+use mirrorvol_bench::{client::NbdUri, local_cluster::Topology};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -116,6 +116,11 @@ pub(crate) struct Run {
     next_volume_index: AtomicU64,
 }
 
+/// The id is part of the socket's path, so no two volumes have the same.
+pub(crate) fn format_attachment_id(volume_index: u64, gateway_index: usize) -> String {
+    format!("{:015x}{gateway_index:x}", volume_index + 1)
+}
+
 pub fn run_faults(options: Options) -> Result<Report> {
     let (seed, history_path) = (options.seed, options.directory.join("history.jsonl"));
     ensure!(
@@ -177,27 +182,37 @@ impl Run {
         }
         let mut random = Rng::with_seed(!run.options.seed);
         for name in names {
-            let slot =
-                VolumeSlot { volume: run.build_volume(&name).into(), name, clients: None.into() };
+            let volume = run.build_volume(&name)?.into();
+            let slot = VolumeSlot { volume, name, clients: None.into() };
             slot.start_clients(&mut random);
             run.volumes.push(slot);
         }
         Ok(run)
     }
 
-    /// Returns the clients' view of a newly created volume.
-    pub fn build_volume(&self, name: &str) -> Arc<Volume> {
-        let gateways = self.cluster.select_processes("gateway");
-        Arc::new(Volume {
-            index: self.next_volume_index.fetch_add(1, Ordering::Relaxed),
-            uris: gateways
-                .iter()
-                .map(|gateway| self.cluster.get_uri(&gateway.name, name))
-                .collect(),
+    /// Gives each gateway its attachment of the volume, unless it has that. Returns their URIs.
+    pub fn attach_gateways(&self, name: &str, volume_index: u64) -> Result<Vec<NbdUri>> {
+        let attach = |gateway_index| {
+            let gateway = format!("--gateway=gateway-{gateway_index}");
+            let id = format!("--id={}", format_attachment_id(volume_index, gateway_index));
+            let command = ["volume", "attach", name, &gateway, &id, "--migrate"];
+            let status: AttachmentStatus =
+                self.retry_operation(|| Ok(self.cluster.query_json(&command)?))?;
+            Ok(status.uri.context("the attachment has no URI")?.parse()?)
+        };
+        (0..GATEWAY_COUNT).map(attach).collect()
+    }
+
+    /// Attaches a newly created volume, and returns the clients' view of it.
+    pub fn build_volume(&self, name: &str) -> Result<Arc<Volume>> {
+        let index = self.next_volume_index.fetch_add(1, Ordering::Relaxed);
+        Ok(Arc::new(Volume {
+            index,
+            uris: self.attach_gateways(name, index)?,
             recorder: self.recorder.clone(),
             request_interval: self.options.request_interval,
             progress: Progress::default(),
-        })
+        }))
     }
 
     pub fn count_effect(&self, name: &'static str, count: u64) {

@@ -1,17 +1,18 @@
 //! NBD clients that record every request.
 //!
-//! Each volume has a client at every gateway, and each client keeps trying to connect. So a volume
-//! moves as soon as its owner fails, while the former owner still receives requests.
+//! Each volume has a client at every gateway, as during a live migration. One is the leader, and
+//! another takes its role once no write succeeds. The former leader sends until its next write succeeds.
+//! So a volume moves as soon as its owner fails, while the former owner still receives requests.
 
 use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail};
@@ -42,6 +43,8 @@ const READER_INTERVAL_FACTOR: u32 = 40;
 /// Longer than a gateway's default `io_timeout`.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(40);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client becomes the leader after this long without a successful write.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// Requests go to a range of this size, so that they overlap and most regions stay clean.
 const WINDOW_SECTOR_COUNT: u64 = 512;
@@ -64,11 +67,32 @@ pub struct Progress {
     request_count: AtomicU64,
     /// The start of the newest acknowledged write.
     last_write_start: AtomicU64,
+    leader_index: AtomicUsize,
+    /// All clients send, so the volume moves back and forth.
+    pub is_migrating: AtomicBool,
 }
 
 impl Progress {
     pub fn has_written_since(&self, time: Time) -> bool {
         self.last_write_start.load(Ordering::Relaxed) > time
+    }
+
+    fn should_send(&self, gateway_index: usize) -> bool {
+        self.leader_index.load(Ordering::Relaxed) == gateway_index
+            || self.is_migrating.load(Ordering::Relaxed)
+    }
+
+    fn wait_until_sending(&self, gateway_index: usize, stop: &CancellationToken) {
+        let (mut last_write_start, mut deadline) = (0, Instant::now() + STALL_TIMEOUT);
+        while !self.should_send(gateway_index) && !stop.is_cancelled() {
+            if self.has_written_since(last_write_start) {
+                last_write_start = self.last_write_start.load(Ordering::Relaxed);
+                deadline = Instant::now() + STALL_TIMEOUT;
+            } else if Instant::now() >= deadline {
+                self.leader_index.store(gateway_index, Ordering::Relaxed);
+            }
+            thread::sleep(RECONNECT_INTERVAL);
+        }
     }
 }
 
@@ -92,10 +116,15 @@ impl Clients {
             let (volume, stop, mut random) = (volume.clone(), stop.clone(), random.fork());
             thread::spawn(move || {
                 let mut unanswered = Vec::new();
+                volume.progress.wait_until_sending(gateway_index, &stop);
                 while !stop.is_cancelled() {
                     let session = Session::new(&volume, gateway_index);
                     build_runtime().block_on(session.run_load(&stop, &mut unanswered, &mut random));
+                    let is_standby = session.standby.is_cancelled();
                     unanswered.extend(session.fail_outstanding_requests());
+                    if is_standby {
+                        volume.progress.wait_until_sending(gateway_index, &stop);
+                    }
                     thread::sleep(RECONNECT_INTERVAL);
                 }
             })
@@ -165,12 +194,15 @@ struct Session<'a> {
     gateway_index: usize,
     connection_id: u64,
     outstanding: Mutex<BTreeMap<Time, Request>>,
+    /// Cancelled when a write succeeds although another client is the leader.
+    standby: CancellationToken,
 }
 
 impl<'a> Session<'a> {
     fn new(volume: &'a Volume, gateway_index: usize) -> Self {
         let connection_id = volume.recorder.read_clock();
-        Self { volume, gateway_index, connection_id, outstanding: Mutex::default() }
+        let (outstanding, standby) = Default::default();
+        Self { volume, gateway_index, connection_id, outstanding, standby }
     }
 
     async fn connect_client(&self) -> Result<Client> {
@@ -219,7 +251,7 @@ impl<'a> Session<'a> {
                 .map(|index| run_slot(index >= MIXED_SLOT_COUNT, random.fork(), unanswered.pop())),
         );
         let run_timer = async {
-            stop.run_until_cancelled(sleep(lifetime)).await;
+            stop.run_until_cancelled(self.standby.run_until_cancelled(sleep(lifetime))).await;
             if is_clean {
                 is_ending.cancel();
                 sleep(DISCONNECT_TIMEOUT).await;
@@ -281,7 +313,12 @@ impl<'a> Session<'a> {
         request.end = recorder.read_clock();
         match &result {
             Ok(data) if operation == Operation::Read => request.decode_contents(data),
-            Ok(_) => drop(progress.last_write_start.fetch_max(request.start, Ordering::Relaxed)),
+            Ok(_) => {
+                progress.last_write_start.fetch_max(request.start, Ordering::Relaxed);
+                if !progress.should_send(self.gateway_index) {
+                    self.standby.cancel();
+                }
+            }
             Err(ClientError::Request { errno }) => request.error = Some(format!("errno {errno}")),
             // The checker rejects a successful read without contents.
             Err(ClientError::Protocol(_)) => request.operation = Operation::Read,

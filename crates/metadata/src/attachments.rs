@@ -1,13 +1,13 @@
 //! The keys that accompany the attachments in volume records.
 //!
-//! - `entries/fences/VOLUME` holds a deleted volume's client fences until its name is reused.
+//! - `entries/obsolete-deletions/VOLUME` marks a name whose missing record proves no deletion.
 //! - `gateway-volumes/GATEWAY/VOLUME` is written with each new attachment, so that a gateway finds
 //!   its attachments without reading every record. The gateway deletes it after the last one.
 //! - `floor-requests/GATEWAY/VOLUME` is written when a takeover waits for that gateway's saved floor,
 //!   since the gateway may not remember the volume. The gateway deletes it after its answer.
 
+use bytes::Bytes;
 use mirrorvol_core::{
-    attachment::Attachments,
     id::{Name, VolumeId},
     record::{StoredRecord, VolumeRecord},
 };
@@ -21,24 +21,16 @@ use crate::{
     etcd::messages::{Compare, RequestOp, TxnRequest},
 };
 
+/// The deleted record of `name` was refused, or had no replicas. A later volume may have had the name,
+/// and has no record until the next rebuild.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OrphanedFences {
-    pub name: Name,
-    pub fences: Attachments,
-    /// The deleted record was refused, or had no replicas. A later volume may have had the name,
-    /// and has no record until the next rebuild.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub obsolete_id: Option<VolumeId>,
+struct ObsoleteDeletion {
+    name: Name,
+    id: VolumeId,
 }
 
-impl OrphanedFences {
-    pub fn is_empty(&self) -> bool {
-        self.fences.is_empty() && self.obsolete_id.is_none()
-    }
-}
-
-impl Entry for OrphanedFences {
-    const TABLE: &str = "fences";
+impl Entry for ObsoleteDeletion {
+    const TABLE: &str = "obsolete-deletions";
 
     fn get_name(&self) -> &Name {
         &self.name
@@ -58,17 +50,30 @@ fn format_index_key(index: &str, gateway: &Name, volume: &Name) -> String {
 
 /// Returns the keys of the gateways that have an attachment or a floor request in `record` which
 /// `previous` lacks.
-pub(crate) fn list_index_keys(record: &VolumeRecord, previous: &VolumeRecord) -> Vec<String> {
+pub(crate) fn list_index_keys(
+    record: &VolumeRecord,
+    previous: Option<&VolumeRecord>,
+) -> Vec<String> {
     let mut keys: Vec<_> = (record.attachments.iter_all())
-        .filter(|entry| previous.attachments.find_by_id(entry.id).is_none())
+        .filter(|entry| {
+            let previous = previous.and_then(|it| it.attachments.find_by_id(entry.id));
+            previous.is_none_or(|it| it.gateway != entry.gateway)
+        })
         .map(|entry| format_index_key(ATTACHMENT_INDEX, &entry.gateway, &record.name))
         .collect();
-    let gateway =
-        record.find_requested_gateway().filter(|_| previous.find_requested_gateway().is_none());
+    let gateway = record
+        .find_requested_gateway()
+        .filter(|_| previous.and_then(VolumeRecord::find_requested_gateway).is_none());
     keys.extend(gateway.map(|it| format_index_key(FLOOR_REQUEST_INDEX, it, &record.name)));
     keys.sort();
     keys.dedup();
     keys
+}
+
+/// Makes each gateway of `record` read it.
+fn build_index_puts(record: &VolumeRecord) -> Vec<RequestOp> {
+    let keys = list_index_keys(record, None);
+    keys.iter().map(|key| RequestOp::new_put(key, Bytes::new(), 0)).collect()
 }
 
 fn build_put<T: Entry>(entry: &T) -> RequestOp {
@@ -92,53 +97,54 @@ impl GatewayVolumeWatch {
 }
 
 impl Client {
-    /// Like `create_entry`, and moves the fences that a deleted volume left into `record`.
+    /// Like `create_entry`. The same transaction removes the name's `ObsoleteDeletion`.
     pub async fn create_record(
         &self,
-        record: &mut VolumeRecord,
+        record: &VolumeRecord,
     ) -> Result<WriteOutcome<VolumeRecord>, Error> {
-        let fences_key = format_entry_key::<OrphanedFences>(&record.name);
-        let mut orphaned: Option<Stored<OrphanedFences>> = None;
-        let own_attachments = record.attachments.clone();
+        let key = format_entry_key::<ObsoleteDeletion>(&record.name);
+        let operations = [build_index_puts(record), vec![RequestOp::new_delete(&key)]].concat();
         for _ in 0..MAX_UPDATE_ATTEMPTS {
-            let (revision, fences) =
-                orphaned.map(|stored| (stored.revision, stored.value.fences)).unwrap_or_default();
-            record.attachments.clone_from(&own_attachments);
-            record.attachments.inherit_fences(&fences);
-            let conditions = vec![Compare::new(&fences_key, revision)];
-            let operations = vec![RequestOp::new_delete(&fences_key)];
-            match self.attempt_creation(&*record, conditions, operations).await? {
-                WriteOutcome::Conflict(None) => orphaned = self.get_entry(&record.name).await?,
+            match self.attempt_creation(record, Vec::new(), operations.clone()).await? {
+                WriteOutcome::Conflict(None) => {}
                 outcome => return Ok(outcome),
             }
         }
-        Err(create_contention_error(&fences_key))
+        Err(create_contention_error(record.name.as_str()))
     }
 
-    /// Like `delete_entry`. The same transaction writes `tombstone`, and fences the volume's clients.
-    /// See `OrphanedFences::obsolete_id` for `is_obsolete`.
+    /// Like `swap_entry`, for a record whose attachments the replaced one may lack.
+    pub async fn swap_rebuilt_record(
+        &self,
+        expected_revision: i64,
+        record: &VolumeRecord,
+    ) -> Result<WriteOutcome<VolumeRecord>, Error> {
+        let key = format_entry_key::<VolumeRecord>(&record.name);
+        let conditions = vec![Compare::new(&key, expected_revision)];
+        self.put_with_operations(&key, record, 0, conditions, build_index_puts(record)).await
+    }
+
+    /// Like `delete_entry`. The same transaction writes `tombstone` and, with `is_obsolete`, an
+    /// `ObsoleteDeletion`.
     pub async fn delete_record(
         &self,
         stored: &StoredRecord,
         tombstone: &impl Entry,
         is_obsolete: bool,
     ) -> Result<WriteOutcome<VolumeRecord>, Error> {
-        let (name, fences) =
-            (&stored.record.name, stored.record.attachments.build_inherited_fences());
+        let (name, id) = (&stored.record.name, stored.record.volume.id);
         let mut operations = vec![build_put(tombstone)];
-        let obsolete_id = is_obsolete.then_some(stored.record.volume.id);
-        let orphaned = OrphanedFences { name: name.clone(), fences, obsolete_id };
-        if !orphaned.is_empty() {
-            operations.push(build_put(&orphaned));
+        if is_obsolete {
+            operations.push(build_put(&ObsoleteDeletion { name: name.clone(), id }));
         }
         self.execute_deletion(name, stored.revision, operations).await
     }
 
     /// Fails if the caller has found no record of `name` only because volume `id` awaited a rebuild.
     pub async fn check_deletion(&self, name: &Name, id: VolumeId) -> Result<(), Error> {
-        let orphaned = self.get_entry::<OrphanedFences>(name).await?;
+        let deletion = self.get_entry::<ObsoleteDeletion>(name).await?;
         // A rebuild replaces that entry with the record, so the record must be read after it.
-        if orphaned.and_then(|stored| stored.value.obsolete_id).is_some_and(|other| other != id)
+        if deletion.is_some_and(|stored| stored.value.id != id)
             || self.read_record(name).await?.is_some_and(|stored| stored.record.volume.id == id)
         {
             return Err(Error::Outdated(format!("it lacks volume {name}")));

@@ -337,7 +337,7 @@ impl Client {
     }
 
     /// The operations of `success` take effect together with the write of `value`.
-    async fn put_with_operations<T: Serialize + DeserializeOwned>(
+    pub(crate) async fn put_with_operations<T: Serialize + DeserializeOwned>(
         &self,
         key: &str,
         value: &T,

@@ -13,7 +13,7 @@ use crate::{
     certificates::REVOCATIONS_KEY,
     client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
     cluster::CLUSTER_KEY,
-    entry::{ETCD_FORMAT, convert_value, encode_value},
+    entry::{ENTRY_ROOT, ETCD_FORMAT, convert_value, encode_value},
     etcd::{
         messages::{Compare, KeyValue, RangeRequest, RequestOp, TxnRequest, get_prefix_end},
         transport::Transport,
@@ -25,6 +25,9 @@ use crate::{
 const FORMAT_KEY: &str = "/mirrorvol/format";
 /// Every waiting daemon polls, so it stops at the first page that has an older daemon.
 const PAGE_KEY_COUNT: i64 = 20;
+/// The tables of the client fences of formats 2 to 4.
+const OBSOLETE_TABLES: [&str; 4] =
+    ["fences", "snapshot-clients", "known-gateways", "awaited-gateways"];
 
 impl Client {
     /// Succeeds if the cluster has this build's format, or has just been raised to it.
@@ -95,6 +98,10 @@ async fn build_raise(transport: &Transport, format: Option<KeyValue>) -> Result<
         RequestOp::new_put(FORMAT_KEY, ETCD_FORMAT.to_string().into(), 0),
         RequestOp::new_put(REVOCATIONS_KEY, revocations, 0),
     ];
+    success.extend(
+        OBSOLETE_TABLES
+            .map(|table| RequestOp::new_prefix_deletion(&format!("{ENTRY_ROOT}{table}/"))),
+    );
     if let Some(pair) = &cluster {
         success.push(RequestOp::new_put(CLUSTER_KEY, convert_value(pair)?, 0));
     }

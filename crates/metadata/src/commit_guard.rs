@@ -53,7 +53,7 @@ impl Client {
     /// Once it succeeds, no commit that any process sent before the call can still take effect.
     pub(crate) async fn cancel_pending_commits(&self) -> Result<(), Error> {
         if self.read_key(GUARD_KEY).await?.0.is_some() {
-            let deletion = DeleteRangeRequest { key: GUARD_KEY.into() };
+            let deletion = DeleteRangeRequest { key: GUARD_KEY.into(), range_end: String::new() };
             self.transport.call_linearizable(deletion, self.priority).await?;
         }
         Ok(())

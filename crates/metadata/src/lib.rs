@@ -17,7 +17,6 @@ mod entry;
 mod error;
 mod etcd;
 mod events;
-mod gateways;
 mod load_reports;
 mod maintenance;
 mod maintenance_queue;
@@ -26,14 +25,12 @@ mod registration;
 mod revocation_parts;
 mod schema;
 mod snapshot_attachments;
-mod snapshot_clients;
 mod version;
 mod volumes;
 mod watch;
 mod witness;
 
 pub use addresses::AddressResolver;
-pub use attachments::OrphanedFences;
 pub use certificates::DaemonCertificate;
 pub use client::{Client, WriteOutcome};
 pub use deletions::{DeletionUpdate, TOMBSTONE_TABLE};
@@ -41,7 +38,6 @@ pub use election::Leadership;
 pub use entry::{ETCD_FORMAT, Entry, Stored};
 pub use error::Error;
 pub use events::{Event, EventLevel, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
-pub use gateways::{AwaitedGateway, KnownGateway};
 pub use maintenance::EtcdHealth;
 pub use maintenance_queue::MaintenanceQueue;
 pub use registration::{Registered, Registration};
@@ -50,7 +46,6 @@ pub use schema::{
     get_unix_time_ms,
 };
 pub use snapshot_attachments::{SnapshotAttachment, SnapshotSocket};
-pub use snapshot_clients::SnapshotClient;
 pub use version::Version;
 pub use watch::{Change, EncodedChange, EntryWatch, StoreUpdate};
 pub use witness::Witness;

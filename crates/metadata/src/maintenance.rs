@@ -110,7 +110,7 @@ impl Client {
     /// Like `read_etcd_health`, and also finds a disk that has hung since etcd's last write.
     pub async fn probe_etcd_health(&self) -> EtcdHealth {
         // The key never exists, so this adds a log entry and no revision.
-        let request = DeleteRangeRequest { key: build_probe_read().key };
+        let request = DeleteRangeRequest { key: build_probe_read().key, range_end: String::new() };
         let result = self.transport.call(request, Priority::Background).await;
         let mut health = self.read_etcd_health().await;
         health.write_error = result.err().map(|error| error.to_string());

@@ -1,4 +1,4 @@
-//! The names of all nodes and gateways that have registered.
+//! The names of all nodes that have registered.
 //!
 //! Every node follows them. A watch of the `NodeRecord`s would also deliver each space report to each
 //! node, so the creation of a record writes `ADDITION_KEY`, and only that key is watched.
@@ -9,7 +9,7 @@ use mirrorvol_core::id::Name;
 use tokio::time::sleep;
 
 use crate::{
-    Client, Entry, Error, KnownGateway, NodeRecord,
+    Client, Entry, Error, NodeRecord,
     entry::{encode_value, format_entry_prefix},
     etcd::{add_jitter, messages::RequestOp},
 };
@@ -21,17 +21,8 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(20);
 impl Client {
     /// Does nothing if the node has a record already.
     pub(crate) async fn create_node_record(&self, record: &NodeRecord) -> Result<(), Error> {
-        self.create_followed_entry(record).await
-    }
-
-    /// Does nothing if the gateway is known already.
-    pub async fn add_known_gateway(&self, name: Name) -> Result<(), Error> {
-        self.create_followed_entry(&KnownGateway { name, adoption_rebuild_ms: None }).await
-    }
-
-    async fn create_followed_entry(&self, entry: &impl Entry) -> Result<(), Error> {
         let addition = RequestOp::new_put(ADDITION_KEY, encode_value(&fastrand::u64(..)), 0);
-        self.attempt_creation(entry, Vec::new(), vec![addition]).await.map(drop)
+        self.attempt_creation(record, Vec::new(), vec![addition]).await.map(drop)
     }
 
     pub(crate) async fn list_node_names(&self) -> Result<BTreeSet<Name>, Error> {
@@ -44,9 +35,8 @@ impl Client {
         Ok(pairs.iter().filter_map(|pair| pair.key[prefix.len()..].parse().ok()).collect())
     }
 
-    /// Calls `handle_names` with the nodes and the gateways, at the start and after each addition. It
-    /// never returns.
-    pub async fn follow_node_names(&self, handle_names: impl Fn(BTreeSet<Name>, BTreeSet<Name>)) {
+    /// Calls `handle_names` at the start and after each addition. It never returns.
+    pub async fn follow_node_names(&self, handle_names: impl Fn(BTreeSet<Name>)) {
         let mut additions = self.create_background_client().watch_value::<u64>(ADDITION_KEY.into());
         let mut listed_addition = None;
         while let Some(mut addition) = additions.recv().await {
@@ -54,14 +44,12 @@ impl Client {
                 addition = later_addition;
             }
             while listed_addition.as_ref() != Some(&addition) {
-                let listings =
-                    tokio::try_join!(self.list_node_names(), self.list_names::<KnownGateway>());
-                let Ok((names, gateway_names)) = listings else {
+                let Ok(names) = self.list_node_names().await else {
                     self.wait_for_renewal().await;
                     continue;
                 };
                 let pause = PAUSE_PER_NODE * names.len() as u32;
-                handle_names(names, gateway_names);
+                handle_names(names);
                 listed_addition = Some(addition.clone());
                 sleep(add_jitter(pause)).await;
             }

@@ -132,7 +132,7 @@ impl Entry for VolumeRecord {
     }
 
     fn list_index_keys(&self, previous: &Self) -> Vec<String> {
-        crate::attachments::list_index_keys(self, previous)
+        crate::attachments::list_index_keys(self, Some(previous))
     }
 }
 

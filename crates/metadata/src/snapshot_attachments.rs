@@ -1,20 +1,19 @@
 //! The sockets that `volume attach` has created for snapshots. They need no ownership and exclude no
 //! other client, so each has its own entry, outside the volume's record.
 //!
-//! `volume detach` fences the entry's attachment. The gateway confirms that by deleting the entry.
+//! `volume detach` ends the entry's attachment. The gateway confirms that by deleting the entry.
 
 use mirrorvol_core::{
-    attachment::Attachment,
+    attachment::{Attachment, AttachmentState},
     block::{BlockHasher, ChecksumKey},
     id::{Name, SnapshotId},
 };
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::{
-    Client, Entry, EntryWatch, Error, StoreUpdate, Stored, WriteOutcome,
+    Client, Entry, Error, StoreUpdate, Stored, WriteOutcome,
     client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
-    cluster::CLUSTER_KEY,
     entry::{decode_value, format_entry_key, format_entry_prefix},
     etcd::messages::Compare,
 };
@@ -32,8 +31,6 @@ pub struct SnapshotAttachment {
 pub struct SnapshotSocket {
     /// A hash of the gateway's name, and the attachment's id.
     key: Name,
-    /// The last rebuild at the time of the write. After another one, a restore may have revived it.
-    pub rebuilt_at_ms: u64,
     pub target: SnapshotAttachment,
 }
 
@@ -46,13 +43,17 @@ fn format_gateway_prefix(gateway: &Name) -> String {
 }
 
 impl SnapshotSocket {
-    pub fn new(target: SnapshotAttachment, rebuilt_at_ms: u64) -> Self {
+    pub fn new(target: SnapshotAttachment) -> Self {
         let Attachment { id, gateway, .. } = &target.attachment;
         let key = format!("{}-{id}", hash_gateway_name(gateway));
-        Self { key: key.parse().expect("a hash and an id form a name"), rebuilt_at_ms, target }
+        Self { key: key.parse().expect("a hash and an id form a name"), target }
     }
 
-    /// Compares all but the gateway's report on the socket, and `rebuilt_at_ms`.
+    pub fn is_detached(&self) -> bool {
+        self.target.attachment.state == AttachmentState::Ended
+    }
+
+    /// Compares all but the gateway's report on the socket.
     pub fn is_same_attachment(&self, other: &Self) -> bool {
         let mut target = other.target.clone();
         target.attachment.socket.clone_from(&self.target.attachment.socket);
@@ -105,9 +106,8 @@ impl Client {
     async fn convert_attachments(&self, stored: Stored<SnapshotAttachments>) -> Result<(), Error> {
         let Stored { revision, value: SnapshotAttachments { gateway, entries } } = stored;
         let key = format_entry_key::<SnapshotAttachments>(&gateway);
-        let rebuilt_at_ms = self.read_last_rebuild().await?;
         'entries: for target in entries {
-            let socket = SnapshotSocket::new(target, rebuilt_at_ms);
+            let socket = SnapshotSocket::new(target);
             for _ in 0..MAX_UPDATE_ATTEMPTS {
                 let conditions = vec![Compare::new(&key, revision)];
                 let outcome = self.attempt_creation(&socket, conditions, Vec::new()).await?;
@@ -125,15 +125,5 @@ impl Client {
 
     pub fn watch_snapshot_sockets(&self, gateway: &Name) -> mpsc::Receiver<StoreUpdate> {
         self.watch_prefix(format_gateway_prefix(gateway))
-    }
-
-    /// Like `check_cluster`, and returns the value that identifies the last rebuild.
-    pub async fn read_last_rebuild(&self) -> Result<u64, Error> {
-        Ok(self.check_cluster().await?.terms.last.rebuilt_at_ms)
-    }
-
-    /// Reports every change that can affect the result of `read_last_rebuild`.
-    pub fn watch_rebuilds(&self) -> EntryWatch<IgnoredAny> {
-        self.watch_value(CLUSTER_KEY.into())
     }
 }

@@ -1,7 +1,7 @@
-//! Keeps the names of the cluster's nodes and gateways in the data directory.
+//! Keeps the names of the cluster's nodes in the data directory.
 //!
 //! An etcd that was lost or restored does not know those that are down, and any of them may hold a volume's
-//! newest generation or a client's fence. So `cluster rebuild` asks the running nodes for these names.
+//! newest generation. So `cluster rebuild` asks the running nodes for these names.
 
 use std::{collections::BTreeSet, fs, io, path::Path, time::Duration};
 
@@ -12,9 +12,8 @@ use mirrorvol_wire::durable_file::replace_file;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Each file has one name on each line.
-const NODE_FILE_NAME: &str = "known-nodes";
-const GATEWAY_FILE_NAME: &str = "known-gateways";
+/// The file has one name on each line.
+const FILE_NAME: &str = "known-nodes";
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// No name is ever removed.
@@ -23,7 +22,6 @@ type Names = watch::Receiver<BTreeSet<Name>>;
 #[derive(Clone)]
 pub(crate) struct KnownNodes {
     pub nodes: Names,
-    pub gateways: Names,
     /// The disk on which they are saved.
     pub disk_id: DiskId,
 }
@@ -34,18 +32,12 @@ pub(crate) fn start_known_nodes(
     data_dir: PinnedDirectory,
     disk_id: DiskId,
 ) -> (KnownNodes, AbortOnDropHandle<()>) {
-    let [(node_sender, nodes), (gateway_sender, gateways)] = [NODE_FILE_NAME, GATEWAY_FILE_NAME]
-        .map(|file_name| watch::channel(load_names(data_dir.as_ref(), file_name)));
-    let known_nodes = KnownNodes { nodes, gateways, disk_id };
-    let (client, KnownNodes { nodes, gateways, .. }) = (client.clone(), known_nodes.clone());
+    let (sender, nodes) = watch::channel(load_names(data_dir.as_ref()));
+    let (client, known_nodes) = (client.clone(), KnownNodes { nodes: nodes.clone(), disk_id });
     let task = tokio::spawn(async move {
         tokio::join!(
-            client.follow_node_names(|node_names, gateway_names| {
-                add_names(&node_sender, node_names);
-                add_names(&gateway_sender, gateway_names);
-            }),
-            save_changes(nodes, &data_dir, NODE_FILE_NAME),
-            save_changes(gateways, &data_dir, GATEWAY_FILE_NAME),
+            client.follow_node_names(|names| add_names(&sender, names)),
+            save_changes(nodes, &data_dir),
         );
     });
     (known_nodes, AbortOnDropHandle::new(task))
@@ -59,13 +51,13 @@ fn add_names(sender: &watch::Sender<BTreeSet<Name>>, names: BTreeSet<Name>) {
     });
 }
 
-async fn save_changes(mut changes: Names, data_dir: &PinnedDirectory, file_name: &'static str) {
+async fn save_changes(mut changes: Names, data_dir: &PinnedDirectory) {
     while changes.changed().await.is_ok() {
         let text: String = changes.borrow_and_update().iter().map(|it| format!("{it}\n")).collect();
         let data_dir = data_dir.clone();
-        let save_names = move || replace_file(&data_dir.as_ref().join(file_name), text.as_bytes());
+        let save_names = move || replace_file(&data_dir.as_ref().join(FILE_NAME), text.as_bytes());
         if let Ok(Err(error)) = spawn_blocking(save_names).await {
-            tracing::warn!(%error, "cannot write {file_name} in data_dir");
+            tracing::warn!(%error, "cannot write {FILE_NAME} in data_dir");
             sleep(RETRY_DELAY).await;
             changes.mark_changed();
         }
@@ -73,10 +65,10 @@ async fn save_changes(mut changes: Names, data_dir: &PinnedDirectory, file_name:
 }
 
 /// An unreadable file does not stop the node, because etcd and every other node have the names.
-fn load_names(data_dir: &Path, file_name: &str) -> BTreeSet<Name> {
-    let text = fs::read_to_string(data_dir.join(file_name)).unwrap_or_else(|error| {
+fn load_names(data_dir: &Path) -> BTreeSet<Name> {
+    let text = fs::read_to_string(data_dir.join(FILE_NAME)).unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!(%error, "ignoring {file_name} in data_dir");
+            tracing::warn!(%error, "ignoring {FILE_NAME} in data_dir");
         }
         String::new()
     });

@@ -136,11 +136,6 @@ impl RequestSource {
                             let result = Ok(AdminReply::KnownNodes { names, disk_id });
                             Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
                         }
-                        Request::Admin { id, body: AdminRequest::ListKnownGateways } => {
-                            let names = Vec::from_iter(self.known_nodes.gateways.borrow().clone());
-                            let result = Ok(AdminReply::KnownGateways(names));
-                            Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
-                        }
                         request => Some(self.prepare_request(connection, request)),
                     }));
                 }

@@ -1,9 +1,9 @@
 //! The connections to one volume, across successive ownerships of it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use mirrorvol_core::{
-    attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable, WriteEvidence},
+    attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable},
     coordinator::IoRequest,
 };
 use parking_lot::Mutex;
@@ -60,11 +60,6 @@ impl VolumeClients {
             state.requests = requests;
             state.requests.start_forwarding(&mut state.coordinator, now);
         });
-    }
-
-    /// See `RequestTable::list_write_evidence`.
-    pub fn list_write_evidence(&self) -> BTreeMap<ConnectionId, WriteEvidence> {
-        self.edit_requests(|requests, _, _| requests.list_write_evidence())
     }
 
     /// Takes the unanswered requests back from an ownership that has closed. Returns whether that

@@ -4,7 +4,6 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
 use mirrorvol_core::{
-    attachment::Attachment,
     counter::Sequence,
     id::{Name, join_names},
     lineage::{Generation, GenerationId},
@@ -105,7 +104,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
 
 /// Returns a sentence to append if a client would make the controller refuse a choice of history.
 fn describe_client_precondition(record: &VolumeRecord) -> &'static str {
-    let has_client = record.attachments.iter_all().any(Attachment::is_active);
+    let has_client = !record.attachments.is_empty();
     if has_client { " Stop the guest first, and detach it." } else { "" }
 }
 

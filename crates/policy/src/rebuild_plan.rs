@@ -352,10 +352,6 @@ fn describe_rebuild(
             rebuilt.name
         );
     }
-    if previous.has_revocable_access() {
-        description += "; its sockets, sharing and migration permit end, unless a running gateway \
-                        has them";
-    }
     description
 }
 

@@ -1,11 +1,11 @@
 //! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
-    AttachmentStatus, ByteRange, DiscardedWrites, ReplicaState, ReplicaStatus, ResyncProgress,
-    ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
+    AttachmentStatus, ByteRange, DiscardedWrites, Protocol, ReplicaState, ReplicaStatus,
+    ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
-    attachment::{Access, Attachment, AttachmentState, SocketState},
+    attachment::{Attachment, Principal, SocketState},
     block::BLOCK_BYTES,
     id::{Name, join_names},
     record::{self, Assignment, VolumeRecord},
@@ -97,15 +97,6 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     let replicas = replicas.map(|(entry, state)| describe_replica(view, assessment, entry, state));
     let scrub = &record.last_scrub;
     let has_scrub = scrub.replica_count > 0 || !scrub.unread_nodes.is_empty();
-    let list_attachments = |is_active: bool| {
-        let attachments = record.attachments.iter_all().filter(|it| it.is_active() == is_active);
-        let writers = record.attachments.iter_fenced_writers().filter(|_| !is_active);
-        attachments
-            .cloned()
-            .chain(writers)
-            .map(|it| describe_attachment(&record.name, &it))
-            .collect()
-    };
     let mut status = VolumeStatus {
         name: record.name.clone(),
         id: record.volume.id.to_string(),
@@ -127,9 +118,11 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
             bytes_per_second: record.limits.bytes_per_second,
         },
         reserved_gateway: record.reserved_gateway.clone(),
-        migration_gateways: record.migration_gateways.clone(),
-        attachments: list_attachments(true),
-        fenced_clients: list_attachments(false),
+        attachments: record
+            .attachments
+            .iter_all()
+            .map(|it| describe_attachment(&record.name, it))
+            .collect(),
         is_shared: record.attachments.is_shared(),
         writer_permit_count: record.writer_permit_count,
         is_importing: record.is_importing,
@@ -189,21 +182,26 @@ pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> Attachment
     const ESCAPED: &AsciiSet =
         &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
     let export = attachment.format_export_name(volume);
-    let socket = match &attachment.socket {
-        Some(SocketState::Listening { path }) => Some(path),
+    let address = match &attachment.socket {
+        Some(SocketState::Listening { address }) => Some(address),
         _ => None,
     };
+    let uri = address.map(|address| match &attachment.principal {
+        Principal::Certificate { name: Some(_) } => format!("nbds://{address}/{export}"),
+        Principal::Certificate { name: None } => format!("nbd://{address}/{export}"),
+        _ => format!("nbd+unix:///{export}?socket={}", utf8_percent_encode(address, ESCAPED)),
+    });
+    let is_tcp = matches!(attachment.principal, Principal::Certificate { .. });
     AttachmentStatus {
         id: attachment.id.to_string(),
         gateway: attachment.gateway.clone(),
-        client: attachment.describe_client(),
-        is_read_only: attachment.access == Access::ReadOnly,
-        is_suspended: attachment.state == AttachmentState::Suspended,
-        uri: socket.map(|path| {
-            format!("nbd+unix:///{export}?socket={}", utf8_percent_encode(path, ESCAPED))
-        }),
-        socket: socket.cloned(),
-        export: socket.and(Some(export)),
+        client: attachment.principal.to_string(),
+        protocol: if is_tcp { Protocol::NbdTcp } else { Protocol::NbdUnix },
+        is_read_only: !attachment.is_writer(),
+        is_explicit: attachment.is_explicit(),
+        uri,
+        socket: address.filter(|_| !is_tcp).cloned(),
+        export: address.and(Some(export)),
     }
 }
 

@@ -10,7 +10,6 @@ use mirrorvol_api::{
     ResyncSummary, VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
-    attachment::Attachment,
     id::{Name, join_names},
     record::{self, REPLICA_COUNT, Slowness, VolumeRecord},
     store::space::SpaceThreshold,
@@ -121,7 +120,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         volumes.needing_attention += usize::from(assessment.needs_attention(view));
         volumes.with_attachments += usize::from(
             assessment.get_attached_gateway().is_some()
-                || stored.record.attachments.iter_all().any(Attachment::is_active)
+                || !stored.record.attachments.is_empty()
                 || with_attached_snapshot.contains(&stored.record.name),
         );
         if assessment.lacks_rack_diversity(view) {
@@ -244,7 +243,7 @@ fn list_warnings<'a>(
         view.gateways.iter().filter(|(_, load)| predicate(load)).map(|(name, _)| name).collect()
     };
     let attachments = records.clone().flat_map(|record| record.attachments.iter_all());
-    let attached_gateways = (attachments.filter(|it| it.is_active()).map(|it| &it.gateway))
+    let attached_gateways = (attachments.map(|it| &it.gateway))
         .chain(view.snapshot_attachments.values().map(|it| &it.gateway));
     let importing = records.clone().filter(|record| record.is_importing);
     let with_unreadable_snapshot =

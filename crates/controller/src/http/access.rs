@@ -261,7 +261,7 @@ async fn check_client_certificates(
     for stored in context.metadata.list_entries::<VolumeRecord>().await? {
         let VolumeRecord { name, attachments, .. } = stored.value;
         if let Some(attachment) =
-            attachments.iter_unfenced().find(|it| !it.certificate_serials.is_disjoint(&serials))
+            attachments.iter_all().find(|it| !it.certificate_serials.is_disjoint(&serials))
         {
             let message = format!(
                 "{attachment} may reconnect with a certificate that this would revoke; restart or \

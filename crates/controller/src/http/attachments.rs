@@ -1,24 +1,23 @@
-//! Which clients may use a volume: attachments, fences, sharing, migration and takeover.
+//! The routes that decide which clients may use a volume.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use futures_util::{StreamExt, stream};
 use mirrorvol_api::{
-    AttachVolume, AttachmentStatus, DetachVolume, ErrorCode, MigrationPermit, SetEnabled,
-    TakeOverVolume, VolumeStatus,
-    routes::{
-        ATTACH_VOLUME, DETACH_VOLUME, SET_MIGRATION, SET_SHARING, TAKE_OVER_VOLUME, UNFENCE_VOLUME,
-    },
+    AttachVolume, AttachmentStatus, DetachVolume, ErrorCode, EvacuatedGateway, Protocol,
+    SetEnabled, TakeOverVolume, VolumeStatus,
+    routes::{ATTACH_VOLUME, DETACH_VOLUME, EVACUATE_GATEWAY, SET_SHARING, TAKE_OVER_VOLUME},
 };
 use mirrorvol_core::{
-    attachment::{Access, Attachment, ClientIdentity, CommandError, SocketState},
-    id::{AttachmentId, Name, join_names},
+    attachment::{Access, Attachment, Command, Principal, SocketState},
+    id::{AttachmentId, Name},
     record::VolumeRecord,
 };
-use mirrorvol_metadata::{GatewayRegistration, OrphanedFences};
+use mirrorvol_metadata::GatewayRegistration;
 use mirrorvol_policy::status::describe_attachment;
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::timeout;
@@ -26,82 +25,101 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    lifecycle::{DETACH_TIMEOUT, check_record_current},
-    revocations::{end_idle_epoch, enforce_revocations, persist_revocations},
+    attachment_commands::{execute_command, needs_list_check, wait_for_stored_list, write_command},
+    snapshot_attachments::end_gateway_attachments,
     volumes::read_status,
 };
-use crate::{
-    awaited_gateways::wait_for_restoration, context::Context, failure::Failure,
-    http::volume_pin::check_pinned_id,
-};
+use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
 
-/// How long a gateway gets to listen on a new attachment's socket.
+/// How long a gateway gets to listen for a new attachment.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a gateway gets to answer a probe.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most volumes that an evacuation takes over at a time.
+const MAX_CONCURRENT_VOLUMES: usize = 128;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
-        .routes(routes!(unfence_volume))
+        .routes(routes!(evacuate_gateway))
         .routes(routes!(set_sharing))
-        .routes(routes!(set_migration))
         .routes(routes!(take_over_volume))
 }
 
-/// Creates an attachment with a socket of its own, and returns once the gateway listens on it.
+/// Adds an attachment, and returns once the replicas have stored it and the gateway listens for it.
 #[utoipa::path(post, path = ATTACH_VOLUME.path, params(("volume" = String, Path)), request_body = AttachVolume, responses((status = OK, body = AttachmentStatus)))]
 async fn attach_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
     Json(request): Json<AttachVolume>,
 ) -> Reply<AttachmentStatus> {
-    let attachment = create_attachment(&context, &name, request).await?;
-    wait_for_restoration(&context.metadata, &name).await?;
-    let (id, gateway) = (attachment.id, &attachment.gateway);
-    let mut was_added = false;
-    let add = |record: &mut VolumeRecord| {
-        if !was_added || record.attachments.find_by_client(gateway, &attachment.client).is_none() {
-            record.add_explicit_attachment(attachment.clone())?;
-        }
-        was_added = true;
-        Ok(())
-    };
-    change_clients(&context, &name, add).await?;
-
+    let previous = context.read_volume(&name).await?.record;
+    let is_migration = request.is_migration;
+    let attachment = build_attachment(&context, request).await?;
+    let (id, gateway) = (attachment.id, attachment.gateway.clone());
+    write_command(&context, &name, &Command::Attach { attachment, is_migration }).await?;
     let find_reported = |record: &VolumeRecord| {
         record.attachments.find_by_id(id).filter(|entry| entry.socket.is_some()).cloned()
     };
-    let reason = match wait_for_record(&context, &name, SOCKET_TIMEOUT, find_reported).await {
-        None => format!("it did not answer within {SOCKET_TIMEOUT:?}"),
-        Some(Attachment { socket: Some(SocketState::Failed { reason }), .. }) => reason,
-        Some(attachment) => {
-            context.publish_volume_event(&name, format!("an operator added {attachment}"));
-            return Ok(Json(describe_attachment(&name, &attachment)));
+    let result = match wait_for_stored_list(&context, &name).await {
+        Ok(()) => check_socket(
+            &gateway,
+            wait_for_record(&context, &name, SOCKET_TIMEOUT, find_reported).await,
+        ),
+        Err(mut failure) => {
+            failure.0.message = format!(
+                "too few replicas have stored the attachment; see `mirrorvol volume status {name}`, \
+                 start its nodes, and try again"
+            );
+            Err(failure)
         }
     };
-    let remove = |record: &mut VolumeRecord| {
-        record.attachments.remove_entries(|entry| entry.id == id);
-        Ok(())
-    };
-    context.update_volume(&name, remove).await?;
-    let message = format!("gateway {gateway} cannot attach volume {name}: {reason}; see its log");
-    Err(Failure::new(ErrorCode::Conflict, message))
+    match &result {
+        Ok(attachment) => {
+            context.publish_volume_event(&name, format!("an operator added {attachment}"))
+        }
+        // No client has its URI, so the end needs no confirmation.
+        Err(_) if previous.attachments.find_by_id(id).is_none() => {
+            write_command(&context, &name, &Command::Detach(Some(id))).await?;
+        }
+        Err(_) => {}
+    }
+    Ok(Json(describe_attachment(&name, &result?)))
 }
 
-pub async fn create_attachment(
+pub async fn build_attachment(
     context: &Context,
-    name: &Name,
     request: AttachVolume,
 ) -> Result<Attachment, Failure> {
-    let AttachVolume { gateway, is_read_only, owner_uid, id } = request;
-    check_gateway(context, &gateway).await?;
+    let AttachVolume { gateway, protocol, is_read_only, owner_uid, certificate, id, .. } = request;
+    let reject = |message| Err(Failure::new(ErrorCode::InvalidRequest, message));
+    let principal = match (protocol, owner_uid, certificate) {
+        (Protocol::NbdUnix, uid, None) => Principal::User { uid },
+        (Protocol::NbdTcp, None, name) => Principal::Certificate { name },
+        (Protocol::NbdUnix, ..) => {
+            return reject("certificate applies only to nbd-tcp: omit it, or set that protocol");
+        }
+        (Protocol::NbdTcp, ..) => {
+            return reject("owner_uid applies only to nbd-unix: omit it, and name a certificate");
+        }
+    };
     let generate_id = || AttachmentId(u64::from_le_bytes(generate_random_bytes()));
-    let id = parse_id(name, id)?.unwrap_or_else(generate_id);
+    let id = parse_id(id)?.unwrap_or_else(generate_id);
+    check_gateway(context, &gateway).await?;
     let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
-    let client = ClientIdentity::Explicit { id, owner_uid };
-    Ok(Attachment::new(id, gateway, client, access))
+    Ok(Attachment::new(id, gateway, principal, access))
+}
+
+/// `reported` is the attachment with the report of `gateway`, or `None` after `SOCKET_TIMEOUT`.
+pub fn check_socket(gateway: &Name, reported: Option<Attachment>) -> Result<Attachment, Failure> {
+    let (code, reason) = match reported {
+        None => (ErrorCode::Unavailable, format!("it did not answer within {SOCKET_TIMEOUT:?}")),
+        Some(Attachment { socket: Some(SocketState::Failed { reason }), .. }) => {
+            (ErrorCode::Conflict, reason)
+        }
+        Some(attachment) => return Ok(attachment),
+    };
+    let message = format!("gateway {gateway} cannot serve the attachment: {reason}; see its log");
+    Err(Failure::new(code, message))
 }
 
 /// Ends attachments. When it succeeds, their clients can neither read nor write.
@@ -111,180 +129,114 @@ async fn detach_volume(
     Path(name): Path<Name>,
     Query(request): Query<DetachVolume>,
 ) -> Reply<VolumeStatus> {
-    let id = parse_id(&name, request.attachment)?;
-    let mut fence_epoch = None;
-    let detach = |record: &mut VolumeRecord| {
-        let is_fenced_now = |it: &Attachment| !it.is_explicit() && id.is_none_or(|id| it.id == id);
-        if record.attachments.iter_unfenced().any(is_fenced_now) {
-            fence_epoch = Some(record.epoch);
-        }
-        record.detach_clients(id)
-    };
-    change_clients(&context, &name, detach).await?;
-    enforce_revocations(&context, &name, id).await??;
-    end_idle_epoch(&context, &name, fence_epoch).await?;
-    persist_revocations(&context, &name, id).await?;
+    let id = parse_id(request.attachment)?;
+    execute_command(&context, &name, &Command::Detach(id)).await?;
+    end_floor_wait(&context, &name, None).await?;
     let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }
 
-/// Lets fenced clients connect again. They may then resend old writes. Returns null for a deleted volume.
-#[utoipa::path(delete, path = UNFENCE_VOLUME.path, params(("volume" = String, Path)), responses((status = OK, body = Option<VolumeStatus>)))]
-async fn unfence_volume(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-) -> Reply<Option<VolumeStatus>> {
-    const MESSAGE: &str = "an operator removed its client fences";
-    context.metadata.check_cluster().await?;
-    let clear = |orphaned: &mut OrphanedFences| {
-        orphaned.fences = Default::default();
-        Ok::<_, Failure>(())
+/// Ends the volume's wait for the saved floor of a gateway that is down and has lost its attachments.
+/// `selected` limits that to one gateway.
+async fn end_floor_wait(
+    context: &Context,
+    name: &Name,
+    selected: Option<&Name>,
+) -> Result<(), Failure> {
+    let record = context.read_volume(name).await?.record;
+    let is_detached = |gateway: &&Name| {
+        selected.is_none_or(|it| it == *gateway) && !record.attachments.has_gateway(gateway)
     };
-    if context.metadata.read_record(&name).await?.is_none()
-        && let Some(stored) = context.metadata.update_entry(&name, clear).await?
-    {
-        if stored.value.is_empty() {
-            context.metadata.delete_entry::<OrphanedFences>(&name, stored.revision).await?;
-        }
-        context.publish_volume_event(&name, MESSAGE.into());
-        return Ok(Json(None));
+    let Some(gateway) = record.find_awaited_gateway().filter(is_detached) else { return Ok(()) };
+    if is_gateway_registered(context, gateway).await? {
+        return Ok(());
     }
-    let unfence = |record: &mut VolumeRecord| {
-        record.remove_client_fences();
+    let end_wait = |present: &mut VolumeRecord| {
+        if present.get_head_id() == record.get_head_id() {
+            present.add_final_floor(gateway, None);
+        }
         Ok(())
     };
-    change_clients(&context, &name, unfence).await?;
-    Ok(Json(Some(report_change(&context, &name, MESSAGE.into()).await?.0)))
+    context.update_volume(name, end_wait).await?;
+    context.publish_volume_event(name, format!("gave up the saved floor of {gateway}"));
+    Ok(())
 }
 
-/// Lets several clients of one gateway write. Revoking that fences all writers but the oldest.
+/// Ends all attachments of a gateway, which may be dead.
+#[utoipa::path(delete, path = EVACUATE_GATEWAY.path, params(("gateway" = String, Path)), responses((status = OK, body = EvacuatedGateway)))]
+async fn evacuate_gateway(
+    State(context): State<Arc<Context>>,
+    Path(gateway): Path<Name>,
+) -> Reply<EvacuatedGateway> {
+    context.metadata.check_cluster().await?;
+    // No record shows whose attachments an unconfirmed change has ended, so each such one is checked.
+    let volumes: Vec<_> = (context.watcher.read_state().view.volumes.values())
+        .map(|stored| (&stored.record, stored.record.attachments.has_gateway(&gateway)))
+        .filter(|&(record, is_attached)| {
+            is_attached
+                || needs_list_check(record)
+                || record.find_awaited_gateway() == Some(&gateway)
+        })
+        .map(|(record, is_attached)| (record.name.clone(), is_attached))
+        .collect();
+    let volume_count = volumes.iter().filter(|(_, is_attached)| *is_attached).count();
+    let (context, gateway) = (&context, &gateway);
+    let evacuations = stream::iter(volumes).map(|(name, is_attached)| async move {
+        let result = async {
+            execute_command(context, &name, &Command::Evacuate(gateway.clone())).await?;
+            if is_attached {
+                context.publish_volume_event(&name, format!("an operator evacuated {gateway}"));
+            }
+            end_floor_wait(context, &name, Some(gateway)).await
+        };
+        // A deletion has ended the attachments too.
+        result.await.err().filter(|failure| failure.0.code != ErrorCode::NotFound)
+    });
+    let (failures, snapshot_result) = tokio::join!(
+        evacuations.buffer_unordered(MAX_CONCURRENT_VOLUMES).collect::<Vec<_>>(),
+        end_gateway_attachments(context, gateway)
+    );
+    let mut failures = failures.into_iter().flatten();
+    if let Some(Failure(first)) = failures.next() {
+        let message = format!(
+            "the evacuation of gateway {gateway} is complete except for {} of its volumes. The first \
+             cause: {first}",
+            failures.count() + 1
+        );
+        return Err(Failure::new(first.code, message));
+    }
+    Ok(Json(EvacuatedGateway { volume_count, snapshot_attachment_count: snapshot_result? }))
+}
+
+/// Lets several clients of one gateway write. Revoking that detaches all writers but the oldest.
 #[utoipa::path(put, path = SET_SHARING.path, params(("volume" = String, Path)), request_body = SetEnabled, responses((status = OK, body = VolumeStatus)))]
 async fn set_sharing(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
     Json(request): Json<SetEnabled>,
 ) -> Reply<VolumeStatus> {
-    let share = |record: &mut VolumeRecord| {
-        record.writer_permit_count += u64::from(request.is_enabled);
-        record.set_shared(request.is_enabled);
-        Ok(())
-    };
-    change_clients(&context, &name, share).await?;
-    if !request.is_enabled {
-        enforce_revocations(&context, &name, None).await??;
-        persist_revocations(&context, &name, None).await?;
-    }
+    execute_command(&context, &name, &Command::Share(request.is_enabled)).await?;
     let message = if request.is_enabled { "sharing permitted" } else { "sharing revoked" };
     report_change(&context, &name, message.into()).await
 }
 
-/// Permits two gateways to hold clients at once, for a live migration, or revokes that.
-#[utoipa::path(put, path = SET_MIGRATION.path, params(("volume" = String, Path)), request_body = MigrationPermit, responses((status = OK, body = VolumeStatus)))]
-async fn set_migration(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-    Json(permit): Json<MigrationPermit>,
-) -> Reply<VolumeStatus> {
-    let kept_id = parse_id(&name, permit.kept_attachment)?;
-    if kept_id.is_some() && !permit.gateways.is_empty() {
-        let message = "kept_attachment revokes the permit, so gateways must be empty";
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
-    let mut gateways: BTreeSet<_> = permit.gateways.into_iter().collect();
-    let record = context.read_volume(&name).await?.record;
-    if gateways.len() == 1 {
-        gateways.extend(record.attachments.iter_active().map(|entry| entry.gateway.clone()));
-    }
-    if ![0, 2].contains(&gateways.len()) {
-        let message =
-            "a migration needs two different gateways; name the source and the destination";
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
-    for gateway in &gateways {
-        check_gateway(&context, gateway).await?;
-    }
-    let gateways = Vec::from_iter(gateways);
-    let set_permit = |record: &mut VolumeRecord| {
-        record.writer_permit_count += u64::from(!gateways.is_empty());
-        match kept_id {
-            Some(id) => record.revoke_migration_keeping(id),
-            None => record.set_migration_permit(gateways.clone()),
-        }
-    };
-    if kept_id.is_none() && record.is_permit_ended_by(&gateways) {
-        // The attachment of a guest that has just exited first gets the time to end.
-        let has_one_gateway =
-            |record: &VolumeRecord| record.find_unpermitted_gateways(&[]).is_none().then_some(());
-        wait_for_record(&context, &name, DETACH_TIMEOUT, has_one_gateway).await;
-        probe_gateways(&context, &name, |record| set_permit(&mut record.clone()).is_ok()).await?;
-    }
-    change_clients(&context, &name, set_permit).await?;
-    enforce_revocations(&context, &name, None).await??;
-    persist_revocations(&context, &name, None).await?;
-    let message = match join_names(&gateways).as_str() {
-        "" => "migration permit revoked".into(),
-        names => format!("migration permitted between {names}"),
-    };
-    report_change(&context, &name, message).await
-}
-
-/// Probes the gateways with active attachments. Waits until all have answered, or `is_decided` holds.
-pub async fn probe_gateways(
-    context: &Context,
-    name: &Name,
-    is_decided: impl Fn(&VolumeRecord) -> bool,
-) -> Result<(), Failure> {
-    let probe = |record: &mut VolumeRecord| {
-        record.attachments.start_probes();
-        Ok(())
-    };
-    change_clients(context, name, probe).await?;
-    let version = context.read_volume(name).await?.record.version;
-    let is_finished = |it: &VolumeRecord| {
-        it.version >= version && (!it.attachments.has_pending_probe() || is_decided(it))
-    };
-    wait_for_record(context, name, PROBE_TIMEOUT, |it| is_finished(it).then_some(())).await;
-    Ok(())
-}
-
-/// Fences the present owner and its clients, even live ones, and reserves the volume for a gateway.
+/// Takes the volume from the clients of all other gateways, even live ones, and reserves it for one.
 #[utoipa::path(post, path = TAKE_OVER_VOLUME.path, params(("volume" = String, Path)), request_body = TakeOverVolume, responses((status = OK, body = VolumeStatus)))]
 async fn take_over_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
-    Json(request): Json<TakeOverVolume>,
+    Json(TakeOverVolume { gateway }): Json<TakeOverVolume>,
 ) -> Reply<VolumeStatus> {
-    let gateway = request.gateway;
     check_gateway(&context, &gateway).await?;
-    if !context.read_volume(&name).await?.record.migration_gateways.is_empty() {
-        let is_decided = |record: &VolumeRecord| {
-            !record.attachments.is_probe_pending(&gateway)
-                || record.check_kept_writers(&gateway).is_ok()
-        };
-        probe_gateways(&context, &name, is_decided).await?;
-    }
-    let mut fence_epoch = None;
-    let reserve = |record: &mut VolumeRecord| {
-        record.check_kept_writers(&gateway)?;
-        if record.attachments.iter_unfenced().any(|it| !it.is_explicit() && it.gateway != gateway) {
-            fence_epoch = Some(record.epoch);
-        }
-        let is_owner = context.describe_volume(record).owner.as_ref() == Some(&gateway);
-        record.reserve_for_gateway(&gateway, is_owner);
-        Ok(())
-    };
-    change_clients(&context, &name, reserve).await?;
-    enforce_revocations(&context, &name, None).await??;
-    end_idle_epoch(&context, &name, fence_epoch).await?;
-    persist_revocations(&context, &name, None).await?;
+    execute_command(&context, &name, &Command::TakeOver(gateway.clone())).await?;
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
 }
 
-pub fn parse_id(name: &Name, text: Option<String>) -> Result<Option<AttachmentId>, Failure> {
+pub fn parse_id(text: Option<String>) -> Result<Option<AttachmentId>, Failure> {
     let Some(text) = text else { return Ok(None) };
-    u64::from_str_radix(&text, 16).map(|id| Some(AttachmentId(id))).map_err(|_| {
-        let message =
-            format!("invalid attachment id {text:?}; see `mirrorvol volume status {name}`");
+    let id = u64::from_str_radix(&text, 16).ok().filter(|_| !text.starts_with('+'));
+    id.map(|id| Some(AttachmentId(id))).ok_or_else(|| {
+        let message = format!("invalid attachment id {text:?}: use 1 to 16 hexadecimal digits");
         Failure::new(ErrorCode::InvalidRequest, message)
     })
 }
@@ -292,51 +244,6 @@ pub fn parse_id(name: &Name, text: Option<String>) -> Result<Option<AttachmentId
 async fn report_change(context: &Context, name: &Name, message: String) -> Reply<VolumeStatus> {
     context.publish_volume_event(name, message);
     read_status(context, name).await
-}
-
-/// Applies `command` to the record. Clients that it ends need `enforce_revocations` too.
-/// After a lost answer, `command` is also given a record that has its change already.
-pub async fn change_clients(
-    context: &Context,
-    name: &Name,
-    mut command: impl FnMut(&mut VolumeRecord) -> Result<(), CommandError>,
-) -> Result<(), Failure> {
-    context.metadata.check_cluster().await?;
-    let change = |record: &mut VolumeRecord| {
-        check_record_current(context, record)?;
-        let previous = record.clone();
-        command(record).map_err(|error| explain_error(name, &error))?;
-        record.note_unsaved_revocations(&previous);
-        Ok(())
-    };
-    context
-        .update_volume_with(&context.metadata.create_idempotent_client(), name, change)
-        .await
-        .map(drop)
-}
-
-fn explain_error(name: &Name, error: &CommandError) -> Failure {
-    let suggest_detach = |attachment: &Attachment, alternative| {
-        format!(
-            "run `mirrorvol volume detach {name} --attachment {}`, or see `mirrorvol volume \
-             {alternative} --help`",
-            attachment.id
-        )
-    };
-    let next_step = match error {
-        CommandError::AttachedElsewhere(attachment) => suggest_detach(attachment, "migration"),
-        CommandError::WriterExists(attachment) => suggest_detach(attachment, "share"),
-        CommandError::AmbiguousMigration(_) => format!(
-            "if the guest that ran last is listed, run `mirrorvol volume migration {name} --revoke \
-             --keep ID` with its attachment; any other guest may overwrite its data. If a listed job \
-             that only reads has displaced that guest, end the job and repeat this command. Otherwise run \
-             `mirrorvol volume detach {name}`, and repeat this command"
-        ),
-        _ => format!("see `mirrorvol volume status {name}`"),
-    };
-    let is_unknown = matches!(error, CommandError::UnknownAttachment(_));
-    let code = if is_unknown { ErrorCode::NotFound } else { ErrorCode::Conflict };
-    Failure::new(code, format!("cannot change the clients of volume {name}: {error}; {next_step}"))
 }
 
 /// Returns the first result of `find` for the view's record, or `None` after `time_limit`.
@@ -357,10 +264,15 @@ pub async fn wait_for_record<T>(
     find_now()
 }
 
+pub async fn is_gateway_registered(context: &Context, gateway: &Name) -> Result<bool, Failure> {
+    Ok(context.metadata.get_entry::<GatewayRegistration>(gateway).await?.is_some())
+}
+
+/// A stopped gateway leaves no entry, so it cannot be told from an unknown one.
 async fn check_gateway(context: &Context, gateway: &Name) -> Result<(), Failure> {
-    let registration = context.metadata.get_entry::<GatewayRegistration>(gateway).await?;
-    registration.map(drop).ok_or_else(|| {
-        let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
-        Failure::new(ErrorCode::NotFound, message)
-    })
+    if is_gateway_registered(context, gateway).await? {
+        return Ok(());
+    }
+    let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
+    Err(Failure::new(ErrorCode::Unavailable, message))
 }

@@ -26,9 +26,8 @@ use mirrorvol_policy::{
 };
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{ApiRouter, Reply, snapshot_attachments::remove_attachments};
 use crate::{
-    awaited_gateways::{build_gateway_warning, list_gateway_names, update_awaited_gateways},
     context::Context,
     failure::Failure,
     reconciler::MAX_CONCURRENT_WRITES,
@@ -52,7 +51,6 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let mut status = summarize_cluster(&state.view, rates);
     status.warnings.splice(..0, state.etcd_health.list_warnings());
     status.warnings.extend(state.certificate_warning.clone());
-    status.warnings.extend(build_gateway_warning(&state));
     let latency_target_micros = state.find_latency_target_micros();
     let mut daemons_by_version: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (daemon, version) in &state.daemon_versions {
@@ -120,11 +118,7 @@ async fn attempt_rebuild(
         let message = "no node answered; start the nodes, and rebuild again";
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
-    check_lost_names("node", &request.lost_nodes, &list_node_names(&survey))?;
-    if !request.lost_gateways.is_empty() {
-        let names = list_gateway_names(context, &survey.answered_nodes).await?;
-        check_lost_names("gateway", &request.lost_gateways, &names)?;
-    }
+    check_lost_nodes(&survey)?;
     let Some(metadata) = confirm_orphans(context, &mut survey, request.is_dry_run).await? else {
         return Ok(None);
     };
@@ -152,15 +146,14 @@ async fn attempt_rebuild(
         return Ok(None);
     }
     let node_count = survey.answered_nodes.len();
-    let absent_gateways =
-        update_awaited_gateways(context, request, &survey.answered_nodes, survey.is_outdated)
-            .await?;
     if !request.is_dry_run {
         let is_selected =
             |name: &Name| survey.is_outdated || rebuilt.iter().any(|it| it.volume == *name);
         restore_reports(context, &survey.answered_nodes, is_selected).await?;
         // The refused volumes are now marked one by one, so the others can be used.
         if survey.is_outdated {
+            // No replica shows which of a backup's snapshot attachments have ended since.
+            remove_attachments(context, |_| true).await?;
             match context.metadata.finish_rebuild(change_count).await {
                 Err(_) if context.metadata.get_change_count() != change_count => return Ok(None),
                 result => result?,
@@ -172,21 +165,15 @@ async fn attempt_rebuild(
         });
     }
     let (rebuilt, absent_nodes) = (std::mem::take(rebuilt), Vec::from_iter(survey.absent_nodes));
-    Ok(Some(RebuildReport {
-        node_count,
-        absent_nodes,
-        absent_gateways,
-        unchanged_volume_count,
-        rebuilt,
-        refused,
-    }))
+    Ok(Some(RebuildReport { node_count, absent_nodes, unchanged_volume_count, rebuilt, refused }))
 }
 
-fn check_lost_names(role: &str, lost: &[Name], known: &BTreeSet<Name>) -> Result<(), Failure> {
-    let Some(name) = lost.iter().find(|name| !known.contains(name)) else { return Ok(()) };
+fn check_lost_nodes(survey: &FleetSurvey) -> Result<(), Failure> {
+    let known = list_node_names(survey);
+    let Some(name) = survey.lost_nodes.difference(&known).next() else { return Ok(()) };
     let message = format!(
-        "neither etcd nor a node that answered knows a {role} {name}; correct or omit \
-         `--lost-{role} {name}`"
+        "neither etcd nor a node that answered knows a node {name}; correct or omit `--lost-node \
+         {name}`"
     );
     Err(Failure::new(ErrorCode::NotFound, message))
 }
@@ -335,8 +322,8 @@ async fn apply_step(
     // A conflict only repeats the survey, so it may also stand for a write whose outcome is unknown.
     let metadata = metadata.create_idempotent_client();
     let result = match *expected_revision {
-        Some(revision) => metadata.swap_entry(revision, record).await,
-        None => metadata.create_record(&mut record.clone()).await,
+        Some(revision) => metadata.swap_rebuilt_record(revision, record).await,
+        None => metadata.create_record(record).await,
     };
     let is_written = match result {
         Err(Error::AllocationSuperseded) => false,

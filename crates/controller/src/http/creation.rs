@@ -244,7 +244,7 @@ impl Creation<'_> {
     ) -> Result<Option<(StoredRecord, Claim)>, Failure> {
         while !self.is_stalled() {
             let claim = Claim::new(self.context, record.volume.id);
-            let outcome = match client.create_record(&mut record).await {
+            let outcome = match client.create_record(&record).await {
                 Err(metadata::Error::AllocationSuperseded) => {
                     client.get_entry(&record.name).await.map(WriteOutcome::Conflict)
                 }

@@ -19,7 +19,7 @@ use mirrorvol_api::{
     routes::{DELETE_VOLUME, RESIZE_VOLUME},
 };
 use mirrorvol_core::{
-    attachment::Attachment,
+    attachment::{Attachment, Command},
     block::MAX_VOLUME_BYTES,
     id::Name,
     record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
@@ -34,8 +34,8 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::{change_clients, wait_for_record},
-    revocations::{enforce_revocations, fence_unknown_owner},
+    attachment_commands::{fence_refused_volume, wait_for_stored_list, write_command},
+    attachments::wait_for_record,
     snapshot_attachments::remove_attachments,
     volumes::read_status,
 };
@@ -50,7 +50,7 @@ use crate::{
 
 const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.
-pub const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
+const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the gateways, and then the replicas, get to confirm a new size.
 const RESIZE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -100,8 +100,8 @@ async fn resize_volume(
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
         // A partitioned former owner also accepts connections from its cached record.
-        record.attachments.unconfirmed_size_gateways =
-            record.attachments.iter_unfenced().map(|entry| entry.gateway.clone()).collect();
+        record.attachments.unconfirmed_gateways =
+            record.attachments.list_gateways().into_iter().cloned().collect();
         if reconnect {
             record.min_connection_bytes = size_bytes;
         }
@@ -125,10 +125,9 @@ async fn resize_volume(
     let stored = context.update_volume_with(&allocation_guard.metadata, &name, grow).await?;
     drop(allocation_guard);
     context.publish_volume_event(&name, format!("resized to {size_bytes} bytes"));
-    for gateway in &stored.record.attachments.unconfirmed_size_gateways {
+    for gateway in &stored.record.attachments.unconfirmed_gateways {
         let is_confirmed = |VolumeRecord { attachments, .. }: &VolumeRecord| {
-            !attachments.unconfirmed_size_gateways.contains(gateway)
-                || attachments.iter_unfenced().all(|entry| entry.gateway != *gateway)
+            !attachments.unconfirmed_gateways.contains(gateway) || !attachments.has_gateway(gateway)
         };
         let confirmation = |record: &VolumeRecord| is_confirmed(record).then_some(());
         wait_for_record(&context, &name, RESIZE_TIMEOUT, confirmation).await.ok_or_else(|| {
@@ -222,7 +221,7 @@ async fn delete_volume(
     for _ in 0..MAX_ATTEMPTS {
         let stored = if request.force {
             if !is_marked_outdated(&context.read_volume(&name).await?.record) {
-                change_clients(&context, &name, |record| record.detach_clients(None)).await?;
+                write_command(&context, &name, &Command::Detach(None)).await?;
             }
             context.read_volume(&name).await?
         } else {
@@ -234,14 +233,6 @@ async fn delete_volume(
             })?;
             read_detached_volume(&context, &name).await?
         };
-        if stored.record.attachments.may_lack_clients() && !request.force {
-            let message = format!(
-                "volume {name} may have clients on a gateway that has not seen the last rebuild; \
-                 start all gateways and check `mirrorvol volume status {name}`, then run \
-                 `mirrorvol volume detach {name}`, or use --force"
-            );
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        }
         if stored.record.snapshots.is_unconfirmed && !request.force {
             let message = format!(
                 "volume {name} may have snapshots that are not listed since a rebuild or a \
@@ -257,14 +248,15 @@ async fn delete_volume(
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
-        let is_obsolete = fence_unknown_owner(&context, &stored.record).await?;
-        if stored.record.is_deletion_awaiting_revocation() {
-            enforce_revocations(&context, &name, None).await?.map_err(|mut failure| {
-                failure.0.message +=
-                    ". If its nodes are lost for good, run `mirrorvol node remove` for each first";
-                failure
-            })?;
-        } else if remove_record(&context, &stored, is_obsolete).await? {
+        let is_obsolete = is_marked_outdated(&stored.record);
+        if is_obsolete {
+            fence_refused_volume(&context, &stored.record).await?;
+        } else if stored.record.attachments.is_empty() {
+            wait_for_stored_list(&context, &name).await?;
+        } else {
+            continue;
+        }
+        if remove_record(&context, &stored, is_obsolete).await? {
             return Ok(Json(Empty {}));
         }
     }
@@ -331,10 +323,10 @@ pub fn check_record_current(context: &Context, record: &VolumeRecord) -> Result<
 
 pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     check_record_current(context, record)?;
-    if let Some(attachment) = record.attachments.iter_unfenced().next() {
-        let Attachment { id, gateway, client, .. } = attachment;
+    if let Some(attachment) = record.attachments.iter_all().next() {
+        let Attachment { id, gateway, principal, .. } = attachment;
         let message = format!(
-            "volume {name} has a client on {gateway} ({client}, attachment {id}); disconnect it \
+            "volume {name} has a client on {gateway} ({principal}, attachment {id}); disconnect it \
              first, or run `mirrorvol volume detach {name}`",
             name = record.name
         );

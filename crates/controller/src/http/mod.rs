@@ -1,6 +1,7 @@
 //! The HTTP server: its routes and authentication.
 
 mod access;
+mod attachment_commands;
 mod attachments;
 mod choices;
 mod cluster;
@@ -12,7 +13,6 @@ mod limits;
 mod load;
 mod maintenance;
 mod nodes;
-mod revocations;
 mod snapshot_attachments;
 mod snapshot_requests;
 mod snapshots;
@@ -41,7 +41,7 @@ use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 
-pub use self::{access::RunningChanges, revocations::relay_pending_revocations};
+pub use self::access::RunningChanges;
 use self::{
     description::{ApiDescription, complete_description},
     limits::{MAX_CONNECTIONS, apply_limits},

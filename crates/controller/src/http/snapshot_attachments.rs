@@ -1,4 +1,4 @@
-//! Sockets that reach one snapshot and nothing else, and the clients that have opened one by name.
+//! Attachments that reach one snapshot and nothing else.
 
 use std::sync::Arc;
 
@@ -9,22 +9,22 @@ use axum::{
 use futures_util::future::join_all;
 use mirrorvol_api::{
     AttachVolume, AttachmentStatus, DetachVolume, Empty, ErrorCode,
-    routes::{ATTACH_SNAPSHOT, DETACH_SNAPSHOT, UNFENCE_SNAPSHOT},
+    routes::{ATTACH_SNAPSHOT, DETACH_SNAPSHOT},
 };
 use mirrorvol_core::{
-    attachment::{Attachment, AttachmentState, SocketState},
+    attachment::{Attachment, AttachmentState},
     id::Name,
 };
-use mirrorvol_metadata::{
-    Entry, SnapshotAttachment, SnapshotClient, SnapshotSocket, Stored, WriteOutcome,
-};
+use mirrorvol_metadata::{Entry, SnapshotAttachment, SnapshotSocket, Stored, WriteOutcome};
 use mirrorvol_policy::status::describe_attachment;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::{SOCKET_TIMEOUT, create_attachment, parse_id},
+    attachments::{
+        SOCKET_TIMEOUT, build_attachment, check_socket, is_gateway_registered, parse_id,
+    },
 };
 use crate::{context::Context, failure::Failure};
 
@@ -32,13 +32,10 @@ use crate::{context::Context, failure::Failure};
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new()
-        .routes(routes!(attach_snapshot))
-        .routes(routes!(detach_snapshot))
-        .routes(routes!(unfence_snapshot))
+    ApiRouter::new().routes(routes!(attach_snapshot)).routes(routes!(detach_snapshot))
 }
 
-/// Creates a read-only socket for a snapshot, and returns once the gateway listens on it.
+/// Creates a read-only attachment of a snapshot, and returns once the gateway listens for it.
 #[utoipa::path(post, path = ATTACH_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path)), request_body = AttachVolume, responses((status = OK, body = AttachmentStatus)))]
 async fn attach_snapshot(
     State(context): State<Arc<Context>>,
@@ -49,7 +46,7 @@ async fn attach_snapshot(
     let record = context.read_volume(&volume).await?.record;
     let snapshot_id = record.resolve_snapshot(&snapshot)?.id;
     let request = AttachVolume { is_read_only: true, ..request };
-    let attachment = create_attachment(&context, &volume, request).await?;
+    let attachment = build_attachment(&context, request).await?;
     let (id, gateway) = (attachment.id, attachment.gateway.clone());
     let entry = SnapshotAttachment { volume: volume.clone(), snapshot, snapshot_id, attachment };
     let metadata = &context.metadata.create_idempotent_client();
@@ -60,7 +57,7 @@ async fn attach_snapshot(
         );
         return Err(Failure::new(ErrorCode::Conflict, message));
     }
-    let socket = SnapshotSocket::new(entry.clone(), metadata.read_last_rebuild().await?);
+    let socket = SnapshotSocket::new(entry.clone());
     // An equal entry may be that of an earlier attempt, whose answer was lost.
     if let WriteOutcome::Conflict(Some(other)) = metadata.create_entry(&socket).await?
         && !socket.is_same_attachment(&other.value)
@@ -72,25 +69,25 @@ async fn attach_snapshot(
     let wait_for_socket = async {
         let mut watch = metadata.watch_entry::<SnapshotSocket>(socket.get_name());
         loop {
-            let attachment = watch.recv().await?.map(|stored| stored.value.target.attachment);
-            if let Some(found) = attachment.filter(|it| it.is_active() && it.socket.is_some()) {
+            let entry = watch.recv().await?.filter(|stored| !stored.value.is_detached());
+            let attachment = entry.map(|stored| stored.value.target.attachment);
+            if let Some(found) = attachment.filter(|it| it.socket.is_some()) {
                 return Some(found);
             }
         }
     };
-    let reason = match timeout(SOCKET_TIMEOUT, wait_for_socket).await.ok().flatten() {
-        None => format!("it did not answer within {SOCKET_TIMEOUT:?}"),
-        Some(Attachment { socket: Some(SocketState::Failed { reason }), .. }) => reason,
-        Some(attachment) => {
+    let result =
+        check_socket(&gateway, timeout(SOCKET_TIMEOUT, wait_for_socket).await.ok().flatten());
+    match &result {
+        Ok(attachment) => {
             let message = format!("an operator added {attachment} to snapshot {}", entry.snapshot);
             context.publish_volume_event(&volume, message);
-            return Ok(Json(describe_attachment(&volume, &attachment)));
         }
-    };
-    remove_attachments(&context, |other| other.volume == volume && other.attachment.id == id)
-        .await?;
-    let message = format!("gateway {gateway} cannot attach the snapshot: {reason}; see its log");
-    Err(Failure::new(ErrorCode::Conflict, message))
+        Err(_) => {
+            remove_attachments(&context, |it| it.volume == volume && it.attachment.id == id).await?
+        }
+    }
+    Ok(Json(describe_attachment(&volume, &result?)))
 }
 
 /// Ends a snapshot's attachments. When it succeeds, their clients can no longer read.
@@ -100,7 +97,7 @@ async fn detach_snapshot(
     Path((volume, snapshot)): Path<(Name, Name)>,
     Query(request): Query<DetachVolume>,
 ) -> Reply<Empty> {
-    let id = parse_id(&volume, request.attachment)?;
+    let id = parse_id(request.attachment)?;
     let is_selected = |entry: &SnapshotAttachment| {
         (&entry.volume, &entry.snapshot) == (&volume, &snapshot)
             && id.is_none_or(|id| id == entry.attachment.id)
@@ -114,48 +111,40 @@ async fn detach_snapshot(
         );
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
-    let endings = sockets.iter().map(|stored| end_attachment(&context, &stored.value));
-    join_all(endings).await.into_iter().try_for_each(|result| result)?;
-    // A missing entry is a confirmation only if etcd has lost nothing.
-    context.metadata.check_cluster().await?;
+    end_attachments(&context, &sockets).await?;
     context.publish_volume_event(&volume, format!("an operator detached snapshot {snapshot}"));
-    Ok(Json(Empty {}))
-}
-
-/// Lets the clients of earlier snapshots of this name open the present one.
-#[utoipa::path(delete, path = UNFENCE_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path)), responses((status = OK, body = Empty)))]
-async fn unfence_snapshot(
-    State(context): State<Arc<Context>>,
-    Path((volume, snapshot)): Path<(Name, Name)>,
-) -> Reply<Empty> {
-    // A client that opens a still later snapshot is not in this list.
-    let mut clients = context.metadata.list_entries::<SnapshotClient>().await?;
-    let record = context.metadata.read_record(&volume).await?.map(|stored| stored.record);
-    let present_id = record.and_then(|it| Some(it.snapshots.find_snapshot(&snapshot).ok()?.id));
-    clients.retain(|Stored { value, .. }| {
-        (&value.volume, &value.snapshot) == (&volume, &snapshot)
-            && Some(value.binding.get_snapshot()) != present_id
-    });
-    if clients.is_empty() {
-        let message = format!("{volume}@{snapshot} has no fenced client");
-        return Err(Failure::new(ErrorCode::NotFound, message));
-    }
-    for Stored { revision, value } in clients {
-        context.metadata.delete_entry::<SnapshotClient>(value.get_name(), revision).await?;
-        let message = format!("an operator unfenced {} for snapshot {snapshot}", value.client);
-        context.publish_volume_event(&volume, message);
-    }
     Ok(Json(Empty {}))
 }
 
 pub async fn list_attachments(context: &Context) -> Result<Vec<SnapshotAttachment>, Failure> {
     let sockets = context.metadata.list_snapshot_sockets(None).await?;
-    let targets = sockets.into_iter().map(|stored| stored.value.target);
-    Ok(targets.filter(|target| target.attachment.is_active()).collect())
+    let sockets = sockets.into_iter().map(|stored| stored.value);
+    Ok(sockets.filter(|socket| !socket.is_detached()).map(|socket| socket.target).collect())
 }
 
-/// Deletes entries without their gateways' confirmation. Their sockets must reach no snapshot, or
-/// be unknown to every client.
+/// Returns their number. A gateway that is down cannot confirm the end, and opens no snapshot before
+/// it has read its entries again.
+pub async fn end_gateway_attachments(context: &Context, gateway: &Name) -> Result<usize, Failure> {
+    let sockets = context.metadata.list_snapshot_sockets(Some(gateway)).await?;
+    if is_gateway_registered(context, gateway).await? {
+        end_attachments(context, &sockets).await?;
+    } else {
+        remove_attachments(context, |entry| entry.attachment.gateway == *gateway).await?;
+    }
+    Ok(sockets.len())
+}
+
+async fn end_attachments(
+    context: &Context,
+    sockets: &[Stored<SnapshotSocket>],
+) -> Result<(), Failure> {
+    let endings = sockets.iter().map(|stored| end_attachment(context, &stored.value));
+    join_all(endings).await.into_iter().try_for_each(|result| result)?;
+    // A missing entry is a confirmation only if etcd has lost nothing.
+    Ok(context.metadata.check_cluster().await.map(drop)?)
+}
+
+/// Deletes entries without their gateways' confirmation.
 pub async fn remove_attachments(
     context: &Context,
     is_selected: impl Fn(&SnapshotAttachment) -> bool,
@@ -178,7 +167,7 @@ pub async fn remove_attachments(
 async fn end_attachment(context: &Context, socket: &SnapshotSocket) -> Result<(), Failure> {
     let (metadata, key) = (context.metadata.create_idempotent_client(), socket.get_name());
     let fence = |stored: &mut SnapshotSocket| {
-        stored.target.attachment.state = AttachmentState::Fenced;
+        stored.target.attachment.state = AttachmentState::Ended;
         Ok::<_, Failure>(())
     };
     let Some(fenced) = metadata.update_entry(key, fence).await? else { return Ok(()) };
@@ -191,7 +180,8 @@ async fn end_attachment(context: &Context, socket: &SnapshotSocket) -> Result<()
         let message = format!(
             "attachment {id} has ended, but its client may still read the snapshot: gateway \
              {gateway} has not confirmed the end within {SOCKET_TIMEOUT:?}. Stop that client, \
-             delete the snapshot, or see `mirrorvol cluster status` and repeat this command"
+             delete the snapshot, or repeat this command. For a dead gateway, run `mirrorvol gateway \
+             evacuate {gateway}`"
         );
         Failure::new(ErrorCode::Unavailable, message)
     })

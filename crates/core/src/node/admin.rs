@@ -53,9 +53,7 @@ impl<S: Store> Node<S> {
                     replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
                 )
             }
-            AdminRequest::ListSavedFiles
-            | AdminRequest::ListKnownNodes
-            | AdminRequest::ListKnownGateways => {
+            AdminRequest::ListSavedFiles | AdminRequest::ListKnownNodes => {
                 let reason = format!("{request:?} is answered by the daemon, which owns the files");
                 return Err(NodeError::InvalidRequest(reason));
             }

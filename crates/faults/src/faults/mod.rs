@@ -281,7 +281,7 @@ impl Fault<'_> {
             OldDisk => self.restore_old_disk(),
             DamagedFile => self.damage_file(),
             Takeover => self.take_over_volume(),
-            Migration => self.permit_migration(),
+            Migration => self.migrate_volume(),
             SwitchQuorum => self.switch_quorums(),
             Resize => self.resize_volume(),
             Scrub => self.scrub_volume(),

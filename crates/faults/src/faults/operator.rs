@@ -1,9 +1,11 @@
 //! Operator commands. They overlap other faults, so each is repeated until it succeeds.
 
+use std::sync::atomic::Ordering;
+
 use anyhow::{Result, ensure};
 
 use super::Fault;
-use crate::{invariants::RECOVERY_TIMEOUT, wait_until};
+use crate::{invariants::RECOVERY_TIMEOUT, run::format_attachment_id, wait_until};
 
 impl Fault<'_> {
     pub(super) fn retry_command(&self, arguments: &[&str]) -> Result<()> {
@@ -16,35 +18,25 @@ impl Fault<'_> {
         let owner = self.run.get_status(name).ok().and_then(|status| status.owner);
         let is_first_owner = owner.is_some_and(|owner| owner.as_str() == "gateway-0");
         let gateway = format!("--gateway=gateway-{}", u8::from(is_first_owner));
-        self.retry_command(&["volume", "takeover", name, &gateway])
+        self.retry_command(&["volume", "takeover", name, &gateway])?;
+        self.restore_attachments()
     }
 
-    /// Both gateways have a client, so the volume moves back and forth while the permit lasts.
-    pub(super) fn permit_migration(&mut self) -> Result<()> {
-        let name = &self.volume.name;
-        self.retry_command(&[
-            "volume",
-            "migration",
-            name,
-            "--gateway=gateway-0",
-            "--gateway=gateway-1",
-        ])?;
+    /// The volume moves back and forth, until the detach of either gateway's client.
+    pub(super) fn migrate_volume(&mut self) -> Result<()> {
+        let volume = self.volume.get_volume();
+        volume.progress.is_migrating.store(true, Ordering::Relaxed);
         self.hold_fault();
         self.hold_fault();
-        let revoke = ["volume", "migration", name, "--revoke"];
-        self.record_note(revoke.join(" "));
-        self.run.retry_operation(|| match self.run.cluster.run_command(&revoke) {
-            Err(error) if error.to_string().contains("--keep ID") => {
-                // The command does not choose among writers. This prefers the owner's.
-                let status = self.run.get_status(name)?;
-                let kept = (status.iter_clients())
-                    .min_by_key(|it| (it.is_read_only, status.owner.as_ref() != Some(&it.gateway)))
-                    .ok_or(error)?;
-                let arguments = [&revoke[..], &["--keep", &kept.id]].concat();
-                Ok(self.run.cluster.run_command(&arguments).map(drop)?)
-            }
-            result => Ok(result.map(drop)?),
-        })
+        let id = format_attachment_id(volume.index, self.random.usize(..volume.uris.len()));
+        self.retry_command(&["volume", "detach", &self.volume.name, "--attachment", &id])?;
+        volume.progress.is_migrating.store(false, Ordering::Relaxed);
+        self.restore_attachments()
+    }
+
+    fn restore_attachments(&mut self) -> Result<()> {
+        self.hold_fault();
+        self.run.attach_gateways(&self.volume.name, self.volume.get_volume().index).map(drop)
     }
 
     pub(super) fn resize_volume(&mut self) -> Result<()> {
@@ -99,6 +91,7 @@ impl Fault<'_> {
         let (run, name) = (self.run, &self.volume.name);
         self.record_note(name);
         self.volume.stop_clients();
+        self.retry_command(&["volume", "detach", name])?;
         let size = format!("--size={}MiB", run.options.volume_mib);
         let steps = [
             (["volume", "delete", name, "--yes"], false),
@@ -107,13 +100,6 @@ impl Fault<'_> {
         for (arguments, is_expected) in steps {
             // A failed command has an unknown outcome, so the listing decides.
             wait_until("the command takes effect", RECOVERY_TIMEOUT, || {
-                // This process stays attached unless its last connection ended with `NBD_CMD_DISC`.
-                if run
-                    .get_status(name)
-                    .is_ok_and(|it| it.owner.is_none() && it.iter_clients().next().is_some())
-                {
-                    self.retry_command(&["volume", "detach", name])?;
-                }
                 let result = run.cluster.run_command(&arguments);
                 let is_listed =
                     run.list_volumes()?.iter().any(|volume| volume.name.as_str() == name);
@@ -121,9 +107,7 @@ impl Fault<'_> {
                 Ok(())
             })?;
         }
-        // The new volume's clients run in this process too, which the deletion may have fenced.
-        self.retry_command(&["volume", "unfence", name, "--yes"])?;
-        *self.volume.volume.lock() = run.build_volume(name);
+        *self.volume.volume.lock() = run.build_volume(name)?;
         self.volume.start_clients(&mut self.random);
         Ok(())
     }

@@ -113,6 +113,8 @@ pub struct PutRequest {
 pub struct DeleteRangeRequest {
     #[prost(string, tag = 1)]
     pub key: String,
+    #[prost(string, tag = 2)]
+    pub range_end: String,
 }
 
 #[derive(Clone, Message)]
@@ -198,7 +200,13 @@ impl RequestOp {
     }
 
     pub fn new_delete(key: &str) -> Self {
-        Self { delete: Some(DeleteRangeRequest { key: key.into() }), ..Self::default() }
+        let request = DeleteRangeRequest { key: key.into(), range_end: String::new() };
+        Self { delete: Some(request), ..Self::default() }
+    }
+
+    pub fn new_prefix_deletion(prefix: &str) -> Self {
+        let request = DeleteRangeRequest { key: prefix.into(), range_end: get_prefix_end(prefix) };
+        Self { delete: Some(request), ..Self::default() }
     }
 
     pub fn new_txn(txn: TxnRequest) -> Self {

@@ -1,39 +1,26 @@
-//! `mirrorvol volume attach`, `detach`, `unfence` and `share`.
+//! `mirrorvol volume attach`, `detach` and `share`.
 
-use anyhow::{Result, bail};
-use clap::Subcommand;
-use mirrorvol_api::{
-    ApiError, AttachVolume, AttachmentStatus, DetachVolume, Empty, ErrorCode, SetEnabled, routes,
-};
+use anyhow::Result;
+use clap::{Args, Subcommand, ValueEnum};
+use mirrorvol_api::{AttachVolume, AttachmentStatus, DetachVolume, Protocol, SetEnabled, routes};
 use mirrorvol_core::id::Name;
 
 use super::{
     Context,
-    format::{build_row, format_count, format_list, format_optional, render_table},
+    format::{build_row, format_count, format_optional, render_table},
     snapshot::VolumeOrSnapshot::{self, Snapshot, Volume},
 };
 
 #[derive(Subcommand)]
 pub enum AttachmentCommand {
-    /// Create a socket on a gateway's host that reaches only this volume, for one guest
+    /// Let one guest use a volume through a gateway, and print its URI
     Attach {
         #[arg(value_name = "NAME[@SNAPSHOT]")]
         name: VolumeOrSnapshot,
-        /// The gateway on the guest's host
-        #[arg(long)]
-        gateway: Name,
-        /// Refuse writes through this attachment
-        #[arg(long)]
-        read_only: bool,
-        /// The only user of that host, besides root, that can connect [default: the gateway's user
-        /// and group]
-        #[arg(long, value_name = "UID")]
-        owner: Option<u32>,
-        /// Make the URI of an ended attachment valid again. Its guest may resend old writes
-        #[arg(long)]
-        id: Option<String>,
+        #[command(flatten)]
+        options: AttachOptions,
     },
-    /// End attachments, and fence their clients
+    /// End attachments. It succeeds once their clients can neither read nor write
     Detach {
         #[arg(value_name = "NAME[@SNAPSHOT]")]
         name: VolumeOrSnapshot,
@@ -41,42 +28,95 @@ pub enum AttachmentCommand {
         #[arg(long, value_name = "ID")]
         attachment: Option<String>,
     },
-    /// Let fenced clients connect again. They may resend old writes
-    Unfence {
-        name: Name,
-        /// Confirm that no fenced client holds old writes
-        #[arg(long)]
-        yes: bool,
-    },
     /// Let several clients of one gateway write, as a cluster file system needs
     Share {
         name: Name,
-        /// Allow one writer again, and fence all writers but the oldest
+        /// Allow one writer again, and detach all writers but the oldest
         #[arg(long)]
         revoke: bool,
     },
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum ProtocolChoice {
+    /// A Unix socket of its own, on the gateway's host
+    NbdUnix,
+    /// An export of the gateway's TCP address
+    NbdTcp,
+}
+
+#[derive(Args)]
+pub struct AttachOptions {
+    /// The gateway to which the guest connects
+    #[arg(long)]
+    gateway: Name,
+    #[arg(long, default_value = "nbd-unix")]
+    protocol: ProtocolChoice,
+    /// With nbd-unix, the only user besides root that can connect [default: the gateway's user and
+    /// group]
+    #[arg(long, value_name = "UID")]
+    owner: Option<u32>,
+    /// With nbd-tcp, the NAME of the only certificate nbd-client/NAME that can connect [default:
+    /// loopback clients without TLS]
+    #[arg(long, value_name = "NAME")]
+    certificate: Option<Name>,
+    /// Add the destination of a live migration. Detach either side to end the migration
+    #[arg(long)]
+    migrate: bool,
+    /// Refuse writes through this attachment
+    #[arg(long)]
+    read_only: bool,
+    /// Use this id, of up to 16 hexadecimal digits. That of an ended attachment makes its URI valid
+    /// again, and its guest may resend old writes
+    #[arg(long)]
+    id: Option<String>,
+}
+
+impl From<AttachOptions> for AttachVolume {
+    fn from(options: AttachOptions) -> Self {
+        Self {
+            gateway: options.gateway,
+            protocol: match options.protocol {
+                ProtocolChoice::NbdUnix => Protocol::NbdUnix,
+                ProtocolChoice::NbdTcp => Protocol::NbdTcp,
+            },
+            is_read_only: options.read_only,
+            is_migration: options.migrate,
+            owner_uid: options.owner,
+            certificate: options.certificate,
+            id: options.id,
+        }
+    }
+}
+
+pub async fn create_attachment(
+    context: &Context,
+    name: &VolumeOrSnapshot,
+    request: &AttachVolume,
+) -> Result<AttachmentStatus> {
+    let api = &context.api;
+    match name {
+        Volume(name) => api.call_route(routes::ATTACH_VOLUME, &[name], request).await,
+        Snapshot(name) => {
+            api.call_route(routes::ATTACH_SNAPSHOT, &[&name.volume, &name.snapshot], request).await
+        }
+    }
+}
+
 pub async fn run_command(context: &Context, command: AttachmentCommand) -> Result<()> {
     let api = &context.api;
     match command {
-        AttachmentCommand::Attach { name, gateway, read_only, owner, id } => {
-            let request = AttachVolume { gateway, is_read_only: read_only, owner_uid: owner, id };
-            let attachment = match name {
-                Volume(name) => api.call_route(routes::ATTACH_VOLUME, &[&name], &request).await?,
-                Snapshot(name) => {
-                    let names = [&name.volume, &name.snapshot];
-                    api.call_route(routes::ATTACH_SNAPSHOT, &names, &request).await?
-                }
-            };
+        AttachmentCommand::Attach { name, options } => {
+            let attachment = create_attachment(context, &name, &options.into()).await?;
             context.print_result(&attachment, |attachment| {
                 let fields = [
-                    build_row!["Attachment:", &attachment.id],
-                    build_row!["Socket:", format_optional(attachment.socket.as_ref())],
-                    build_row!["Export:", format_optional(attachment.export.as_ref())],
-                    build_row!["URI:", format_optional(attachment.uri.as_ref())],
+                    ("Attachment:", Some(&attachment.id)),
+                    ("Socket:", attachment.socket.as_ref()),
+                    ("Export:", attachment.export.as_ref()),
+                    ("URI:", attachment.uri.as_ref()),
                 ];
-                render_table(&[], fields)
+                let rows = fields.map(|(label, value)| Some(build_row![label, value?]));
+                render_table(&[], rows.into_iter().flatten())
             })
         }
         AttachmentCommand::Detach { name: Snapshot(name), attachment } => {
@@ -90,27 +130,6 @@ pub async fn run_command(context: &Context, command: AttachmentCommand) -> Resul
             context.print_result(&status, |status| {
                 format!("{name} now has {}.", format_count(status.attachments.len(), "attachment"))
             })
-        }
-        AttachmentCommand::Unfence { name, yes: false } => {
-            let clients = match api.fetch_value(routes::GET_VOLUME, &[&name]).await {
-                Ok(status) => {
-                    format!("has {}", format_count(status.fenced_clients.len(), "fenced client"))
-                }
-                Err(error) => match error.downcast_ref() {
-                    Some(ApiError { code: ErrorCode::NotFound, .. }) => {
-                        "does not exist, but may have left fenced clients".into()
-                    }
-                    _ => return Err(error),
-                },
-            };
-            bail!(
-                "{name} {clients}, whose old writes could replace newer data. Nothing was \
-                 changed: stop those clients, then add --yes to confirm"
-            )
-        }
-        AttachmentCommand::Unfence { name, yes: true } => {
-            let status = api.call_route(routes::UNFENCE_VOLUME, &[&name], &Empty {}).await?;
-            context.print_result(&status, |_| format!("Removed the client fences of {name}."))
         }
         AttachmentCommand::Share { name, revoke } => {
             let request = SetEnabled { is_enabled: !revoke };
@@ -133,8 +152,4 @@ pub fn render_attachments(attachments: &[AttachmentStatus]) -> String {
         ]
     });
     render_table(&["ATTACHMENT", "GATEWAY", "ACCESS", "CLIENT", "URI"], rows)
-}
-
-pub fn format_clients(attachments: &[AttachmentStatus]) -> String {
-    format_list(attachments.iter().map(|entry| format!("{} on {}", entry.client, entry.gateway)))
 }

@@ -51,9 +51,6 @@ pub enum ClusterCommand {
         /// Give up the data that this node held, and any write that only it had. May be repeated
         #[arg(long = "lost-node", value_name = "NODE")]
         lost_nodes: Vec<Name>,
-        /// Give up the client fences that only this gateway had. Stop its clients first. May be repeated
-        #[arg(long = "lost-gateway", value_name = "GATEWAY")]
-        lost_gateways: Vec<Name>,
         /// Keep this one of a volume's divergent histories, and quarantine the others. May be repeated
         #[arg(long = "keep-generation", value_name = "ID")]
         kept_generations: Vec<String>,
@@ -74,20 +71,12 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
                 .await?;
             context.print_result(&events, |events| render_events(events))
         }
-        ClusterCommand::Rebuild {
-            yes,
-            restored,
-            not_restored,
-            lost_nodes,
-            lost_gateways,
-            kept_generations,
-        } => {
+        ClusterCommand::Rebuild { yes, restored, not_restored, lost_nodes, kept_generations } => {
             let request = RebuildCluster {
                 is_dry_run: !yes,
                 is_restored: restored,
                 is_not_restored: not_restored,
                 lost_nodes,
-                lost_gateways,
                 kept_generations,
             };
             let report = context.api.call_route(routes::REBUILD_CLUSTER, &[], &request).await?;
@@ -240,14 +229,6 @@ fn render_rebuild(report: &RebuildReport, is_applied: bool) -> String {
     )];
     if !report.absent_nodes.is_empty() {
         lines.push(format!("No answer from {}.", format_list(&report.absent_nodes)));
-    }
-    if !report.absent_gateways.is_empty() {
-        lines.push(format!(
-            "New TCP clients, and Unix clients that started before the rebuild, are refused without \
-             the fences of {}. Start each with its state_dir after the rebuild, or stop its clients \
-             and name it with --lost-gateway.",
-            format_list(&report.absent_gateways)
-        ));
     }
     let rebuilt = report.rebuilt.iter().map(|outcome| (outcome, action));
     let outcomes = rebuilt.chain(report.refused.iter().map(|outcome| (outcome, "refused")));

@@ -23,6 +23,7 @@ mod size;
 mod snapshot;
 mod top;
 mod transfer;
+mod transfer_connection;
 mod volume;
 mod volume_view;
 

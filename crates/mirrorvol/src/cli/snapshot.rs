@@ -62,14 +62,6 @@ pub enum SnapshotCommand {
         #[arg(value_name = "NAME@NEW")]
         new: SnapshotName,
     },
-    /// Let the interrupted clients of an earlier snapshot of this name open the present one
-    Unfence {
-        #[arg(value_name = "NAME@SNAPSHOT")]
-        name: SnapshotName,
-        /// Confirm that those clients have ended
-        #[arg(long)]
-        yes: bool,
-    },
     /// Delete a snapshot. Its clients' reads then fail
     Delete {
         #[arg(value_name = "NAME@SNAPSHOT")]
@@ -97,16 +89,6 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
                 let rows = ranges.iter().map(|it| build_row![it.offset_bytes, it.length_bytes]);
                 render_table(&["OFFSET", "LENGTH"], rows)
             })
-        }
-        SnapshotCommand::Unfence { name, yes } => {
-            ensure!(
-                yes,
-                "a fenced client that still runs would mix two snapshots. Nothing was changed: end \
-                 it, then add --yes"
-            );
-            let names = [&name.volume, &name.snapshot];
-            let response = api.call_route(routes::UNFENCE_SNAPSHOT, &names, &Empty {}).await?;
-            context.print_result(&response, |_| format!("Unfenced the clients of {name}."))
         }
         SnapshotCommand::Delete { name, yes } => {
             ensure!(

@@ -3,25 +3,23 @@
 //! An import creates its volume, so it overwrites nothing and can skip zeros. It deletes that
 //! volume if it fails. Neither command reconnects: another client may have written in between.
 //!
-//! Both open the export `ID:NAME`, which no other volume or cluster has. An imported volume stays
-//! unavailable until the import confirms its end, so that a killed one leaves no usable volume.
+//! An imported volume stays unavailable until the import confirms its end, so that a killed one
+//! leaves no usable volume.
 
-use std::{ops::Range, path::PathBuf, pin::pin, sync::OnceLock, time::Duration};
+use std::{ops::Range, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{
-    ApiError, AttachmentStatus, CreateVolumes, DeleteVolume, DetachVolume, Empty, ErrorCode,
-    VolumeStatus, routes,
+    ApiError, AttachmentStatus, CreateVolumes, DeleteVolume, Empty, ErrorCode, VolumeStatus, routes,
 };
 use mirrorvol_bench::{
-    client::{Address, Client, ClientError, NbdUri},
+    client::{Client, ClientError},
     sector::SECTOR_BYTES,
 };
 use mirrorvol_core::id::Name;
-use mirrorvol_wire::credentials::generate_random_bytes;
 
 use super::{
     Context, POLL_INTERVAL,
@@ -31,13 +29,13 @@ use super::{
     interruption::SignalHandlers,
     parse_size,
     snapshot::VolumeOrSnapshot,
+    transfer_connection::{GatewayConnection, GatewayOptions},
 };
 
 const CHUNK_BYTES: u32 = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 32;
 const QUERIES_IN_FLIGHT: usize = 4;
 const ALLOCATION_QUERY_BYTES: u64 = 2 << 30;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway releases a volume shortly after its last client has exited.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -71,92 +69,6 @@ pub struct ExportOptions {
     gateway: GatewayOptions,
 }
 
-#[derive(Args)]
-struct GatewayOptions {
-    /// A gateway of this cluster, such as nbds://HOST:PORT, which uses the operator's certificate
-    /// [default: a gateway of the local cluster]
-    #[arg(long, env = "MIRRORVOL_GATEWAY_URI", value_name = "URI")]
-    gateway_uri: Option<NbdUri>,
-}
-
-impl GatewayOptions {
-    fn prepare_connection(self, context: &Context, volume: &str) -> Result<GatewayConnection> {
-        // An interrupted command then leaves no fence for other programs on this host.
-        let client_name = format!("cli-{:016x}", u64::from_le_bytes(generate_random_bytes()));
-        let sockets = context.cluster_file.list_gateway_sockets();
-        let uris: Vec<_> = match self.gateway_uri {
-            Some(NbdUri { mut address, .. }) => {
-                if let Address::Tls { credentials_dir, .. } = &mut address {
-                    credentials_dir.get_or_insert(context.cluster_file.credentials_dir.clone());
-                }
-                let export = match address {
-                    Address::Unix(_) => volume.to_string(),
-                    _ => format!("{volume}/{client_name}"),
-                };
-                vec![NbdUri { address, export }]
-            }
-            None => sockets.map(|socket| NbdUri::from_socket(socket, volume)).collect(),
-        };
-        ensure!(!uris.is_empty(), "the cluster file lists no gateway: pass --gateway-uri");
-        Ok(GatewayConnection { uris, client_name, client: OnceLock::new() })
-    }
-}
-
-/// Outlives an interrupted transfer, so that its attachment can be ended.
-struct GatewayConnection {
-    /// They are tried in order.
-    uris: Vec<NbdUri>,
-    /// Applies to TCP.
-    client_name: String,
-    client: OnceLock<Client>,
-}
-
-impl GatewayConnection {
-    async fn open_volume(&self, volume_id: &str) -> Result<&Client> {
-        let client = connect_gateway(self.uris.clone(), volume_id).await?;
-        Ok(self.client.get_or_init(|| client))
-    }
-
-    /// Follows a failure. If `NBD_CMD_DISC` does not get through, it detaches this client from `volume`.
-    async fn end_attachment(&self, context: &Context, volume: Option<&Name>) {
-        let Some(client) = self.client.get() else { return };
-        tokio::time::timeout(RELEASE_TIMEOUT, client.disconnect()).await.ok();
-        client.abort_connection();
-        let Some(name) = volume else { return };
-        let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
-        while let Ok(status) = context.api.fetch_value(routes::GET_VOLUME, &[name]).await
-            && let Some(own) =
-                status.iter_clients().find(|it| self.is_own_client(&status, &it.client))
-        {
-            if own.is_suspended || tokio::time::Instant::now() >= deadline {
-                let request = DetachVolume { attachment: Some(own.id.clone()) };
-                context.api.call_route(routes::DETACH_VOLUME, &[name], &request).await.ok();
-                return;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Another host may have a process with this pid, but only the import can attach to its volume.
-    fn is_own_client(&self, status: &VolumeStatus, description: &str) -> bool {
-        description.contains(&self.client_name)
-            || (status.is_importing && description == format!("process {}", std::process::id()))
-    }
-}
-
-async fn connect_gateway(uris: Vec<NbdUri>, volume_id: &str) -> Result<Client> {
-    let mut causes = String::new();
-    for NbdUri { address, export } in uris {
-        let uri = &NbdUri { address, export: format!("{volume_id}:{export}") };
-        match tokio::time::timeout(CONNECT_TIMEOUT, Client::connect(uri, Duration::ZERO)).await {
-            Ok(Ok(client)) => return Ok(client),
-            Ok(Err(error)) => causes += &format!("\n  {uri}: {error}"),
-            Err(_) => causes += &format!("\n  {uri}: no answer within {CONNECT_TIMEOUT:?}"),
-        }
-    }
-    bail!("no gateway attached the volume:{causes}\nStart a gateway, or pass --gateway-uri.")
-}
-
 fn describe_io_failure(error: ClientError) -> anyhow::Error {
     anyhow!("{error}; check the gateway and `mirrorvol volume status`, then repeat the command")
 }
@@ -176,7 +88,7 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
         image.size_bytes,
         format_bytes(image.size_bytes)
     );
-    let connection = gateway.prepare_connection(context, name.as_str())?;
+    let connection = gateway.prepare_connection(context, VolumeOrSnapshot::Volume(name.clone()))?;
 
     let request = CreateVolumes {
         names: vec![name.clone()],
@@ -189,18 +101,12 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     let created = context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
     let id = created.ids.first().context("the controller returned no id for the new volume")?;
     context.api.pin_volume(&name, id);
-    let result = signals.run_until_signal(async {
-        let client = connection.open_volume(id).await?;
-        let data_bytes = upload_image(&image, client).await?;
-        client.disconnect().await;
-        Ok(data_bytes)
-    });
-    let data_bytes = match result.await {
+    let upload = async { upload_image(&image, connection.open_volume(context, id).await?).await };
+    let result = signals.run_until_signal(upload).await;
+    let closing_result = connection.close_volume(context).await;
+    let data_bytes = match result.and_then(|data_bytes| closing_result.map(|()| data_bytes)) {
         Ok(data_bytes) => data_bytes,
-        Err(error) => {
-            connection.end_attachment(context, Some(&name)).await;
-            bail!("{error:#}\n{}", delete_incomplete_volume(context, &name).await)
-        }
+        Err(error) => bail!("{error:#}\n{}", delete_incomplete_volume(context, &name).await),
     };
     context.api.call_route(routes::CONFIRM_IMPORT, &[&name], &Empty {}).await.with_context(|| {
         format!(
@@ -215,7 +121,10 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
 
 /// Returns a description of the outcome.
 async fn delete_incomplete_volume(context: &Context, name: &Name) -> String {
-    match context.api.call_route(routes::DELETE_VOLUME, &[name], &DeleteVolume::default()).await {
+    // No other client can attach during an import, but this one may not have been released yet.
+    let force =
+        context.api.fetch_value(routes::GET_VOLUME, &[name]).await.is_ok_and(|it| it.is_importing);
+    match context.api.call_route(routes::DELETE_VOLUME, &[name], &DeleteVolume { force }).await {
         Ok(_) => format!("The incomplete volume {name} was deleted."),
         Err(error) => match error.downcast_ref() {
             Some(ApiError { code: ErrorCode::NotFound, .. }) => {
@@ -259,7 +168,7 @@ async fn upload_image(image: &InputImage, client: &Client) -> Result<u64> {
 
 pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<()> {
     let ExportOptions { name, output, gateway } = options;
-    let connection = gateway.prepare_connection(context, &name.to_string())?;
+    let connection = gateway.prepare_connection(context, name.clone())?;
     let signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
     let result = signals
@@ -271,20 +180,14 @@ pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<
                 VolumeOrSnapshot::Snapshot(name) => {
                     let status =
                         context.api.fetch_value(routes::GET_VOLUME, &[&name.volume]).await?;
-                    let client = connection.open_volume(&status.id).await?;
-                    download_image(client, &mut image).await?;
-                    client.disconnect().await;
-                    Ok(())
+                    download_image(connection.open_volume(context, &status.id).await?, &mut image)
+                        .await
                 }
             }
         })
         .await;
-    if result.is_err() {
-        let volume = match &name {
-            VolumeOrSnapshot::Volume(name) => Some(name),
-            VolumeOrSnapshot::Snapshot(_) => None,
-        };
-        connection.end_attachment(context, volume).await;
+    if let Err(error) = connection.close_volume(context).await {
+        eprintln!("Warning: the export's attachment remains: {error:#}");
     }
     result?;
     context.print_result(&image.commit_image()?, |summary| {
@@ -301,25 +204,19 @@ async fn download_volume(
 ) -> Result<()> {
     let initial = wait_until_detached(context, name).await?;
     ensure!(!initial.is_importing, "cannot export {name}: its import has not finished");
-    let permits =
-        [(initial.is_shared, "share"), (!initial.migration_gateways.is_empty(), "migration")];
-    for (is_permitted, command) in permits {
-        ensure!(
-            !is_permitted,
-            "{name} permits a second writer, so an image could mix old and new writes: export a \
-             snapshot, or run `mirrorvol volume {command} {name} --revoke`"
-        );
-    }
-    let client = connection.open_volume(&initial.id).await?;
+    ensure!(
+        !initial.is_shared,
+        "{name} permits a second writer, so an image could mix old and new writes: export a \
+         snapshot, or run `mirrorvol volume share {name} --revoke`"
+    );
+    let client = connection.open_volume(context, &initial.id).await?;
     if client.is_read_only() {
-        client.disconnect().await;
         bail!(
             "a writer has opened {name}, so an image could mix old and new writes: disconnect its \
              clients first, or export a snapshot"
         );
     }
     download_image(client, image).await?;
-    client.disconnect().await;
     let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
     ensure!(
         status.writer_permit_count == initial.writer_permit_count,
@@ -333,11 +230,11 @@ async fn wait_until_detached(context: &Context, name: &Name) -> Result<VolumeSta
     let deadline = tokio::time::Instant::now() + RELEASE_TIMEOUT;
     loop {
         let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
-        let client = status.iter_clients().last();
-        // A gateway cannot observe the exit of a TCP client, such as a killed export.
+        let client = status.attachments.last();
+        // A killed export over TCP leaves its attachment.
         let advice = client.map_or_else(String::new, |AttachmentStatus { id, client, .. }| {
             format!(
-                ". If {client} has exited, run `mirrorvol volume detach {name} --attachment {id}`"
+                ". If the client ({client}) has exited, run `mirrorvol volume detach {name} --attachment {id}`"
             )
         });
         let gateway = client.map(|entry| &entry.gateway);

@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use clap::{ArgGroup, Args, Subcommand};
+use clap::{Args, Subcommand};
 use mirrorvol_api::{
     AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume,
-    Empty, MigrationPermit, ResizeVolume, SetLimits, SetWriteQuorum, TakeOverVolume, VolumeLimits,
-    VolumeQuery, VolumeStatus, routes,
+    Empty, ResizeVolume, SetLimits, SetWriteQuorum, TakeOverVolume, VolumeLimits, VolumeQuery,
+    VolumeStatus, routes,
 };
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
@@ -56,7 +56,7 @@ pub enum VolumeCommand {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
-        /// Delete it even while it is attached or has snapshots, and fence its clients
+        /// Delete it even while it is attached or has snapshots, and end its attachments
         #[arg(long)]
         force: bool,
     },
@@ -104,20 +104,6 @@ pub enum VolumeCommand {
         /// The gateway that attaches next
         #[arg(long)]
         gateway: Name,
-    },
-    /// Let two gateways hold clients at once, for a live migration
-    #[command(group(ArgGroup::new("permit").required(true)))]
-    Migration {
-        name: Name,
-        /// The destination, if the volume is attached at the source. Otherwise give both gateways
-        #[arg(long = "gateway", group = "permit", value_name = "GATEWAY")]
-        gateways: Vec<Name>,
-        /// Revoke the permit
-        #[arg(long, group = "permit")]
-        revoke: bool,
-        /// With --revoke, the attachment of the guest that continues. The other guest is fenced
-        #[arg(long, conflicts_with = "gateways", value_name = "ID")]
-        keep: Option<String>,
     },
     /// Show or change a volume's I/O limits
     Limits {
@@ -232,18 +218,6 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             let status = api.call_route(routes::TAKE_OVER_VOLUME, &[&name], &request).await?;
             context.print_result(&status, |_| {
                 format!("Fenced any former owner of {name}. Only {gateway} can attach it next.")
-            })
-        }
-        VolumeCommand::Migration { name, gateways, revoke: _, keep } => {
-            let request = MigrationPermit { gateways, kept_attachment: keep };
-            let status = api.call_route(routes::SET_MIGRATION, &[&name], &request).await?;
-            context.print_result(&status, |status| match status.migration_gateways.as_slice() {
-                [] => format!("Revoked the migration permit of {name}."),
-                gateways => format!(
-                    "These gateways may hold clients of {name} at once: {}.\nAfter the migration, \
-                     run `mirrorvol volume migration {name} --revoke`.",
-                    format_list(gateways)
-                ),
             })
         }
         VolumeCommand::Quorum { name, quorum } => set_quorum(context, &name, quorum).await,

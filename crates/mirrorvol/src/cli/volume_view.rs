@@ -2,7 +2,7 @@
 
 use mirrorvol_api::{ReplicaState, ReplicaStatus, ScrubStatus, VolumeLimits, VolumeStatus};
 
-use super::attachment::{format_clients, render_attachments};
+use super::attachment::render_attachments;
 use super::format::{
     build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
     format_percent, format_state, render_table,
@@ -42,9 +42,7 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         ("Used:", Some(format_bytes(volume.used_bytes))),
         ("Owner:", Some(format_optional(volume.owner.as_ref()))),
         ("Reserved for:", volume.reserved_gateway.as_ref().map(ToString::to_string)),
-        ("Migration:", Some(format_list(&volume.migration_gateways))),
         ("Shared:", volume.is_shared.then(|| "several clients may write".into())),
-        ("Fenced:", Some(format_clients(&volume.fenced_clients))),
         ("Generation:", Some(format!("{} (epoch {})", volume.generation, volume.epoch))),
         ("Writes need:", Some(format_count(volume.min_write_replicas, "replica"))),
         (

@@ -191,11 +191,14 @@ fn every_api_route_requires_the_operator_token() {
 fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
     let cluster = start_cluster(&["--set=gateway.nbd_address=0.0.0.0:0"]);
     let address = cluster.get_tcp_address("gateway-0");
+    let option = format!("--certificate={}", NBD_CLIENT.split_once('/').unwrap().1);
+    let export = cluster.create_tcp_attachment("vm", "gateway-0", &[&option]).1.export;
+    let generation = cluster.get_status("vm").generation;
     let build_uri = |directory: &Path| {
-        format!("nbds://{address}/vm/client?tls-certificates={}", directory.display())
+        format!("nbds://{address}/{export}?tls-certificates={}", directory.display())
     };
     let cases = [
-        (format!("nbd://{address}/vm"), "TLS"),
+        (format!("nbd://{address}/{export}"), "TLS"),
         (build_uri(&cluster.get_credentials_dir("node/node-0-0")), "nbd-client or operator"),
         (build_uri(&create_foreign_operator(&cluster)), "connection failed"),
     ];
@@ -215,7 +218,11 @@ fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
     let flags_without_fixed_newstyle = 0u32;
     socket.write_all(&flags_without_fixed_newstyle.to_be_bytes()).unwrap();
     cluster.wait_for_log("gateway-0", "did not use STARTTLS");
-    assert_eq!(cluster.get_status("vm").generation, 1, "a refused client attached the volume");
+    assert_eq!(
+        cluster.get_status("vm").generation,
+        generation,
+        "a refused client attached the volume"
+    );
 
     let [image, copy] = ["image.raw", "copy.raw"].map(|name| cluster.get_scratch_path(name));
     write_random_image(&image, MIB);
@@ -226,11 +233,20 @@ fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
         directory.display()
     );
     let export =
-        format!("driver=nbd,host=127.0.0.1,port={},export=vm,tls-creds=tls", address.port());
+        format!("driver=nbd,host=127.0.0.1,port={},export={export},tls-creds=tls", address.port());
     let file = format!("driver=file,filename={image}");
     run_program("qemu-img", &["compare", "--object", &object, "--image-opts", &export, &file]);
     let gateway_uri = format!("--gateway-uri=nbds://{address}");
-    cluster.run(&["volume", "export", "vm", "--output", &copy, &gateway_uri]);
+    cluster.run(&["volume", "detach", "vm"]);
+    cluster.run(&[
+        "volume",
+        "export",
+        "vm",
+        "--output",
+        &copy,
+        &gateway_uri,
+        "--gateway=gateway-0",
+    ]);
     assert!(fs::read(image).unwrap() == fs::read(copy).unwrap());
 }
 
@@ -252,14 +268,18 @@ fn node_certificate_cannot_change_a_volume() {
 }
 
 #[test]
-#[should_panic(expected = "a client certificate opened a volume that was never granted to it")]
 fn client_certificate_does_not_open_every_volume() {
     let cluster = start_cluster(&["--set=gateway.nbd_address=0.0.0.0:0"]);
     let (address, directory) =
         (cluster.get_tcp_address("gateway-0"), cluster.get_credentials_dir(NBD_CLIENT));
-    let uri = format!("nbds://{address}/vm?tls-certificates={}", directory.display());
-    let is_open = Disk::block_on(Client::connect(&uri.parse().unwrap(), Duration::ZERO)).is_ok();
-    assert!(!is_open, "a client certificate opened a volume that was never granted to it");
+    let (_, foreign_uri) =
+        cluster.create_tcp_attachment("vm", "gateway-0", &["--certificate=other"]);
+    for export in ["vm", "vm/client", &foreign_uri.export] {
+        let uri = format!("nbds://{address}/{export}?tls-certificates={}", directory.display());
+        let is_open =
+            Disk::block_on(Client::connect(&uri.parse().unwrap(), Duration::ZERO)).is_ok();
+        assert!(!is_open, "a client certificate opened {export}, which was never granted to it");
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::{
 use crate::{
     attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
-    harness::{Guest, NODES, TestCluster, wait_until},
+    harness::{Guest, NODES, TestCluster, VolumeState, wait_until},
 };
 
 const UNCONFIRMED: &str = "may still use";
@@ -27,7 +27,7 @@ fn wait_until_fenced(cluster: &TestCluster, guest: &Guest) {
 }
 
 #[test]
-fn detach_fails_until_the_gateway_or_a_node_confirms_it() {
+fn detach_fails_until_a_node_has_stored_it() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let (id, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     let (_, read_only_uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
@@ -102,8 +102,7 @@ fn detach_of_a_reader_fails_rather_than_stop_a_writer_whose_gateway_cannot_reach
 fn detach_of_a_stopped_gateways_reader_does_not_stop_a_writer_whose_gateway_cannot_reach_etcd() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let (id, _) = cluster.create_attachment("vm", "gateway-1", &["--read-only"]);
-    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-0"]);
-    let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &["--migrate"]).1);
     cluster.stop(&["gateway-1"]);
     let count_owned_volumes = || cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
     wait_until("gateway-0 is the owner", || (count_owned_volumes() == 1).then_some(()).ok_or(()));
@@ -140,7 +139,7 @@ fn repeated_detach_succeeds_after_the_gateway_has_confirmed_it_late() {
 }
 
 #[test]
-fn deletion_fails_until_the_gateway_or_a_node_confirms_the_detach() {
+fn deletion_fails_until_a_node_has_stored_the_detach() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     guest.write_block(1);
@@ -189,19 +188,20 @@ fn resize_fails_while_a_partitioned_former_owner_can_accept_connections() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let partition_count = Arc::<AtomicUsize>::default();
     NODES.iter().for_each(|node| cluster.start_node_proxy(node, partition_count.clone()));
-    cluster.run(&["volume", "migration", "vm", "--gateway=gateway-0", "--gateway=gateway-1"]);
-    let source = cluster.attach("vm");
+    let (_, source_uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let (_, target_uri) = cluster.create_attachment("vm", "gateway-1", &["--migrate"]);
+    let source = cluster.try_attach_uri(&source_uri, "vm").unwrap();
     source.write(0..4096);
     cluster.stop(&["controller", "gateway-1"]);
     is_reachable.store(false, Ordering::SeqCst);
     partition_count.fetch_add(1, Ordering::SeqCst);
     cluster.start_processes(&["controller", "gateway-1"]);
-    let target = wait_until("the target attaches", || cluster.try_attach("gateway-1", "vm"));
+    let target = wait_until("the target attaches", || cluster.try_attach_uri(&target_uri, "vm"));
     target.write(0..4096);
 
     let resize = ["volume", "resize", "vm", "--size", "64MiB"];
     let result = cluster.run_command(&resize);
-    let disk = cluster.try_attach("gateway-0", "vm");
+    let disk = cluster.try_attach_uri(&source_uri, "vm");
     let size_bytes = disk.map(|disk| disk.volume.client.get_size_bytes());
     assert!(
         result.is_err_and(|error| error.to_string().contains("gateway-0 has not confirmed")),
@@ -214,13 +214,53 @@ fn resize_fails_while_a_partitioned_former_owner_can_accept_connections() {
 }
 
 #[test]
-fn fences_of_a_deleted_volume_can_be_removed() {
+fn repeated_detach_and_evacuation_fail_until_a_replica_has_stored_the_end() {
     let cluster = TestCluster::start_for_guests();
-    let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
-    cluster.run(&FORCED_DELETION);
-    cluster.assert_refused(&["volume", "unfence", "vm"], "--yes");
-    cluster.run(&["volume", "unfence", "vm", "--yes"]);
-    cluster.assert_refused(&["volume", "unfence", "vm", "--yes"], "no volume");
-    cluster.create_volume("vm", 1 << 20);
+    cluster.create_attachment("vm", "gateway-0", &[]);
+    cluster.stop(&["node"]);
+    let commands =
+        [&["gateway", "evacuate", "gateway-0", "--yes"][..], &["volume", "detach", "vm"]];
+    for command in commands.repeat(2) {
+        cluster.assert_refused(command, UNCONFIRMED);
+    }
+    cluster.start_processes(&NODES[..1]);
+    for command in commands {
+        wait_until("the command succeeds", || cluster.run_command(command));
+    }
+}
+
+/// The gateway cannot distinguish its partition from an outage of etcd, through which I/O continues.
+#[test]
+fn guest_of_a_failed_detach_is_served_until_its_successor_attaches() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     guest.write_block(1);
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.pause(&["node"]);
+    cluster.assert_refused(&["volume", "detach", "vm"], UNCONFIRMED);
+    // The nodes would otherwise execute the controller's queued requests.
+    cluster.kill(&["controller"]);
+    cluster.resume(&["node"]);
+    guest.start_write(2);
+
+    let uri = cluster.get_uri("gateway-1", "vm");
+    let successor = wait_until("the successor starts", || Guest::try_start(&uri, |it| it));
+    successor.write_block(3);
+    guest.poll_request();
+    guest.start_write(4);
+    wait_until_fenced(&cluster, &guest);
+    successor.verify_block(3);
+}
+
+#[test]
+fn detach_from_a_dead_gateway_ends_the_wait_for_its_saved_floor() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.kill(&["gateway-0", "node"]);
+    cluster.start_processes(&["node"]);
+    cluster.wait_for_status_text("gateway remove gateway-0");
+    cluster.run(&["volume", "detach", "vm"]);
+    Guest::start(&cluster.create_attachment("vm", "gateway-1", &[]).1).verify_block(1);
 }

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::{
     harness::{Guest, MIB, TestCluster, run_program, wait_until},
-    metadata_loss::{REBUILD, back_up_etcd, replace_etcd, wait_for_nodes},
+    metadata_loss::{back_up_etcd, rebuild_metadata},
 };
 
 impl TestCluster {
@@ -23,6 +23,17 @@ impl TestCluster {
         let arguments = [&["volume", "attach", volume, "--gateway", gateway], options].concat();
         let attachment: AttachmentStatus = self.query_json(&arguments).unwrap();
         (attachment.id, attachment.uri.unwrap().parse().unwrap())
+    }
+
+    /// Like `create_attachment`, for the gateway's TCP address.
+    #[track_caller]
+    pub fn create_tcp_attachment(
+        &self,
+        volume: &str,
+        gateway: &str,
+        options: &[&str],
+    ) -> (String, NbdUri) {
+        self.create_attachment(volume, gateway, &[&["--protocol=nbd-tcp"], options].concat())
     }
 }
 
@@ -121,8 +132,7 @@ fn live_migration_moves_a_volume_between_two_attachments() {
     let cluster = TestCluster::start_for_guests();
     let (source_id, source_uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     let source = Guest::start(&source_uri);
-    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-1"]);
-    let destination = Guest::start(&cluster.create_attachment("vm", "gateway-1", &[]).1);
+    let destination = Guest::start(&cluster.create_attachment("vm", "gateway-1", &["--migrate"]).1);
     // A failed migration returns to the source, so the volume moves in both directions.
     source.write_block(1);
     destination.verify_block(1);
@@ -130,38 +140,11 @@ fn live_migration_moves_a_volume_between_two_attachments() {
 
     // The destination has sent no request yet, so the source's gateway is still the owner.
     cluster.run(&["volume", "detach", "vm", "--attachment", &source_id]);
-    cluster.run(&["volume", "migration", "vm", "--revoke"]);
     source.start_write(3);
     wait_for_removal(&source_uri);
     destination.verify_block(2);
     destination.write_block(4);
     source.assert_request_waits();
-}
-
-fn rebuild_metadata(cluster: &TestCluster, backup: Option<&str>) {
-    replace_etcd(cluster, backup);
-    wait_for_nodes(cluster, 3);
-    cluster.run(&[&REBUILD[..], backup.map(|_| "--restored").as_slice()].concat());
-}
-
-#[test]
-fn running_gateway_restores_the_attachments_that_etcd_has_lost() {
-    for has_backup in [false, true] {
-        let cluster = TestCluster::start_for_guests();
-        cluster.create_volume("idle", MIB);
-        let backup = has_backup.then(|| back_up_etcd(&cluster, "etcd-0"));
-        let [uri, idle_uri] =
-            ["vm", "idle"].map(|name| cluster.create_attachment(name, "gateway-0", &[]).1);
-        let guest = Guest::start(&uri);
-        guest.write_block(1);
-        rebuild_metadata(&cluster, backup.as_deref());
-        for name in ["vm", "idle"] {
-            cluster.wait_for_status(name, "is attached", |status| !status.attachments.is_empty());
-        }
-        guest.verify_block(1);
-        guest.write_block(2);
-        Guest::start(&idle_uri).write_block(3);
-    }
 }
 
 #[test]
@@ -177,9 +160,54 @@ fn backup_of_etcd_does_not_revive_an_attachment_that_was_detached_since() {
     cluster.kill(&["gateway"]);
     rebuild_metadata(&cluster, Some(&backup));
     cluster.start_processes(&["gateway"]);
-    assert_eq!(cluster.get_status("vm").attachments, []);
-
-    assert_eq!(cluster.create_attachment("vm", "gateway-1", &["--id", &id]).1, uri);
+    let attachments = cluster.get_status("vm").attachments;
+    assert_eq!(Vec::from_iter(attachments.iter().map(|it| &it.id)), [&id]);
     successor.verify_block(2);
     former.assert_request_waits();
+}
+
+#[test]
+fn attach_with_an_id_can_be_repeated_and_restores_an_ended_attachment() {
+    let cluster = TestCluster::start_for_guests();
+    let attachment = cluster.create_attachment("vm", "gateway-0", &["--id=abc"]);
+    let guest = Guest::start(&attachment.1);
+    guest.write_block(1);
+    assert_eq!(cluster.create_attachment("vm", "gateway-0", &["--id=abc"]), attachment);
+    let other = ["volume", "attach", "vm", "--gateway=gateway-0", "--id=abc", "--read-only"];
+    cluster.assert_refused(&other, "already has");
+    cluster.run(&["volume", "detach", "vm"]);
+    guest.start_write(2);
+    assert_eq!(cluster.create_attachment("vm", "gateway-0", &["--id=abc"]), attachment);
+    guest.finish_request();
+}
+
+#[test]
+fn attach_that_cannot_be_served_is_refused_and_leaves_no_attachment() {
+    let cluster = TestCluster::start_for_guests();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    for target in ["vm", "vm@daily"] {
+        for (options, expected) in [
+            ("--protocol=nbd-tcp", "nbd_address"),
+            ("--protocol=nbd-tcp --owner=7", "owner_uid applies only to nbd-unix"),
+            ("--certificate=guest", "certificate applies only to nbd-tcp"),
+            ("--protocol=vhost-user", "nbd-unix, nbd-tcp"),
+            ("--id=+1", "invalid attachment id"),
+        ] {
+            let command = format!("volume attach {target} --gateway=gateway-0 {options}");
+            cluster.assert_refused(&Vec::from_iter(command.split(' ')), expected);
+        }
+    }
+    assert_eq!(cluster.get_status("vm").attachments, []);
+    cluster.assert_refused(&["volume", "detach", "vm@daily"], "no such attachment");
+
+    cluster.stop(&["gateway-0"]);
+    let token = cluster.read_token("operator/admin");
+    let url =
+        format!("{}/v1/volumes/vm/attachments", cluster.read_manifest_field("controller-0", "url"));
+    let headers =
+        [format!("Authorization: Bearer {token}"), "Content-Type: application/json".into()];
+    let body = r#"{"gateway": "gateway-0"}"#;
+    let response =
+        run_program("curl", &["-si", "-H", &headers[0], "-H", &headers[1], "-d", body, &url]);
+    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
 }

@@ -21,7 +21,7 @@ fn loopback_listener_requires_tls_from_other_users() {
         }
         let cluster =
             TestCluster::start_with_volume(&[&format!("--set=gateway.nbd_address={host}:0")]);
-        let uri = format!("nbd://{host}:{}/vm/reader", cluster.get_tcp_address("gateway-0").port());
+        let uri = cluster.create_tcp_attachment("vm", "gateway-0", &["--read-only"]).1.to_string();
         for (uid, is_served) in [(60_000, false), (0, true)] {
             let mut command = Command::new("qemu-io");
             command.uid(uid).args(["-r", "-f", "raw", "-c", "read 0 4k", &uri]);

@@ -1,27 +1,25 @@
-//! Clients and their fences across a loss or a restore of etcd.
+//! Attachments survive a loss or a restore of etcd, because the replicas store them.
 
-use std::{
-    fs,
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::{fs, path::PathBuf};
 
 use mirrorvol_bench::client::NbdUri;
 use mirrorvol_core::record::VolumeRecord;
-use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::{
     attachments_explicit::get_socket,
+    attachments_revocation::{CLIENT_KINDS, ClientKind, FIRST_BYTE, SUCCESSOR_BYTE, Writer},
     harness::{
         Disk, Guest, MIB, TestCluster, Topology, VolumeState,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, get_region},
+        scenario::{NODE_A, NODE_B, NODE_C, VOLUME},
         wait_until,
     },
-    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_live_nodes, wait_for_nodes},
+    metadata_loss::{
+        REBUILD, REBUILD_RESTORED, back_up_etcd, rebuild_metadata, replace_etcd,
+        wait_for_live_nodes, wait_for_nodes,
+    },
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
-const REBUILD_RESTORED: [&str; 4] = ["cluster", "rebuild", "--yes", "--restored"];
 const FORCED_DELETION: [&str; 5] = ["volume", "delete", VOLUME, "--yes", "--force"];
 
 /// Returns a guest on the shared socket of `gateway-0` that has written 1.
@@ -42,59 +40,16 @@ fn refuse_volume(cluster: &TestCluster, backup: Option<&str>) {
     cluster.assert_refused(command, "refused 1 volume");
 }
 
-fn check_displaced_guest(is_host_file_lost: bool) {
-    let cluster = TestCluster::start_for_guests();
-    let former = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
-    former.write_block(1);
-    cluster.kill(&["gateway-0"]);
-    former.start_write(2);
-    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
-    let successor =
-        wait_until("gateway-1 serves the volume", || cluster.try_attach("gateway-1", VOLUME));
-    successor.fill_range(get_region(0), 3);
-    cluster.detach(VOLUME, successor);
-    rebuild_metadata(&cluster, None);
-    if is_host_file_lost {
-        let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
-        fs::remove_dir_all(socket.with_added_extension("d")).unwrap();
-    }
-    cluster.start_processes(&["gateway-0"]);
-
-    let client = former.describe_client();
-    let status = cluster.wait_for_status(VOLUME, "lists the displaced guest", |status| {
-        status
-            .attachments
-            .iter()
-            .chain(&status.fenced_clients)
-            .any(|it| it.client.contains(&client))
-    });
-    let is_fenced = status.fenced_clients.iter().any(|it| it.client.contains(&client));
-    if !is_fenced {
-        former.finish_request();
-    }
-    assert!(is_fenced, "the displaced guest is not fenced after the rebuild: its write succeeded");
-}
-
-#[test]
-fn fence_survives_a_loss_of_etcd_while_the_former_gateway_is_down() {
-    check_displaced_guest(false);
-}
-
-/// A TCP guest outlives the restart of its gateway's host, which removes that directory.
-#[test]
-fn fence_survives_a_loss_of_etcd_and_of_the_former_gateways_files() {
-    check_displaced_guest(true);
-}
-
+/// Starts two gateways, which keep their TCP ports when they restart, and creates `VOLUME`.
 pub fn start_tcp_cluster() -> TestCluster {
     let topology = Topology { gateways: 2, ..Topology::default() };
     let cluster = TestCluster::start_with_options(topology, &[LOOPBACK_TCP_OPTION]);
     cluster.create_volume(VOLUME, 16 * MIB);
-    let path = cluster.get_process(NODE_A).get_data_dir().join("known-gateways");
-    wait_until("a node has saved both gateways' names", || {
-        let text = fs::read_to_string(&path).unwrap_or_default();
-        (text.lines().count() == 2).then_some(()).ok_or(text)
-    });
+    for gateway in ["gateway-0", "gateway-1"] {
+        let address = cluster.get_tcp_address(gateway).to_string();
+        cluster
+            .edit_config(gateway, |it| _ = it.insert("nbd_address".into(), address.clone().into()));
+    }
     cluster
 }
 
@@ -113,205 +68,126 @@ pub fn remove_runtime_files(cluster: &TestCluster, gateway: &str) {
     fs::remove_dir_all(socket.with_added_extension("d")).unwrap();
 }
 
-/// Both hosts restart during the loss of etcd, and those of `blank_gateways` lose their disks.
-fn check_displaced_tcp_guest(blank_gateways: &[&str]) {
+/// Removes all files of a stopped gateway.
+pub fn erase_gateway_state(cluster: &TestCluster, gateway: &str) {
+    fs::remove_dir_all(get_state_directory(cluster, gateway)).unwrap();
+    remove_runtime_files(cluster, gateway);
+}
+
+/// `stop_gateway` runs before etcd is replaced. A backup has none of the attachments.
+fn check_surviving_attachments(kinds: &[ClientKind], stop_gateway: impl Fn(&TestCluster)) {
+    for has_backup in [false, true] {
+        let cluster = start_tcp_cluster();
+        let volumes = Vec::from_iter(kinds.iter().map(|kind| format!("{kind:?}")));
+        cluster.create_volumes(&volumes, MIB).unwrap();
+        let backup = has_backup.then(|| back_up_etcd(&cluster, "etcd-0"));
+        let (_, idle_uri) = cluster.create_attachment(VOLUME, "gateway-0", &[]);
+        let (_, reader_uri) = cluster.create_attachment(VOLUME, "gateway-0", &["--read-only"]);
+        let writers = Vec::from_iter(kinds.iter().zip(&volumes).map(|(&kind, volume)| {
+            let writer = Writer::start(&cluster, volume, "gateway-0", kind, &[]);
+            writer.guest.write_block(FIRST_BYTE);
+            writer
+        }));
+        stop_gateway(&cluster);
+        rebuild_metadata(&cluster, backup.as_deref());
+        for Writer { id, volume, kind, .. } in &writers {
+            cluster.assert_refused(&["volume", "delete", volume, "--yes"], id);
+            if *kind != ClientKind::ByName {
+                cluster.assert_refused(&["volume", "attach", volume, "--gateway=gateway-1"], id);
+            }
+        }
+        cluster.start_processes(&["gateway-0"]);
+        cluster.resume(&["gateway-0"]);
+        for Writer { guest, .. } in &writers {
+            guest.verify_block(FIRST_BYTE);
+            guest.write_block(SUCCESSOR_BYTE);
+        }
+        wait_until("the idle socket is served", || Guest::try_start(&idle_uri, |it| it))
+            .write_block(FIRST_BYTE);
+        Guest::start_reader(&reader_uri).verify_block(FIRST_BYTE);
+    }
+}
+
+#[test]
+fn attachments_of_a_running_gateway_survive_a_rebuild() {
+    check_surviving_attachments(&CLIENT_KINDS, |_| {});
+}
+
+#[test]
+fn attachments_of_a_paused_gateway_survive_a_rebuild() {
+    check_surviving_attachments(&CLIENT_KINDS, |cluster| cluster.pause_all_threads("gateway-0"));
+}
+
+#[test]
+fn attachments_of_a_stopped_gateway_survive_a_scrub_and_a_rebuild() {
+    check_surviving_attachments(&CLIENT_KINDS, |cluster| {
+        cluster.stop(&["gateway-0"]);
+        cluster.run(&["volume", "scrub", "ByName", "--wait"]);
+    });
+}
+
+#[test]
+fn explicit_attachments_survive_a_rebuild_and_the_loss_of_their_gateways_files() {
+    check_surviving_attachments(&[ClientKind::Unix, ClientKind::Tcp], |cluster| {
+        cluster.stop(&["gateway-0"]);
+        erase_gateway_state(cluster, "gateway-0");
+    });
+}
+
+#[test]
+fn migration_and_sharing_survive_a_loss_of_etcd() {
     let cluster = start_tcp_cluster();
-    let former = Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/former"));
-    former.write_block(1);
-    cluster.kill(&["gateway-0"]);
-    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
-    let successor = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/successor"));
-    successor.write_block(3);
-    successor.disconnect();
-    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
-    cluster.stop(&["gateway-1"]);
+    cluster.run(&["volume", "share", VOLUME]);
+    let sides: [(_, &[_]); 3] =
+        [("gateway-0", &[]), ("gateway-0", &[]), ("gateway-1", &["--migrate"])];
+    let writers = sides.map(|(gateway, options)| {
+        Writer::start(&cluster, VOLUME, gateway, ClientKind::Tcp, options)
+    });
     rebuild_metadata(&cluster, None);
-    for gateway in blank_gateways {
-        fs::remove_dir_all(get_state_directory(&cluster, gateway)).ok();
-    }
-    let mut gateways = ["gateway-0", "gateway-1"];
-    gateways.sort_by_key(|gateway| blank_gateways.contains(gateway));
-    for gateway in gateways {
-        remove_runtime_files(&cluster, gateway);
-        cluster.start_processes(&[gateway]);
-        let result = Guest::try_start(&format_tcp_uri(&cluster, gateway, "vm/former"), |it| it);
-        let output = result.err().expect("the displaced TCP guest got a writable export");
-        let expected = match blank_gateways {
-            [_, _] => "--lost-gateway",
-            _ => "this client is fenced",
-        };
-        assert!(output.contains(expected), "{output}");
+    assert!(cluster.get_status(VOLUME).is_shared);
+    for (byte, Writer { guest, .. }) in (1..).zip(&writers) {
+        guest.verify_block(byte - 1);
+        guest.write_block(byte);
     }
 }
 
 #[test]
-fn tcp_fence_survives_a_loss_of_etcd_and_of_either_gateways_disk() {
-    check_displaced_tcp_guest(&["gateway-0"]);
-    check_displaced_tcp_guest(&["gateway-1"]);
-}
-
-#[test]
-fn tcp_fence_survives_a_loss_of_etcd_and_of_both_gateways_disks() {
-    check_displaced_tcp_guest(&["gateway-0", "gateway-1"]);
-}
-
-#[test]
-fn snapshot_binding_survives_a_loss_of_etcd_and_a_restart_of_the_gateways_host() {
+fn rebuild_ends_the_attachments_of_snapshots_and_their_id_restores_them() {
     let cluster = start_tcp_cluster();
     cluster.run(&["snapshot", "create", "vm@daily"]);
-    let format_uri = || format_tcp_uri(&cluster, "gateway-0", "vm@daily/backup");
-    let reader = Guest::start_reader(&format_uri());
-    reader.verify_block(0);
-    cluster.kill(&["gateway-0"]);
-    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
-    cluster.run(&["snapshot", "create", "vm@daily"]);
-    rebuild_metadata(&cluster, None);
-    remove_runtime_files(&cluster, "gateway-0");
+    let (id, uri) = cluster.create_tcp_attachment("vm@daily", "gateway-0", &[]);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.run(&["volume", "detach", "vm@daily"]);
+    cluster.stop(&["gateway-0"]);
+    rebuild_metadata(&cluster, Some(&backup));
     cluster.start_processes(&["gateway-0"]);
-    // The rebuilt record lists the snapshot only once an owner has read the replicas' directory.
-    let other_uri = format_tcp_uri(&cluster, "gateway-0", "vm@daily/other");
-    wait_until("a new reader starts", || Guest::try_start(&other_uri, |it| it.arg("--read-only")));
-    Guest::assert_refused(&format_uri(), "has opened an earlier snapshot of that name");
+    let result = Guest::try_start(&uri, |it| it.arg("--read-only"));
+    assert!(result.is_err(), "the restore has reverted the detach");
+    assert_eq!(cluster.create_tcp_attachment("vm@daily", "gateway-0", &["--id", &id]).1, uri);
+    Guest::start_reader(&uri).verify_block(0);
 }
 
 #[test]
-fn rebuild_does_not_revert_the_unfence_of_a_snapshot() {
+fn snapshot_readers_do_not_reach_a_later_snapshot_after_a_loss_of_etcd_and_of_the_state_dir() {
     let cluster = start_tcp_cluster();
-    let names = ["vm@daily", "vm@weekly", "vm@monthly"];
-    let format_uri = |name| format_tcp_uri(&cluster, "gateway-0", name);
-    for name in names {
-        cluster.run(&["snapshot", "create", name]);
-        Guest::start_reader(&format_uri(name)).verify_block(0);
-        cluster.run(&["snapshot", "delete", name, "--yes"]);
-        cluster.run(&["snapshot", "create", name]);
-    }
-    // A listing that follows a reader's hangup can show only the first unfence.
-    let path = get_state_directory(&cluster, "gateway-0").join("snapshots.bindings");
-    for name in names {
-        let is_saved = || fs::read_to_string(&path).is_ok_and(|text| text.contains(&name[3..]));
-        assert!(is_saved());
-        cluster.run(&["snapshot", "unfence", name, "--yes"]);
-        wait_until("the gateway forgets the binding", || (!is_saved()).then_some(()).ok_or(name));
-    }
-    rebuild_metadata(&cluster, None);
-    for uri in names.map(format_uri) {
-        wait_until("the reader starts", || Guest::try_start(&uri, |it| it.arg("--read-only")));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the rebuild reverted the unfence")]
-fn rebuild_does_not_revert_the_unfence_of_a_stopped_gateways_snapshot_reader() {
-    let cluster = start_tcp_cluster();
-    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
     cluster.run(&["snapshot", "create", "vm@daily"]);
-    Guest::start_reader(&format_uri("vm@daily/backup")).verify_block(0);
+    let (_, uri) = cluster.create_tcp_attachment("vm@daily", "gateway-0", &[]);
+    let _reader = cluster.attach("vm@daily");
     cluster.stop(&["gateway-0"]);
     cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
     cluster.run(&["snapshot", "create", "vm@daily"]);
-    cluster.run(&["snapshot", "unfence", "vm@daily", "--yes"]);
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
     rebuild_metadata(&cluster, None);
     cluster.start_processes(&["gateway-0"]);
-    let start_reader = |export| Guest::try_start(&format_uri(export), |it| it.arg("--read-only"));
-    wait_until("a new reader starts", || start_reader("vm@daily/other"));
-    let output = start_reader("vm@daily/backup").err().unwrap_or_default();
-    assert!(!output.contains("an earlier snapshot"), "the rebuild reverted the unfence: {output}");
-}
-
-#[test]
-fn failed_state_directory_refuses_a_successor_without_fencing_the_guest_and_is_written_later() {
-    let cluster = start_tcp_cluster();
-    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
-    let wait_for_suspension = || {
-        cluster.wait_for_status(VOLUME, "has only the suspended guest", |status| {
-            status.attachments.is_empty()
-                && matches!(&status.fenced_clients[..], [it] if it.is_suspended && it.client.contains("guest"))
-        })
-    };
-    Guest::start(&format_uri("vm/guest")).write_block(1);
-    let (directory, moved) =
-        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
-    fs::rename(&directory, &moved).unwrap();
-    for uri in [format_uri("vm/successor"), cluster.get_uri("gateway-0", VOLUME)] {
-        wait_for_suspension();
-        Guest::assert_refused(&uri, "cannot save this client in its state_dir");
+    let start_reader = |uri| Guest::try_start(uri, |it| it.arg("--read-only"));
+    for gateway in ["gateway-0", "gateway-1"] {
+        let uri = cluster.get_uri(gateway, "vm@daily");
+        wait_until("a new process is served", || {
+            Guest::try_start(&uri, |it| it.arg("--read-only"))
+        });
+        assert!(cluster.try_attach(gateway, "vm@daily").is_err(), "{gateway} serves this process");
     }
-    wait_for_suspension();
-    cluster.run(&["volume", "detach", VOLUME]);
-    cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
-    Guest::assert_refused(&format_uri("vm/guest"), "this client is fenced");
-    fs::rename(&moved, &directory).unwrap();
-    wait_until("the fence is saved", || {
-        let text = fs::read_to_string(directory.join("vm.clients")).unwrap();
-        text.contains("Fenced").then_some(()).ok_or(text)
-    });
-}
-
-/// The gateway's open of a FIFO without a reader blocks, as it does on a hung disk.
-#[test]
-fn hung_state_directory_does_not_delay_a_unix_client_by_the_save_timeout() {
-    const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
-    let (cluster, _guest) = start_cluster();
-    let path = get_state_directory(&cluster, "gateway-0").join("vm.clients.new");
-    wait_until("the FIFO is created", || mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0));
-    wait_until("a reader starts before the timeout", || {
-        let start_time = Instant::now();
-        Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME)).verify_block(1);
-        (start_time.elapsed() < SAVE_TIMEOUT).then_some(()).ok_or(start_time.elapsed())
-    });
-    cluster.kill(&["gateway-0"]);
-}
-
-#[test]
-fn only_a_new_tcp_client_is_refused_while_the_state_directory_fails() {
-    let cluster = start_tcp_cluster();
-    cluster.run(&["snapshot", "create", "vm@daily"]);
-    let format_uri = |export| format_tcp_uri(&cluster, "gateway-0", export);
-    Guest::start(&format_uri("vm/guest")).write_block(1);
-    let (directory, moved) =
-        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
-    fs::rename(&directory, &moved).unwrap();
-    let guest = Guest::start(&format_uri("vm/guest"));
-    guest.write_block(2);
-    Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME)).verify_block(2);
-    for export in ["vm/reader", "vm@daily/reader"] {
-        Guest::assert_refused(&format_uri(export), "cannot save this client in its state_dir");
-    }
-    fs::rename(&moved, &directory).unwrap();
-    Guest::start_reader(&format_uri("vm/reader")).verify_block(2);
-}
-
-#[test]
-fn guest_of_a_stopped_gateway_is_attached_again_if_no_owner_came_between() {
-    let (cluster, guest) = start_cluster();
-    cluster.stop(&["gateway-0"]);
-    rebuild_metadata(&cluster, None);
-    cluster.assert_refused(&["volume", "delete", VOLUME, "--yes"], "may have clients");
-    cluster.start_processes(&["gateway-0"]);
-    cluster.wait_for_status(VOLUME, "is attached", |status| !status.attachments.is_empty());
-    guest.write_block(2);
-}
-
-#[test]
-fn rebuild_does_not_revert_the_detach_of_a_stopped_gateways_guest() {
-    check_fence_of_stopped_gateway(&["volume", "detach", VOLUME]);
-}
-
-#[test]
-fn rebuild_does_not_revert_a_takeover_from_a_stopped_gateway() {
-    check_fence_of_stopped_gateway(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
-}
-
-fn check_fence_of_stopped_gateway(command: &[&str]) {
-    let (cluster, _guest) = start_cluster();
-    cluster.stop(&["gateway-0"]);
-    cluster.run(command);
-    rebuild_metadata(&cluster, None);
-    cluster.start_processes(&["gateway-0"]);
-    let status = cluster.wait_for_status(VOLUME, "lists the guest", |status| {
-        status.attachments.len() + status.fenced_clients.len() > 0
-    });
-    assert_eq!(status.attachments, []);
+    assert!(start_reader(&uri).is_err(), "the attachment reaches a later snapshot");
 }
 
 #[test]
@@ -329,45 +205,14 @@ fn rebuild_does_not_revert_a_detach_that_reached_no_replica() {
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
 
     cluster.start_processes(&["gateway-0"]);
-    let status = cluster.wait_for_status(VOLUME, "lists the guest", |status| {
-        status.attachments.len() + status.fenced_clients.len() > 0
-    });
-    if !status.attachments.is_empty() {
+    if !cluster.get_status(VOLUME).attachments.is_empty() {
         guest.write_block(2);
         assert!(!is_detached, "the rebuild reverted a successful detach: the guest wrote again");
     }
 }
 
 #[test]
-fn repeated_detach_fails_until_a_replica_or_the_gateway_has_stored_it() {
-    for process in ["node", "gateway-0"] {
-        let (cluster, _guest) = start_cluster();
-        cluster.stop(&["gateway-0"]);
-        cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
-        cluster.stop(&["node"]);
-        for _ in 0..2 {
-            cluster.assert_refused(&["volume", "detach", VOLUME], "repeat this command");
-        }
-        cluster.start_processes(&[process]);
-        wait_until("the detach succeeds", || cluster.run_command(&["volume", "detach", VOLUME]));
-    }
-}
-
-#[test]
-fn failed_write_of_the_snapshot_bindings_is_repeated() {
-    let cluster = start_tcp_cluster();
-    cluster.run(&["snapshot", "create", "vm@daily"]);
-    let path = get_state_directory(&cluster, "gateway-0").join("snapshots.bindings");
-    let temporary_path = path.with_added_extension("new");
-    fs::create_dir(&temporary_path).unwrap();
-    let _reader = Guest::start_reader(&cluster.get_uri("gateway-0", "vm@daily"));
-    assert!(!path.exists());
-    fs::remove_dir(temporary_path).unwrap();
-    wait_until("the binding is saved", || fs::metadata(&path));
-}
-
-#[test]
-fn rebuilt_volume_inherits_the_restored_fences_of_its_name() {
+fn guest_of_a_deleted_volume_does_not_reach_a_successor_that_a_restore_has_lost() {
     let (cluster, guest) = start_cluster();
     cluster.kill(&["gateway-0"]);
     cluster.run(&FORCED_DELETION);
@@ -375,8 +220,9 @@ fn rebuilt_volume_inherits_the_restored_fences_of_its_name() {
     cluster.create_volume(VOLUME, MIB);
     Guest::start(&cluster.get_uri("gateway-1", VOLUME)).write_block(2);
     rebuild_metadata(&cluster, Some(&backup));
-    let fenced_clients = cluster.get_status(VOLUME).fenced_clients;
-    assert!(fenced_clients.iter().any(|it| it.client == guest.describe_client()));
+    cluster.start_processes(&["gateway-0"]);
+    guest.start_write(3);
+    cluster.wait_for_refusal(&guest);
 }
 
 #[test]
@@ -421,10 +267,6 @@ fn guest_survives_the_loss_of_etcd_together_with_a_node() {
     cluster.start_processes(&[NODE_A]);
     wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
-    cluster.wait_for_status(VOLUME, "lists the guest", |status| {
-        status.attachments.len() + status.fenced_clients.len() > 0
-    });
-    assert_eq!(cluster.get_status(VOLUME).fenced_clients, []);
     guest.finish_request();
 }
 

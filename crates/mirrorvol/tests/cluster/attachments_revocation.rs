@@ -1,437 +1,307 @@
-//! Which writers keep a volume after a revocation, if a connection, `state_dir` or etcd fails too.
+//! A client whose attachment has ended never writes again, whatever happens to its gateway and to etcd.
 
-use std::{fs, process::Command};
+use std::fs;
 
-use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
-use rustix::fs::{CWD, FileType, Mode, mknodat};
+use mirrorvol_bench::client::NbdUri;
 
 use crate::{
-    attachments_migration::{assert_ambiguous, revoke_keeping},
-    attachments_rebuild::{format_tcp_uri, get_state_directory, start_tcp_cluster},
-    harness::{Guest, TestCluster, VolumeState, scenario::VOLUME, wait_until},
-    metadata_loss::rebuild_metadata,
-    raw_nbd::RawClient,
+    attachments_rebuild::{erase_gateway_state, start_tcp_cluster},
+    harness::{Guest, MIB, TestCluster, wait_until},
+    metadata_loss::{back_up_etcd, rebuild_metadata},
 };
 
-pub const PERMIT_MIGRATION: [&str; 5] = ["volume", "migration", VOLUME, "--gateway", "gateway-1"];
-pub const REVOKE_MIGRATION: [&str; 4] = ["volume", "migration", VOLUME, "--revoke"];
+pub const FIRST_BYTE: u8 = 1;
+pub const STALE_BYTE: u8 = 2;
+pub const SUCCESSOR_BYTE: u8 = 3;
 
-/// Returns a TCP guest that has written `byte`. Dropping it suspends its attachment.
-pub fn start_writer(cluster: &TestCluster, gateway: &str, export: &str, byte: u8) -> Guest {
-    let uri = format_tcp_uri(cluster, gateway, export);
-    let guest = wait_until("the writer starts", || Guest::try_start(&uri, |it| it));
-    guest.write_block(byte);
-    guest
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ClientKind {
+    ByName,
+    Unix,
+    Tcp,
 }
 
-pub fn can_open_writable(cluster: &TestCluster, gateway: &str, export: &str) -> bool {
-    Guest::try_start(&format_tcp_uri(cluster, gateway, export), |it| it).is_ok()
+pub const CLIENT_KINDS: [ClientKind; 3] = [ClientKind::ByName, ClientKind::Unix, ClientKind::Tcp];
+
+/// A guest and its attachment.
+pub struct Writer {
+    pub guest: Guest,
+    pub id: String,
+    pub volume: String,
+    pub uri: NbdUri,
+    pub kind: ClientKind,
 }
 
-pub fn wait_for_release(cluster: &TestCluster) {
-    cluster.wait_for_status(VOLUME, "is released", |status| {
-        status.owner.is_none() && status.attachments.is_empty()
-    });
-}
-
-/// Makes `gateway-0` read the record, and waits until its `state_dir` has the volume's epoch.
-fn wait_for_saved_epoch(cluster: &TestCluster) {
-    cluster.restart_gateway("gateway-0");
-    let path = get_state_directory(cluster, "gateway-0").join("vm.clients");
-    wait_until("the epoch is saved", || {
-        let text: String = fs::read_to_string(&path).unwrap().split_whitespace().collect();
-        text.contains(&format!(",{},", cluster.get_status(VOLUME).epoch)).then_some(()).ok_or(text)
-    });
-}
-
-/// Makes every write to the `state_dir` of `gateway-0` fail.
-fn disable_state_directory(cluster: &TestCluster) {
-    let directory = get_state_directory(cluster, "gateway-0");
-    fs::rename(directory, cluster.get_scratch_path("state")).unwrap();
-}
-
-fn restore_state_directory(cluster: &TestCluster) {
-    let directory = get_state_directory(cluster, "gateway-0");
-    fs::rename(cluster.get_scratch_path("state"), directory).unwrap();
-}
-
-fn check_fence_after_rebuild(cluster: &TestCluster) {
-    rebuild_metadata(cluster, None);
-    cluster.start_processes(&["gateway-0"]);
-    let is_writable = can_open_writable(cluster, "gateway-0", "vm/former");
-    assert!(!is_writable, "the rebuild reverted the fence of vm/former");
-    let uri = format_tcp_uri(cluster, "gateway-0", "vm/former");
-    Guest::assert_refused(&uri, "this client is fenced");
-}
-
-fn check_revoked_permit(permit_command: &[&str], successor_gateway: &str) {
-    let cluster = start_tcp_cluster();
-    let former = start_writer(&cluster, "gateway-0", "vm/former", 1);
-    cluster.run(permit_command);
-    drop(former);
-    wait_for_release(&cluster);
-    start_writer(&cluster, successor_gateway, "vm/successor", 3).disconnect();
-    wait_for_release(&cluster);
-    wait_for_saved_epoch(&cluster);
-    cluster.stop(&["gateway-0"]);
-    if permit_command == PERMIT_MIGRATION {
-        assert_ambiguous(&cluster);
-    } else {
-        cluster.run(&["volume", "share", VOLUME, "--revoke"]);
+impl Writer {
+    /// Attaches `volume` with `options`, and starts a guest that has sent no request.
+    #[track_caller]
+    pub fn start(
+        cluster: &TestCluster,
+        volume: &str,
+        gateway: &str,
+        kind: ClientKind,
+        options: &[&str],
+    ) -> Self {
+        let (id, uri) = match kind {
+            ClientKind::ByName => (String::new(), cluster.get_uri(gateway, volume)),
+            ClientKind::Unix => cluster.create_attachment(volume, gateway, options),
+            ClientKind::Tcp => cluster.create_tcp_attachment(volume, gateway, options),
+        };
+        let guest = wait_until("the guest starts", || Guest::try_start(&uri, |it| it));
+        let mut attachments = cluster.get_status(volume).attachments.into_iter();
+        let attachment = attachments.find(|it| it.id == id || it.client == guest.describe_client());
+        Self { guest, id: attachment.unwrap().id, volume: volume.into(), uri, kind }
     }
-    check_fence_after_rebuild(&cluster);
+
+    /// Creates `volume`, and starts a guest on `gateway-0` that has written `FIRST_BYTE`.
+    #[track_caller]
+    pub fn start_with_volume(cluster: &TestCluster, volume: &str, kind: ClientKind) -> Self {
+        cluster.create_volume(volume, MIB);
+        let writer = Self::start(cluster, volume, "gateway-0", kind, &[]);
+        writer.guest.write_block(FIRST_BYTE);
+        writer
+    }
+
+    #[track_caller]
+    pub fn detach_guest(&self, cluster: &TestCluster) {
+        cluster.run(&["volume", "detach", &self.volume, "--attachment", &self.id]);
+    }
+
+    /// Requires a request of the guest. Checks that its gateway refuses it, and has not answered it.
+    #[track_caller]
+    pub fn assert_locked_out(&self, cluster: &TestCluster) {
+        let Self { guest, volume, uri, .. } = self;
+        wait_until(&format!("the guest of {volume} is refused"), || {
+            guest.assert_request_waits();
+            if self.kind != ClientKind::ByName {
+                let result = Guest::try_start(uri, |it| it.arg("--read-only"));
+                return result.err().map(drop).ok_or("a new client of its URI is served");
+            }
+            let logs = cluster.read_logs();
+            let mut refusals = logs.lines().filter(|line| line.contains("has ended"));
+            let is_refused = refusals.any(|line| line.contains(&guest.describe_client()));
+            is_refused.then_some(()).ok_or("no log has a refusal")
+        });
+        let attachments = cluster.get_status(volume).attachments;
+        assert!(attachments.iter().all(|it| it.id != self.id), "{volume} has {attachments:?}");
+        guest.assert_request_waits();
+    }
 }
 
-#[test]
-fn rebuild_fences_the_suspended_source_of_a_stopped_gateway() {
-    check_revoked_permit(&PERMIT_MIGRATION, "gateway-1");
+/// Reads by name, through the gateway of the volume's attachments or else through `gateway-1`.
+#[track_caller]
+pub fn assert_first_block(cluster: &TestCluster, volume: &str, expected: u8) {
+    let attachments = cluster.get_status(volume).attachments;
+    let uri =
+        cluster.get_uri(attachments.first().map_or("gateway-1", |it| it.gateway.as_str()), volume);
+    let reader =
+        wait_until("a reader starts", || Guest::try_start(&uri, |it| it.arg("--read-only")));
+    reader.verify_block(expected);
+    reader.disconnect();
 }
 
-#[test]
-fn rebuild_does_not_revert_the_end_of_sharing() {
-    check_revoked_permit(&["volume", "share", VOLUME], "gateway-0");
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    /// No other client follows, so only the command changes the replicas.
+    Detach,
+    DetachWithSuccessor,
+    Takeover,
+    EndOfSharing,
+    EndOfMigration,
 }
 
-#[test]
-fn rebuild_does_not_revert_a_takeover_from_a_gateway_that_stops_afterwards() {
+/// Where `gateway-0` is while the attachments end, and until etcd is rebuilt.
+#[derive(Clone, Copy, PartialEq)]
+enum GatewayFault {
+    None,
+    Paused,
+    Killed,
+    /// It also loses its `state_dir`, and its host restarts. A process would not outlive that, so no
+    /// guest opens a volume by name.
+    Erased,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum EtcdFault {
+    None,
+    Lost,
+    /// From a backup that has all the attachments.
+    Restored,
+}
+
+struct Case {
+    ending: Ending,
+    former: Writer,
+    /// The writer that was attached beside `former`, and stays.
+    survivor: Option<Writer>,
+}
+
+impl Case {
+    fn start(cluster: &TestCluster, ending: Ending, kind: ClientKind) -> Self {
+        let volume = format!("{ending:?}-{kind:?}");
+        let first = Writer::start_with_volume(cluster, &volume, kind);
+        let (former, survivor) = match ending {
+            Ending::EndOfSharing => {
+                cluster.run(&["volume", "share", &volume]);
+                (Writer::start(cluster, &volume, "gateway-0", kind, &[]), Some(first))
+            }
+            Ending::EndOfMigration => {
+                let kind = ClientKind::Unix;
+                (first, Some(Writer::start(cluster, &volume, "gateway-1", kind, &["--migrate"])))
+            }
+            _ => (first, None),
+        };
+        former.guest.write_block(FIRST_BYTE);
+        Self { ending, former, survivor }
+    }
+
+    /// Returns the byte that the volume then holds.
+    fn end_attachment(&self, cluster: &TestCluster) -> u8 {
+        let volume = &self.former.volume;
+        match self.ending {
+            Ending::Takeover => {
+                _ = cluster.run(&["volume", "takeover", volume, "--gateway=gateway-1"])
+            }
+            Ending::EndOfSharing => _ = cluster.run(&["volume", "share", volume, "--revoke"]),
+            _ => self.former.detach_guest(cluster),
+        }
+        match (self.ending, &self.survivor) {
+            (Ending::Detach | Ending::EndOfSharing, _) => return FIRST_BYTE,
+            (_, Some(destination)) => destination.guest.write_block(SUCCESSOR_BYTE),
+            (_, None) => {
+                let successor =
+                    Writer::start(cluster, volume, "gateway-1", ClientKind::ByName, &[]);
+                successor.guest.write_block(SUCCESSOR_BYTE);
+                successor.guest.disconnect();
+            }
+        }
+        SUCCESSOR_BYTE
+    }
+}
+
+/// Ends an attachment of each kind in each way, while its guest has or sends an unanswered write.
+fn check_ended_attachments(gateway_fault: GatewayFault, etcd_fault: EtcdFault) {
+    use Ending::*;
     let cluster = start_tcp_cluster();
-    let former = start_writer(&cluster, "gateway-0", "vm/former", 1);
-    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
-    drop(former);
-    wait_for_release(&cluster);
-    wait_for_saved_epoch(&cluster);
-    cluster.stop(&["gateway-0"]);
-    check_fence_after_rebuild(&cluster);
+    let mut cases = Vec::new();
+    for ending in [Detach, DetachWithSuccessor, Takeover, EndOfSharing, EndOfMigration] {
+        let kinds = &CLIENT_KINDS[usize::from(gateway_fault == GatewayFault::Erased)..];
+        cases.extend(kinds.iter().map(|&kind| Case::start(&cluster, ending, kind)));
+    }
+    let backup = (etcd_fault == EtcdFault::Restored).then(|| back_up_etcd(&cluster, "etcd-0"));
+    let start_writes = || cases.iter().for_each(|it| it.former.guest.start_write(STALE_BYTE));
+    match gateway_fault {
+        GatewayFault::None => {}
+        GatewayFault::Paused => cluster.pause_all_threads("gateway-0"),
+        GatewayFault::Killed | GatewayFault::Erased => cluster.kill(&["gateway-0"]),
+    }
+    if gateway_fault != GatewayFault::None {
+        start_writes();
+    }
+    let expected_bytes = Vec::from_iter(cases.iter().map(|case| case.end_attachment(&cluster)));
+    if gateway_fault == GatewayFault::None {
+        start_writes();
+    }
+    if gateway_fault == GatewayFault::Erased {
+        erase_gateway_state(&cluster, "gateway-0");
+    }
+    if etcd_fault != EtcdFault::None {
+        rebuild_metadata(&cluster, backup.as_deref());
+    }
+    match gateway_fault {
+        GatewayFault::None => {}
+        GatewayFault::Paused => cluster.resume(&["gateway-0"]),
+        GatewayFault::Killed | GatewayFault::Erased => cluster.start_processes(&["gateway-0"]),
+    }
+    for (Case { former, survivor, ending }, expected) in cases.iter().zip(expected_bytes) {
+        if *ending == EndOfMigration {
+            survivor.as_ref().unwrap().guest.verify_block(expected);
+        }
+        former.assert_locked_out(&cluster);
+        assert_first_block(&cluster, &former.volume, expected);
+        assert!(!cluster.get_status(&former.volume).is_shared, "{} is shared", former.volume);
+        survivor.iter().for_each(|it| it.guest.write_block(SUCCESSOR_BYTE));
+    }
+    cases.iter().for_each(|case| case.former.guest.assert_request_waits());
+}
+
+macro_rules! define_tests {
+    ($($name:ident: $gateway_fault:ident, $etcd_fault:ident;)*) => {$(
+        #[test]
+        fn $name() {
+            check_ended_attachments(GatewayFault::$gateway_fault, EtcdFault::$etcd_fault);
+        }
+    )*};
+}
+
+define_tests! {
+    guests_of_a_running_gateway_stay_detached: None, None;
+    guests_of_a_running_gateway_stay_detached_after_a_restore_of_etcd: None, Restored;
+    guests_of_a_paused_gateway_stay_detached: Paused, None;
+    guests_of_a_paused_gateway_stay_detached_after_a_loss_of_etcd: Paused, Lost;
+    guests_of_a_paused_gateway_stay_detached_after_a_restore_of_etcd: Paused, Restored;
+    guests_of_a_killed_gateway_stay_detached: Killed, None;
+    guests_of_a_killed_gateway_stay_detached_after_a_loss_of_etcd: Killed, Lost;
+    guests_of_a_killed_gateway_stay_detached_after_a_restore_of_etcd: Killed, Restored;
+    guests_of_an_erased_gateway_stay_detached_after_a_loss_of_etcd: Erased, Lost;
+    guests_of_an_erased_gateway_stay_detached_after_a_restore_of_etcd: Erased, Restored;
+}
+
+fn start_writer_of_each_kind(cluster: &TestCluster) -> [Writer; 3] {
+    CLIENT_KINDS.map(|kind| Writer::start_with_volume(cluster, &format!("{kind:?}"), kind))
 }
 
 #[test]
-fn rebuild_does_not_restore_the_active_source_of_a_stopped_gateway() {
+fn guests_of_deleted_volumes_do_not_reach_later_ones_after_a_loss_of_etcd() {
     let cluster = start_tcp_cluster();
-    let source = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
-    source.write_block(1);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = Guest::start(&cluster.get_uri("gateway-1", VOLUME));
-    destination.verify_block(1);
-    wait_for_saved_epoch(&cluster);
-    cluster.stop(&["gateway-0"]);
-    revoke_keeping(&cluster, &destination.describe_client());
-    destination.write_block(3);
-    destination.disconnect();
-    wait_for_release(&cluster);
+    let writers = start_writer_of_each_kind(&cluster);
+    cluster.kill(&["gateway-0"]);
+    for Writer { guest, volume, .. } in &writers {
+        let replicas = cluster.get_status(volume).replicas;
+        guest.start_write(STALE_BYTE);
+        cluster.run(&["volume", "delete", volume, "--yes", "--force"]);
+        // A rebuild would recreate the volume from a replica that is not deleted yet.
+        wait_until("the images are deleted", || {
+            let mut paths = replicas.iter().flat_map(|replica| &replica.image_path);
+            paths.find(|path| fs::exists(path).unwrap()).map_or(Ok(()), Err)
+        });
+    }
     rebuild_metadata(&cluster, None);
+    writers.iter().for_each(|writer| cluster.create_volume(&writer.volume, MIB));
     cluster.start_processes(&["gateway-0"]);
-    let status = cluster.wait_for_status(VOLUME, "lists the source", |status| {
-        status.attachments.len() + status.fenced_clients.len() > 0
-    });
-    assert_eq!(status.attachments, [], "the rebuild has restored the source");
-}
-
-/// Returns a detached Unix guest of `gateway-0` that the disabled `state_dir` lacks.
-fn detach_unsaved_guest(cluster: &TestCluster) -> Guest {
-    disable_state_directory(cluster);
-    let guest = Guest::start(&cluster.get_uri("gateway-0", VOLUME));
-    guest.write_block(1);
-    cluster.run(&["volume", "detach", VOLUME]);
-    guest
+    for writer in &writers {
+        writer.assert_locked_out(&cluster);
+        assert_first_block(&cluster, &writer.volume, 0);
+    }
 }
 
 #[test]
-fn successor_of_an_unsaved_unix_guest_is_refused_until_the_fence_is_saved() {
-    let cluster = start_tcp_cluster();
-    let _former = detach_unsaved_guest(&cluster);
-    let uri = cluster.get_uri("gateway-0", VOLUME);
-    Guest::assert_refused(&uri, "cannot save this client in its state_dir");
-    restore_state_directory(&cluster);
-    wait_until("the successor starts", || Guest::try_start(&uri, |it| it)).write_block(3);
-}
+fn evacuation_ends_the_attachments_of_one_gateway_only() {
+    const EVACUATION: [&str; 4] = ["gateway", "evacuate", "gateway-0", "--yes"];
+    for is_killed in [false, true] {
+        let cluster = start_tcp_cluster();
+        let writers = start_writer_of_each_kind(&cluster);
+        cluster.run(&["snapshot", "create", "vm@daily"]);
+        let (_, snapshot_uri) = cluster.create_attachment("vm@daily", "gateway-0", &[]);
+        cluster.create_attachment("vm", "gateway-0", &[]);
+        let destination =
+            Writer::start(&cluster, "vm", "gateway-1", ClientKind::Unix, &["--migrate"]);
+        if is_killed {
+            cluster.kill(&["gateway-0"]);
+        }
+        cluster.assert_refused(&EVACUATION[..3], "--yes");
+        let expected = "Detached 4 volumes from gateway-0, and ended 1 snapshot attachment.";
+        assert_eq!(cluster.run(&EVACUATION).trim(), expected);
+        assert!(cluster.run(&EVACUATION).contains("no attachment"));
 
-#[test]
-fn fence_of_an_unsaved_unix_guest_survives_a_rebuild() {
-    let cluster = start_tcp_cluster();
-    let former = detach_unsaved_guest(&cluster);
-    start_writer(&cluster, "gateway-1", "vm/successor", 3).disconnect();
-    wait_for_release(&cluster);
-    cluster.kill(&["gateway-0"]);
-    restore_state_directory(&cluster);
-    rebuild_metadata(&cluster, None);
-    cluster.start_processes(&["gateway-0"]);
-    let uri = cluster.get_uri("gateway-0", VOLUME);
-    wait_until("a reader starts", || Guest::try_start(&uri, |it| it.arg("--read-only")));
-    let fenced_clients = cluster.get_status(VOLUME).fenced_clients;
-    let is_fenced = fenced_clients.iter().any(|it| it.client == former.describe_client());
-    assert!(is_fenced, "the detached Unix guest has no fence");
-}
-
-#[test]
-fn unix_writer_is_refused_if_no_file_can_save_it() {
-    let cluster = start_tcp_cluster();
-    disable_state_directory(&cluster);
-    let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
-    fs::create_dir(socket.with_added_extension("d").join("vm.clients.new")).unwrap();
-    let uri = cluster.get_uri("gateway-0", VOLUME);
-    Guest::assert_refused(&uri, "cannot save this client in its state_dir");
-}
-
-#[test]
-fn unsaved_detach_beside_a_reader_survives_a_rebuild() {
-    let cluster = start_tcp_cluster();
-    let former = start_writer(&cluster, "gateway-0", "vm/former", 1);
-    let status = cluster.wait_for_status(VOLUME, "is attached", |it| it.attachments.len() == 1);
-    let reader = Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME));
-    disable_state_directory(&cluster);
-    cluster.run(&["volume", "detach", VOLUME, "--attachment", &status.attachments[0].id]);
-    cluster.kill(&["gateway-0"]);
-    drop((former, reader));
-    restore_state_directory(&cluster);
-    check_fence_after_rebuild(&cluster);
-}
-
-#[test]
-fn writer_that_outlasts_sharing_reconnects_while_the_state_directory_fails() {
-    let cluster = start_tcp_cluster();
-    let guest = start_writer(&cluster, "gateway-0", "vm/guest", 1);
-    cluster.run(&["volume", "share", VOLUME]);
-    let _second = start_writer(&cluster, "gateway-0", "vm/former", 2);
-    disable_state_directory(&cluster);
-    cluster.run(&["volume", "share", VOLUME, "--revoke"]);
-    drop(guest);
-    wait_for_release(&cluster);
-    Guest::start(&format_tcp_uri(&cluster, "gateway-0", "vm/guest")).write_block(3);
-    cluster.kill(&["gateway-0"]);
-    restore_state_directory(&cluster);
-    check_fence_after_rebuild(&cluster);
-}
-
-#[test]
-fn end_of_a_migration_fences_the_source_of_a_crashed_gateway() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    cluster.kill(&["gateway-0"]);
-    drop(source);
-    start_writer(&cluster, "gateway-1", "vm/destination", 3).disconnect();
-    cluster.wait_for_status(VOLUME, "has no owner", |status| status.owner.is_none());
-    assert_ambiguous(&cluster);
-    cluster.run(&["volume", "detach", VOLUME]);
-    cluster.run(&REVOKE_MIGRATION);
-    cluster.start_processes(&["gateway-0"]);
-    let is_writable = can_open_writable(&cluster, "gateway-0", "vm/source");
-    assert!(!is_writable, "the source can overwrite the destination's write");
-}
-
-#[test]
-fn end_of_a_migration_keeps_a_suspended_destination() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = start_writer(&cluster, "gateway-1", "vm/destination", 2);
-    source.disconnect();
-    destination.write_block(3);
-    drop(destination);
-    wait_for_release(&cluster);
-    revoke_keeping(&cluster, "destination");
-    let is_writable = can_open_writable(&cluster, "gateway-1", "vm/destination");
-    assert!(is_writable, "the only writer cannot resume");
-}
-
-#[test]
-fn end_of_a_migration_keeps_a_suspended_source_whose_destination_has_only_read() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
-    destination.verify_block(1);
-    drop((source, destination));
-    wait_for_release(&cluster);
-    revoke_keeping(&cluster, "source");
-    assert!(!can_open_writable(&cluster, "gateway-1", "vm/destination"));
-    assert!(can_open_writable(&cluster, "gateway-0", "vm/source"), "the source cannot resume");
-}
-
-#[test]
-fn end_of_a_migration_fences_a_source_that_has_read_after_the_destinations_write() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
-    destination.verify_block(1);
-    destination.write_block(2);
-    source.verify_block(2);
-    revoke_keeping(&cluster, "destination");
-    let status = cluster.wait_for_status(VOLUME, "has one client", |it| it.attachments.len() == 1);
-    assert!(status.attachments[0].client.contains("destination"), "the source was kept");
-    destination.write_block(3);
-}
-
-#[test]
-fn refused_unix_process_does_not_fence_the_suspended_guest() {
-    let cluster = start_tcp_cluster();
-    drop(start_writer(&cluster, "gateway-0", "vm/guest", 1));
-    wait_for_release(&cluster);
-    disable_state_directory(&cluster);
-    assert!(cluster.try_attach("gateway-0", VOLUME).is_err());
-    wait_for_release(&cluster);
-    restore_state_directory(&cluster);
-    let is_writable = can_open_writable(&cluster, "gateway-0", "vm/guest");
-    assert!(is_writable, "the refused process has fenced vm/guest");
-}
-
-/// The gateway's open of a FIFO without a reader blocks, as it does on a hung disk.
-#[test]
-fn tcp_client_that_leaves_before_its_export_does_not_fence_the_suspended_guest() {
-    let cluster = start_tcp_cluster();
-    let path = get_state_directory(&cluster, "gateway-0").join("vm.clients.new");
-    mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0).unwrap();
-    let mut guest = RawClient::open_export(&cluster, VOLUME);
-    assert_eq!(guest.call_command(CMD_WRITE_ZEROES, 0, 0, 4096), 0);
-    drop(guest);
-    wait_for_release(&cluster);
-    let uri = format!("nbd://{}/vm/probe", cluster.get_tcp_address("gateway-0"));
-    let mut probe = Command::new("qemu-img").args(["info", &uri]).spawn().unwrap();
-    cluster.wait_for_status(VOLUME, "has the probe", |status| !status.attachments.is_empty());
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    // The gateway accepts connections in order, so the probe then waits only for `state_dir`.
-    Guest::start_reader(&cluster.get_uri("gateway-0", VOLUME)).disconnect();
-    probe.kill().unwrap();
-    probe.wait().unwrap();
-    fs::read(path).unwrap();
-    wait_for_release(&cluster);
-    let clients = cluster.get_status(VOLUME).fenced_clients;
-    let is_suspended =
-        matches!(&clients[..], [it] if it.is_suspended && it.client.contains("process"));
-    assert!(is_suspended, "the probe has fenced the guest: {clients:?}");
-}
-
-#[test]
-fn disconnect_without_a_write_does_not_end_the_attachment_of_an_interrupted_writer() {
-    let cluster = start_tcp_cluster();
-    drop(start_writer(&cluster, "gateway-0", "vm/guest", 1));
-    wait_for_release(&cluster);
-    Guest::start_reader(&format_tcp_uri(&cluster, "gateway-0", "vm/guest")).disconnect();
-    wait_for_release(&cluster);
-    cluster.run(&["volume", "detach", VOLUME]);
-    assert!(!can_open_writable(&cluster, "gateway-0", "vm/guest"), "the detached guest can write");
-}
-
-#[test]
-fn source_that_fails_over_to_the_destinations_gateway_keeps_its_attachment() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = start_writer(&cluster, "gateway-1", "vm/destination", 3);
-    drop(source);
-    cluster.wait_for_status(VOLUME, "has one client", |status| status.attachments.len() == 1);
-    assert!(!can_open_writable(&cluster, "gateway-1", "vm/source"));
-    cluster.run(&REVOKE_MIGRATION);
-    destination.disconnect();
-    wait_for_release(&cluster);
-    assert!(!can_open_writable(&cluster, "gateway-1", "vm/source"), "the source has no fence");
-}
-
-#[test]
-fn tcp_guest_that_a_takeover_displaced_is_refused_by_the_new_gateway_until_an_unfence() {
-    let cluster = start_tcp_cluster();
-    let _former = start_writer(&cluster, "gateway-0", "vm/former", 1);
-    cluster.run(&["volume", "takeover", VOLUME, "--gateway", "gateway-1"]);
-    assert!(
-        !can_open_writable(&cluster, "gateway-1", "vm/former"),
-        "the displaced guest can write"
-    );
-    cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
-    assert!(can_open_writable(&cluster, "gateway-1", "vm/former"));
-}
-
-#[test]
-fn end_of_a_migration_does_not_fence_the_source_in_favor_of_a_crashed_owner() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
-    destination.verify_block(1);
-    cluster.kill(&["gateway-1"]);
-    source.start_write(2);
-    revoke_keeping(&cluster, "source");
-    let status = cluster.wait_for_status(VOLUME, "has one client", |it| it.attachments.len() == 1);
-    assert!(status.attachments[0].client.contains("source"), "the running source was fenced");
-    source.finish_request();
-}
-
-#[test]
-fn named_reader_that_resumes_and_disconnects_is_detached() {
-    let cluster = start_tcp_cluster();
-    let uri = format_tcp_uri(&cluster, "gateway-0", "vm/backup");
-    let guest = start_writer(&cluster, "gateway-0", "vm/guest", 1);
-    Guest::start_reader(&uri).verify_block(1);
-    cluster.wait_for_status(VOLUME, "has a suspended reader", |it| it.fenced_clients.len() == 1);
-    Guest::start_reader(&uri).disconnect();
-    guest.disconnect();
-    wait_for_release(&cluster);
-    assert_eq!(cluster.get_status(VOLUME).fenced_clients, []);
-}
-
-#[test]
-fn sole_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    source.disconnect();
-    wait_for_release(&cluster);
-    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
-    destination.verify_block(1);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.kill(&["etcd-0"]);
-    destination.write_block(2);
-}
-
-#[test]
-fn second_writer_under_a_permit_needs_no_etcd_for_its_first_write() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    source.write_block(2);
-    let destination = Guest::start(&format_tcp_uri(&cluster, "gateway-1", "vm/destination"));
-    // The read makes `gateway-1` the owner, so the write needs no handover.
-    destination.verify_block(2);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.kill(&["etcd-0"]);
-    destination.start_write(3);
-    let is_written = wait_until("the write ends", || destination.poll_request().ok_or(()));
-    assert!(is_written, "the destination's first write needs etcd");
-}
-
-#[test]
-fn end_of_a_failed_migration_is_refused_until_the_resumed_source_has_written() {
-    let cluster = start_tcp_cluster();
-    let source = start_writer(&cluster, "gateway-0", "vm/source", 1);
-    cluster.run(&PERMIT_MIGRATION);
-    start_writer(&cluster, "gateway-1", "vm/destination", 2).disconnect();
-    cluster.wait_for_status(VOLUME, "has one client", |status| status.attachments.len() == 1);
-    source.verify_block(2);
-    cluster.assert_refused(&REVOKE_MIGRATION, "--keep ID");
-    source.write_block(3);
-    cluster.run(&REVOKE_MIGRATION);
-    source.write_block(4);
-}
-
-#[test]
-fn migration_ends_although_the_crashed_source_gateway_has_a_reader() {
-    let cluster = start_tcp_cluster();
-    cluster.create_attachment(VOLUME, "gateway-0", &["--read-only"]);
-    cluster.run(&PERMIT_MIGRATION);
-    let destination = start_writer(&cluster, "gateway-1", "vm/destination", 1);
-    cluster.kill(&["gateway-0"]);
-    cluster.run(&REVOKE_MIGRATION);
-    destination.write_block(2);
-}
-
-#[test]
-#[should_panic(expected = "the guest stays suspended")]
-fn interrupted_tcp_writer_that_disconnects_without_a_write_is_detached() {
-    let cluster = start_tcp_cluster();
-    let guest = start_writer(&cluster, "gateway-0", "vm/guest", 1);
-    cluster.restart_tcp_gateway("gateway-0");
-    guest.verify_block(1);
-    guest.disconnect();
-    wait_for_release(&cluster);
-    assert_eq!(cluster.get_status(VOLUME).fenced_clients, [], "the guest stays suspended");
+        writers.iter().for_each(|writer| writer.guest.start_write(STALE_BYTE));
+        cluster.start_processes(&["gateway-0"]);
+        for writer in &writers {
+            writer.assert_locked_out(&cluster);
+            assert_first_block(&cluster, &writer.volume, FIRST_BYTE);
+        }
+        assert!(Guest::try_start(&snapshot_uri, |it| it.arg("--read-only")).is_err());
+        assert_eq!(cluster.get_status("vm").attachments.len(), 1);
+        destination.guest.write_block(SUCCESSOR_BYTE);
+    }
 }

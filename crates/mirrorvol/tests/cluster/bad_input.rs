@@ -117,7 +117,7 @@ fn invalid_commands_name_the_cause_and_change_nothing() {
             ("volume lineage other", "no volume other"),
             ("volume scrub other --wait", "no volume other"),
             ("volume takeover vm --gateway other", "other is not running"),
-            ("volume migration vm --gateway gateway-0", "two different gateways"),
+            ("volume attach vm --gateway gateway-0 --migrate", "already writes"),
             ("volume force-promote vm --node node-0-0 --accept-data-loss", "has a client"),
             ("volume resolve vm --keep node-0-0 --yes", "has a client"),
             ("node drain other --wait", "other"),

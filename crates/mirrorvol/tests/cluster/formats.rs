@@ -11,7 +11,7 @@ use std::{
     process::Command,
 };
 
-use mirrorvol_api::{ByteRange, SnapshotStatus};
+use mirrorvol_api::{AttachmentStatus, ByteRange, SnapshotStatus};
 use mirrorvol_core::snapshot::SnapshotArea;
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
         wait_until,
     },
     inspection::list_tree,
+    metadata_loss::rebuild_metadata,
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
@@ -79,18 +80,6 @@ fn state_of_version_0_1_0_is_recovered_read_and_resynced() {
         (actual == PATTERN_BYTES as u64).then_some(()).ok_or(actual)
     });
     cluster.assert_images_converge(&["vm"]);
-}
-
-#[test]
-#[should_panic(expected = "Could not open image: Permission denied")]
-fn tcp_guest_of_version_0_1_0_writes_after_the_upgrade() {
-    let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
-    replace_cluster_state(&cluster, "0.1.0.tar.gz");
-    cluster.start_processes(&["node"]);
-    cluster.start_processes(&["gateway", "controller"]);
-    cluster.wait_for_state("vm", VolumeState::Healthy);
-    let uri = format!("nbd://{}/vm", cluster.get_tcp_address("gateway-0"));
-    Guest::start(&uri.parse().unwrap()).write_block(3);
 }
 
 #[test]
@@ -155,6 +144,49 @@ fn state_of_format_3_keeps_its_data_snapshots_and_attachments() {
     check_data_snapshots_and_attachments("format-3.tar.gz");
 }
 
+#[test]
+fn state_of_format_4_keeps_its_data_snapshots_and_attachments() {
+    check_data_snapshots_and_attachments("format-4.tar.gz");
+}
+
+#[test]
+fn active_tcp_client_of_format_4_keeps_its_export_name_and_fenced_ones_stay_refused() {
+    let options = [LOOPBACK_TCP_OPTION, "--set=gateway.nbd_tls=required"];
+    let cluster = TestCluster::start_with_options(Topology::default(), &options);
+    replace_cluster_state(&cluster, "format-4.tar.gz");
+    cluster.start_processes(&["node"]);
+    cluster.start_processes(&["gateway", "controller"]);
+    let try_start_guest = |export: &str, certificate: &str| {
+        let address = cluster.get_tcp_address("gateway-0");
+        let directory = cluster.get_credentials_dir(&format!("nbd-client/{certificate}"));
+        let uri = format!("nbds://{address}/{export}?tls-certificates={}", directory.display());
+        Guest::try_start(&uri.parse().unwrap(), |command| command)
+    };
+    let guest = wait_until("the guest starts", || try_start_guest("tcp/guest", "guest"));
+    guest.verify_block(7);
+    guest.write_block(1);
+    guest.disconnect();
+    cluster.create_volume("deleted", MIB);
+    for (export, certificate) in [
+        ("tcp/former", "guest"),
+        ("deleted/guest", "guest"),
+        ("tcp", "guest"),
+        ("tcp/guest", "other"),
+    ] {
+        let output = try_start_guest(export, certificate).err();
+        assert_contains(&output.unwrap_or_else(|| panic!("{export} is served")), "volume attach");
+    }
+    let keys =
+        cluster.run_etcdctl("etcd-0", &["get", "--prefix", "--keys-only", "/mirrorvol/entries/"]);
+    assert!(!keys.contains("/fences/") && !keys.contains("/known-gateways/"), "{keys}");
+
+    // The first owner has stored the converted attachments on the replicas.
+    cluster.wait_for_state("attached", VolumeState::Healthy);
+    rebuild_metadata(&cluster, None);
+    assert_eq!(cluster.get_status("attached").attachments.len(), 1);
+    wait_until("the guest starts", || try_start_guest("tcp/guest", "guest")).verify_block(1);
+}
+
 fn check_data_snapshots_and_attachments(fixture: &str) {
     let cluster = TestCluster::start(Topology::default());
     replace_cluster_state(&cluster, fixture);
@@ -179,13 +211,21 @@ fn check_data_snapshots_and_attachments(fixture: &str) {
 
     let expected_id = fs::read_to_string(cluster.get_directory().join("attachment-id")).unwrap();
     // The stored socket path is that of the fixture's cluster, until the gateway replaces it.
-    let uri = wait_until("the attachment has a socket", || {
-        let attachment = cluster.get_status("attached").attachments.remove(0);
-        assert_eq!(attachment.id, expected_id.trim());
-        let has_socket = attachment.socket.as_ref().is_some_and(|path| Path::new(path).exists());
-        attachment.uri.clone().filter(|_| has_socket).ok_or(attachment.socket)
+    let wait_for_uri = |get_attachment: &dyn Fn() -> AttachmentStatus| {
+        wait_until("the attachment has a socket", || {
+            let AttachmentStatus { socket, uri, .. } = get_attachment();
+            let has_socket = socket.as_ref().is_some_and(|path| Path::new(path).exists());
+            uri.filter(|_| has_socket).map(|uri| uri.parse().unwrap()).ok_or(socket)
+        })
+    };
+    assert_eq!(cluster.get_status("attached").attachments[0].id, expected_id.trim());
+    let uri = wait_for_uri(&|| cluster.get_status("attached").attachments.remove(0));
+    Guest::start(&uri).verify_block(4);
+    let uri = wait_for_uri(&|| {
+        let snapshots = cluster.query_json::<Vec<SnapshotStatus>>(&["snapshot", "list", "vm"]);
+        snapshots.unwrap().remove(0).attachments.remove(0)
     });
-    Guest::start(&uri.parse().unwrap()).verify_block(4);
+    Guest::start_reader(&uri).verify_block(1);
 
     // The replica that was stale must serve the same snapshots.
     cluster.wait_for_state("vm", VolumeState::Healthy);

@@ -8,7 +8,6 @@ mod attachments_explicit;
 mod attachments_isolation;
 mod attachments_migration;
 mod attachments_rebuild;
-mod attachments_restoration;
 mod attachments_revocation;
 mod attachments_snapshots;
 mod attachments_tcp;

@@ -322,15 +322,10 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
         output.status.success().then_some(output.stdout).ok_or(String::from_utf8(output.stderr))
     });
     assert_same_content(&content[..MIB as usize], &[2; MIB as usize]);
-    // This process started before the rebuild, so it is refused without the fences of gateway-0.
     cluster.start_processes(&["gateway-0"]);
+    cluster.forget_clients(VOLUME);
     let disk = wait_until("gateway-1 serves the volume to this process", || {
-        cluster.try_attach("gateway-1", VOLUME).inspect_err(|error| {
-            if error.to_string().contains("this client is fenced") {
-                // The command fails until the gateway has stored its fence in the record.
-                cluster.run_command(&["volume", "unfence", VOLUME, "--yes"]).ok();
-            }
-        })
+        cluster.try_attach("gateway-1", VOLUME)
     });
     assert_same_content(&disk.read_range(get_region(0)), &[2; MIB as usize]);
 }
@@ -480,7 +475,6 @@ fn stale_pair_is_not_served_after_a_restore() {
     start_daemons_except(&cluster, &[stale_nodes[0], stale_nodes[1], "controller-0", "gateway-0"]);
     wait_for_detection(&cluster, 4);
     cluster.run(&REBUILD);
-    cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
     cluster.attach(VOLUME).verify_writes();
 }
 

@@ -16,8 +16,8 @@ fn start_source() -> (TestCluster, Disk) {
 }
 
 fn attach_destination(cluster: &TestCluster) -> Disk {
-    cluster.run(&["volume", "migration", "vm", "--gateway", GATEWAYS[1]]);
-    cluster.try_attach(GATEWAYS[1], "vm").unwrap()
+    let (_, uri) = cluster.create_attachment("vm", GATEWAYS[1], &["--migrate"]);
+    cluster.try_attach_uri(&uri, "vm").unwrap()
 }
 
 #[track_caller]
@@ -37,7 +37,7 @@ fn assert_write_fails(disk: &Disk) {
 }
 
 #[test]
-fn second_gateway_is_served_only_while_a_migration_is_permitted() {
+fn second_gateway_is_served_only_during_a_migration() {
     let (cluster, source) = start_source();
     assert_attach_refused(&cluster, GATEWAYS[1], "in use through gateway gateway-0");
 
@@ -51,10 +51,8 @@ fn second_gateway_is_served_only_while_a_migration_is_permitted() {
         assert_owner(&cluster, GATEWAYS[index]);
     }
 
-    cluster.assert_refused(&["volume", "migration", "vm", "--revoke"], "--keep ID");
-    let attachments = cluster.get_status("vm").attachments;
-    let kept = attachments.iter().find(|entry| entry.gateway.as_str() == GATEWAYS[1]).unwrap();
-    cluster.run(&["volume", "migration", "vm", "--revoke", "--keep", &kept.id]);
+    let source_id = &cluster.get_status("vm").attachments[0].id;
+    cluster.run(&["volume", "detach", "vm", "--attachment", source_id]);
     assert_write_fails(&source);
     assert_attach_refused(&cluster, GATEWAYS[0], "in use through gateway gateway-1");
     destination.verify_writes();

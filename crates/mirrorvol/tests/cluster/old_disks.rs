@@ -273,7 +273,7 @@ fn two_wiped_replicas_are_rebuilt_from_the_promoted_third_after_an_etcd_restart(
     cluster.wait_for_status_text(&format!("force-promote {VOLUME} --node {NODE_C}"));
     cluster.run(&["volume", "detach", VOLUME]);
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);
-    cluster.run(&["volume", "unfence", VOLUME, "--yes"]);
+    cluster.forget_bindings();
     cluster.assert_recovery();
 }
 

@@ -411,40 +411,6 @@ fn rebuild_waits_for_absent_nodes_that_only_the_lost_etcd_had_registered() {
 }
 
 #[test]
-fn restore_does_not_revert_a_detach_or_a_revoked_permit() {
-    let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
-    let volumes = ["detached", "shared", "migrated"];
-    volumes.iter().for_each(|volume| cluster.create_volume(volume, VOLUME_BYTES));
-    cluster.create_attachment("detached", "gateway-0", &[]);
-    cluster.run(&["volume", "share", "shared"]);
-    cluster.run(&["volume", "migration", "migrated", "--gateway=gateway-0", "--gateway=gateway-1"]);
-    let backup = cluster.snapshot_data_dir("etcd-0");
-    cluster.run(&["volume", "detach", "detached"]);
-    cluster.run(&["volume", "share", "shared", "--revoke"]);
-    cluster.run(&["volume", "migration", "migrated", "--revoke"]);
-    // The new process has no record from before those commands.
-    cluster.stop(&["gateway-0"]);
-    cluster.start_processes(&["gateway-0"]);
-
-    rebuild_metadata(&cluster, Some(&backup));
-    for volume in volumes {
-        let status = cluster.get_status(volume);
-        let has_permit = status.is_shared || !status.migration_gateways.is_empty();
-        assert!(!has_permit && status.attachments.is_empty(), "{status:#?}");
-    }
-}
-
-#[test]
-fn running_gateway_restores_the_idle_socket_that_a_rebuild_has_removed() {
-    let cluster = TestCluster::start_with_volume(&[]);
-    let (_, uri) = cluster.create_attachment(VOLUME, "gateway-0", &[]);
-    let backup = cluster.snapshot_data_dir("etcd-0");
-    rebuild_metadata(&cluster, Some(&backup));
-    cluster.wait_for_status(VOLUME, "has its attachment", |status| status.attachments.len() == 1);
-    wait_until("the guest starts", || Guest::try_start(&uri, |command| command)).write_block(1);
-}
-
-#[test]
 fn second_loss_of_etcd_keeps_the_names_from_the_first_rebuild() {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.fill_regions(&[(0, 1)]);

@@ -83,6 +83,17 @@ fn rotation_of_all_credentials_under_load_ends_only_the_old_ones() {
     cluster.assert_recovery();
 }
 
+/// Returns the URI of a new read-only attachment for `nbd-client/CERTIFICATE`.
+fn attach_tls_reader(cluster: &TestCluster, certificate: &str) -> NbdUri {
+    let options = ["--read-only", "--certificate", certificate];
+    let (_, uri) = cluster.create_tcp_attachment(VOLUME, "gateway-0", &options);
+    add_certificates(&uri, &cluster.get_credentials_dir(&format!("nbd-client/{certificate}")))
+}
+
+fn add_certificates(uri: &NbdUri, directory: &Path) -> NbdUri {
+    format!("{uri}?tls-certificates={}", directory.display()).parse().unwrap()
+}
+
 /// Also returns the volume's URI for the client `nbd-client/backup`.
 fn start_with_nbd_tls() -> (TestCluster, NbdUri) {
     let cluster = TestCluster::start_with_volume(&[
@@ -90,11 +101,7 @@ fn start_with_nbd_tls() -> (TestCluster, NbdUri) {
         "--set=gateway.nbd_tls=required",
     ]);
     cluster.run_credentials_command(&["issue", "--nbd-client", "backup"]).unwrap();
-    let (address, directory) =
-        (cluster.get_tcp_address("gateway-0"), cluster.get_credentials_dir("nbd-client/backup"));
-    let uri = format!("nbds://{address}/{VOLUME}?tls-certificates={}", directory.display())
-        .parse()
-        .unwrap();
+    let uri = attach_tls_reader(&cluster, "backup");
     (cluster, uri)
 }
 
@@ -125,19 +132,17 @@ fn rotation_is_refused_while_an_nbd_client_uses_a_replaced_certificate() {
 
 #[test]
 fn rotation_does_not_lock_out_a_disconnected_tls_guest() {
-    let (cluster, uri) = start_with_nbd_tls();
-    let address = cluster.get_tcp_address("gateway-0");
-    let connect_client = |directory: &Path| {
-        let uri = format!("nbds://{address}/{VOLUME}?tls-certificates={}", directory.display());
-        Disk::block_on(Client::connect(&uri.parse().unwrap(), Duration::ZERO))
-    };
+    let (cluster, _) = start_with_nbd_tls();
+    let (_, uri) = cluster.create_tcp_attachment(VOLUME, "gateway-0", &["--certificate=backup"]);
+    let connect_client = |uri: &NbdUri| Disk::block_on(Client::connect(uri, Duration::ZERO));
     let directory = cluster.get_credentials_dir("nbd-client/backup");
     let old_directory = cluster.get_scratch_path("old-credentials");
     run_program("cp", &["-rL", directory.to_str().unwrap(), &old_directory]);
-    drop(connect_client(Path::new(&old_directory)).unwrap());
+    let old_uri = add_certificates(&uri, Path::new(&old_directory));
+    drop(connect_client(&old_uri).unwrap());
     cluster.wait_for_status(VOLUME, "is released", |status| status.owner.is_none());
 
-    let guest = Guest::start(&NbdUri { export: format!("{VOLUME}/guest"), ..uri });
+    let guest = Guest::start(&add_certificates(&uri, &directory));
     guest.write_block(1);
     // The idle guest stays attached, and reconnects only for its next request.
     cluster.restart_tcp_gateway("gateway-0");
@@ -152,12 +157,12 @@ fn rotation_does_not_lock_out_a_disconnected_tls_guest() {
 
     // Revocation lists are cumulative, so the gateway has the first once it closes this client.
     cluster.run_credentials_command(&["issue", "--nbd-client", "probe"]).unwrap();
-    let probe = connect_client(&cluster.get_credentials_dir("nbd-client/probe")).unwrap();
+    let probe = connect_client(&attach_tls_reader(&cluster, "probe")).unwrap();
     cluster.run_credentials_command(&["revoke", "nbd-client/probe", "--yes"]).unwrap();
     wait_until("the probe is disconnected", || Disk::block_on(probe.read(0, 4096)).err().ok_or(()));
 
     // QEMU retries a refused handshake silently, so a reader presents its certificate first.
-    let refusal = connect_client(Path::new(&old_directory)).err();
+    let refusal = connect_client(&old_uri).err();
     assert!(
         refusal.is_none(),
         "the rotation locked out an attached guest: {refusal:?}, {result:?}"

@@ -336,7 +336,16 @@ fn repetition_of_a_killed_tcp_export_names_the_command_that_ends_its_attachment(
     cluster.run(&["volume", "limits", "vm", "--bandwidth=1KiB"]);
     let output = cluster.get_scratch_path("output.raw");
     let uri = format_tcp_uri(&cluster, "gateway-0", "vm").to_string();
-    let arguments = ["volume", "export", "vm", "--output", &output, "--gateway-uri", &uri];
+    let arguments = [
+        "volume",
+        "export",
+        "vm",
+        "--output",
+        &output,
+        "--gateway=gateway-0",
+        "--gateway-uri",
+        &uri,
+    ];
     let mut export = cluster.build_command(&arguments).spawn().unwrap();
     wait_until("the export has sized its output", || {
         let mut files = fs::read_dir(Path::new(&output).parent().unwrap()).unwrap().flatten();
@@ -351,4 +360,32 @@ fn repetition_of_a_killed_tcp_export_names_the_command_that_ends_its_attachment(
     cluster.run(&Vec::from_iter(command.split(' ').skip(1)));
     cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
     cluster.run(&arguments);
+}
+
+#[test]
+fn transfers_over_tcp_end_their_attachments() {
+    let cluster = start_tcp_cluster();
+    let [input, output] = ["input.raw", "output.raw"].map(|name| cluster.get_scratch_path(name));
+    write_random_image(&input, MIB);
+    let option = format!("--gateway-uri=nbd://{}", cluster.get_tcp_address("gateway-1"));
+    let import = ["volume", "import", "new", "--input", &input, &option];
+    cluster.assert_refused(&import, "as --gateway");
+    cluster.assert_refused(&[&import[..], &["--gateway=gateway-0"]].concat(), "was deleted");
+    cluster.run(&[&import[..], &["--gateway=gateway-1"]].concat());
+    cluster.run(&["snapshot", "create", "new@first"]);
+    for name in ["new", "new@first"] {
+        cluster.run(&[
+            "volume",
+            "export",
+            name,
+            "--output",
+            &output,
+            &option,
+            "--gateway=gateway-1",
+        ]);
+        assert!(fs::read(&output).unwrap() == fs::read(&input).unwrap(), "{name} differs");
+        fs::remove_file(&output).unwrap();
+    }
+    assert_eq!(cluster.get_status("new").attachments, []);
+    cluster.assert_refused(&["volume", "detach", "new@first"], "no such attachment");
 }

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use mirrorvol_bench::{
-    client::{Client, ClientError},
+    client::{Client, ClientError, NbdUri},
     verified_volume::VerifiedVolume,
     verifier::{InitialContent, Verifier},
 };
@@ -35,8 +35,12 @@ impl TestCluster {
 
     /// Makes one attempt. The history assumes that only `Disk` and `Load` write to the volume.
     pub fn try_attach(&self, gateway: &str, volume: &str) -> Result<Disk, ClientError> {
-        let client =
-            Disk::block_on(Client::connect(&self.get_uri(gateway, volume), Duration::ZERO))?;
+        self.try_attach_uri(&self.get_uri(gateway, volume), volume)
+    }
+
+    /// Like `try_attach`, through any export of `volume`.
+    pub fn try_attach_uri(&self, uri: &NbdUri, volume: &str) -> Result<Disk, ClientError> {
+        let client = Disk::block_on(Client::connect(uri, Duration::ZERO))?;
         let create_verifier =
             || Arc::new(Mutex::new(Verifier::new(fastrand::u64(..), 0, InitialContent::Zeros)));
         let verifier =

@@ -1,0 +1,271 @@
+//! The one path of every command that changes a volume's attachments.
+//!
+//! A takeover's first swap writes the new list, and the replicas store it with that takeover's fence.
+//! The command succeeds once it has seen that on the replicas. No gateway has to confirm anything.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use mirrorvol_api::ErrorCode;
+use mirrorvol_core::{
+    attachment::{Attachment, Command, CommandError},
+    coordinator::CloseReason,
+    id::{Name, join_names},
+    message::AdminRequest,
+    record::{Availability, VolumeRecord},
+};
+use mirrorvol_policy::lineage::Answer;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::{attachments::wait_for_record, lifecycle::check_record_current};
+use crate::{
+    actor::edit_effects,
+    context::Context,
+    failure::Failure,
+    ownership::{OwnerLiveness, Ownership, read_owner_liveness},
+    replicas::{call_node, query_replica, query_replicas},
+};
+
+/// How long the nodes, or the owning gateway, get for each step of a command.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_WRITE_ATTEMPTS: usize = 50;
+
+/// Returns once no gateway can serve a client that `command` has detached.
+pub async fn execute_command(
+    context: &Arc<Context>,
+    name: &Name,
+    command: &Command,
+) -> Result<(), Failure> {
+    let gap_id = context.metadata.check_cluster().await?.gap_id;
+    write_command(context, name, command).await?;
+    wait_for_stored_list(context, name).await?;
+    // Absent nodes may have a later generation, and with it a list, that a restored record lacks.
+    let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+    let cause = loop {
+        let record = context.read_volume(name).await?.record;
+        let continuity = context.metadata.check_cluster().await?;
+        if continuity.gap_id != gap_id {
+            break "etcd has restarted meanwhile";
+        } else if continuity.covers_record(&record) {
+            return Ok(());
+        } else if Instant::now() >= deadline {
+            break "its nodes have not confirmed its record since etcd restarted";
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    let message = format!(
+        "the attachments of volume {name} were changed, but a detached client may still use it: \
+         {cause}. Stop that client, or start the nodes and repeat this command. The options of \
+         `mirrorvol volume status {name}` do not require that"
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
+}
+
+/// Writes the change to etcd. The replicas may not have stored it.
+pub async fn write_command(
+    context: &Arc<Context>,
+    name: &Name,
+    command: &Command,
+) -> Result<(), Failure> {
+    let (deadline, mut probed_gateway) = (Instant::now() + CONFIRMATION_TIMEOUT, None);
+    let mut attempt_count = 0;
+    while attempt_count < MAX_WRITE_ATTEMPTS {
+        let continuity = context.metadata.check_cluster().await?;
+        let stored = context.read_volume(name).await?;
+        let record = &stored.record;
+        check_record_current(context, record)?;
+        let mut changed = match record.apply_command(command, continuity.covers_record(record)) {
+            // Its owner or the elected controller confirms it.
+            Err(CommandError::Unconfirmed) if Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            result => result.map_err(|error| explain_error(name, &error))?,
+        };
+        attempt_count += 1;
+        if let Some(gateway) = record.needs_owner_probe(&changed)
+            && probed_gateway.as_ref() != Some(gateway)
+        {
+            probe_owner(context, record, gateway).await?;
+            probed_gateway = Some(gateway.clone());
+        } else if changed.has_list_change() {
+            edit_effects(|effects| effects.has_record_write = true);
+            let ownership = Ownership::acquire_with_change(context, stored, changed);
+            if complete_takeover(ownership).await? {
+                return Ok(());
+            }
+        } else {
+            // Only a takeover ends a reservation, and the present owner needs none.
+            let owner = context.describe_volume(record).owner;
+            changed.reserved_gateway.take_if(|reserved| Some(&*reserved) == owner.as_ref());
+            let replace = |present: &mut VolumeRecord| {
+                if present == record {
+                    present.clone_from(&changed);
+                }
+                Ok(())
+            };
+            let client = context.metadata.create_idempotent_client();
+            let present = context.update_volume_with(&client, name, replace).await?.record;
+            if present == (VolumeRecord { version: present.version, ..changed }) {
+                return Ok(());
+            }
+        }
+    }
+    let message =
+        format!("volume {name} changed during each of {MAX_WRITE_ATTEMPTS} attempts; try again");
+    Err(Failure::new(ErrorCode::Conflict, message))
+}
+
+/// Fails if `gateway` runs and does not read the record. It needs etcd to acquire the volume again,
+/// so a takeover would stop its writer.
+async fn probe_owner(
+    context: &Context,
+    record: &VolumeRecord,
+    gateway: &Name,
+) -> Result<(), Failure> {
+    let name = &record.name;
+    let is_absent = async || {
+        Ok::<_, Failure>(read_owner_liveness(context, record).await? == OwnerLiveness::Absent)
+    };
+    if is_absent().await? {
+        return Ok(());
+    }
+    let probe = |record: &mut VolumeRecord| {
+        record.attachments.unconfirmed_gateways.insert(gateway.clone());
+        Ok(())
+    };
+    context.update_volume_with(&context.metadata.create_idempotent_client(), name, probe).await?;
+    let find_answer =
+        |it: &VolumeRecord| (!it.attachments.unconfirmed_gateways.contains(gateway)).then_some(());
+    if wait_for_record(context, name, CONFIRMATION_TIMEOUT, find_answer).await.is_some()
+        || is_absent().await?
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "the attachments of volume {name} are unchanged: gateway {gateway} has not read its record \
+         within {CONFIRMATION_TIMEOUT:?}, so a change would stop the writer. Reconnect that gateway \
+         to etcd, or detach the writer, and repeat this command"
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
+}
+
+/// Returns false if its first swap may not have been written.
+async fn complete_takeover(ownership: Ownership) -> Result<bool, Failure> {
+    let result = ownership
+        .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
+        .await?;
+    ownership.release().await;
+    match result {
+        Err(reason @ (CloseReason::Deleted | CloseReason::MetadataOutdated)) => Err(reason.into()),
+        Err(CloseReason::Contended | CloseReason::MetadataRestarted) => Ok(false),
+        // A gateway takes the volume back at once for the clients that it still has.
+        Ok(_) | Err(_) => Ok(true),
+    }
+}
+
+/// Returns whether only the replicas can show that they have the record's list. The members of a
+/// generation have stored the list of the owner that committed it.
+pub fn needs_list_check(record: &VolumeRecord) -> bool {
+    record.head.as_ref().map(|head| head.epoch).unwrap_or_default() < record.attachments.get_epoch()
+}
+
+/// Waits until the replicas have the record's present list.
+pub async fn wait_for_stored_list(context: &Arc<Context>, name: &Name) -> Result<(), Failure> {
+    let (deadline, mut retry_delay) = (Instant::now() + CONFIRMATION_TIMEOUT, POLL_INTERVAL);
+    while Instant::now() < deadline {
+        let stored = context.read_volume(name).await?;
+        let record = &stored.record;
+        if !needs_list_check(record)
+            || timeout_at(deadline, query_stored_list(context, record)).await == Ok(true)
+        {
+            return Ok(());
+        }
+        // Any owner sends the list to each replica that it reaches.
+        if read_owner_liveness(context, record).await? == OwnerLiveness::Absent {
+            complete_takeover(Ownership::acquire(context, stored)).await?;
+        }
+        sleep_until(deadline.min(Instant::now() + retry_delay)).await;
+        retry_delay *= 2;
+    }
+    let message = format!(
+        "too few replicas have stored the attachments of volume {name}, so a detached client may \
+         still use it. Stop that client, or start the volume's nodes and repeat this command. If \
+         they are lost for good, run `mirrorvol node remove` for each"
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
+}
+
+/// A silent node delays no positive result.
+async fn query_stored_list(context: &Context, record: &VolumeRecord) -> bool {
+    let queries =
+        record.assignments.iter().map(|it| query_replica(context, &it.node, record.volume.id));
+    let (mut queries, mut answers) = (FuturesUnordered::from_iter(queries), Vec::new());
+    while !record.is_list_stored(answers.iter().filter_map(Answer::get_details)) {
+        let Some(answer) = queries.next().await else { return false };
+        answers.push(answer);
+    }
+    true
+}
+
+/// Fences every owner of a volume that a rebuild has refused, whose record admits no takeover.
+pub async fn fence_refused_volume(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    let mut nodes: Vec<_> = record.assignments.iter().map(|entry| entry.node.clone()).collect();
+    nodes.retain(|node| {
+        !context.watcher.read_state().view.nodes.get(node).is_some_and(|it| it.is_removed)
+    });
+    let volume = record.volume.id;
+    let answers = query_replicas(context, nodes, volume).await;
+    let fences = answers.values().filter_map(Answer::get_details).map(|it| it.fence.epoch);
+    let epoch = fences.max().unwrap_or_default().get_next();
+    let mut unfenced_nodes = Vec::new();
+    for (node, answer) in &answers {
+        let is_fenced = match answer {
+            Answer::Replica(_) => {
+                let request = AdminRequest::FenceReplica { volume, epoch };
+                // A new owner may have raised the fence meanwhile.
+                call_node(context, node, request).await.is_ok()
+                    || (query_replica(context, node, volume).await.get_details())
+                        .is_some_and(|details| details.fence.epoch >= epoch)
+            }
+            Answer::Missing => true,
+            Answer::Unreachable(_) => false,
+        };
+        unfenced_nodes.extend((!is_fenced).then(|| node.clone()));
+    }
+    if unfenced_nodes.len() < record.min_write_replicas {
+        return Ok(());
+    }
+    let message = format!(
+        "a client from before the rebuild may still use volume {} through {}. Start those nodes, or \
+         run `mirrorvol node remove` for each that is lost for good, and repeat this command",
+        record.name,
+        join_names(&unfenced_nodes)
+    );
+    Err(Failure::new(ErrorCode::Unavailable, message))
+}
+
+fn explain_error(name: &Name, error: &CommandError) -> Failure {
+    let suggest_detach = |Attachment { id, .. }: &Attachment, alternative| {
+        format!("run `mirrorvol volume detach {name} --attachment {id}`{alternative}")
+    };
+    let next_step = match error {
+        CommandError::AttachedElsewhere(other) => {
+            suggest_detach(other, ", or add --migrate for a live migration")
+        }
+        CommandError::WriterExists(other) => {
+            suggest_detach(other, ", or see `mirrorvol volume share --help`")
+        }
+        CommandError::MigrationInProgress(_) => {
+            format!("end it with `mirrorvol volume detach {name} --attachment ID`")
+        }
+        _ => format!("see `mirrorvol volume status {name}`"),
+    };
+    let code = match error {
+        CommandError::UnknownAttachment(_) => ErrorCode::NotFound,
+        CommandError::Unconfirmed => ErrorCode::Unavailable,
+        _ => ErrorCode::Conflict,
+    };
+    Failure::new(code, format!("cannot change the clients of volume {name}: {error}; {next_step}"))
+}
