@@ -14,7 +14,7 @@ pub enum TlsMode {
     #[default]
     Auto,
     Required,
-    /// Whoever reaches the address can read and write every volume.
+    /// Whoever reaches the address can use every TCP attachment.
     Disabled,
 }
 
@@ -42,7 +42,7 @@ pub struct Config {
     pub etcd_endpoints: Vec<String>,
     /// The directory with the gateway's certificate and key.
     pub credentials_dir: PathBuf,
-    /// Where the gateway keeps its clients and fences, in case etcd loses them. It must survive a
+    /// Where the gateway keeps the last acknowledged position of each volume. It must survive a
     /// restart of the host. Defaults to systemd's $STATE_DIRECTORY, or else to CREDENTIALS_DIR/state.
     pub state_dir: Option<PathBuf>,
     /// Where to serve /metrics and /health.
@@ -58,7 +58,7 @@ pub struct Config {
     /// The path of a Unix socket for NBD clients. Its owner and group can use every volume.
     /// The sockets of `volume attach` are in the directory whose name adds ".d".
     pub nbd_socket: Option<PathBuf>,
-    /// A TCP address for NBD clients.
+    /// A TCP address for the clients of `volume attach --protocol nbd-tcp`.
     pub nbd_address: Option<SocketAddr>,
     /// Whether clients of nbd_address need STARTTLS and a certificate: auto (except root and the
     /// gateway's user on a loopback address), required or disabled.

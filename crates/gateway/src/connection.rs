@@ -1,7 +1,7 @@
 //! One NBD connection, as the owner of its volume sees it.
 
 use std::{
-    io::{self, ErrorKind},
+    io,
     mem::MaybeUninit,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     sync::{
@@ -12,14 +12,14 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::{ClientConnection, ClientIdentity, CloseCause, ConnectionId},
+    attachment::{ClientConnection, CloseCause, ConnectionId},
     coordinator::{IoError, IoReply},
 };
 use mirrorvol_nbd::{ConnectionError, ReplyQueue};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
-    net::sockopt::{set_tcp_keepidle, socket_error},
+    net::sockopt::set_tcp_keepidle,
 };
 use tokio::sync::SetOnce;
 
@@ -43,8 +43,6 @@ impl Transport {
 
 pub struct Connection {
     pub id: ConnectionId,
-    pub client: ClientIdentity,
-    pub certificate_serial: Option<String>,
     /// A duplicate of the descriptor that the NBD server uses.
     socket: Arc<OwnedFd>,
     transport: Transport,
@@ -52,23 +50,10 @@ pub struct Connection {
     is_closed: AtomicBool,
     /// The first cause counts: a client also closes a connection that the gateway has closed.
     close_cause: OnceLock<CloseCause>,
-    /// Set once the NBD server reads no further command: whether the last was `NBD_CMD_DISC`.
-    has_disconnect_command: SetOnce<bool>,
+    /// Set once the NBD server reads no further command. It has a cause if the last was `NBD_CMD_DISC`.
+    announced_cause: SetOnce<Option<CloseCause>>,
     /// The client was still connected when the gateway gave it the export.
     has_export: AtomicBool,
-    /// The NBD server has read all commands, and none was a write.
-    has_ended_without_writes: AtomicBool,
-}
-
-/// Only an answer from the peer's kernel shows that the peer has closed the connection.
-fn classify_socket_error(kind: ErrorKind) -> CloseCause {
-    match kind {
-        ErrorKind::BrokenPipe
-        | ErrorKind::ConnectionReset
-        | ErrorKind::NotConnected
-        | ErrorKind::UnexpectedEof => CloseCause::Hangup,
-        _ => CloseCause::Timeout,
-    }
 }
 
 /// Returns an upper bound on the time since the peer of the TCP `socket` last sent an ACK.
@@ -89,27 +74,10 @@ fn read_acknowledgement_age(socket: BorrowedFd) -> io::Result<Duration> {
 }
 
 impl Connection {
-    pub fn new(
-        client: ClientIdentity,
-        socket: Arc<OwnedFd>,
-        transport: Transport,
-        replies: Arc<ReplyQueue>,
-    ) -> Self {
+    pub fn new(socket: Arc<OwnedFd>, transport: Transport, replies: Arc<ReplyQueue>) -> Self {
         let id = ConnectionId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
-        let (is_closed, close_cause, has_disconnect_command, has_export) = Default::default();
-        Self {
-            id,
-            client,
-            certificate_serial: None,
-            socket,
-            transport,
-            replies,
-            is_closed,
-            close_cause,
-            has_disconnect_command,
-            has_export,
-            has_ended_without_writes: AtomicBool::new(false),
-        }
+        let (is_closed, close_cause, announced_cause, has_export) = Default::default();
+        Self { id, socket, transport, replies, is_closed, close_cause, announced_cause, has_export }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -135,60 +103,47 @@ impl Connection {
         self.has_export.store(true, Ordering::SeqCst);
     }
 
-    pub fn note_disconnect_command(&self) {
-        self.has_disconnect_command.set(true).ok();
-    }
-
-    pub fn note_end_without_writes(&self) {
-        self.has_ended_without_writes.store(true, Ordering::SeqCst);
+    pub fn note_disconnect_command(&self, has_writes: bool) {
+        let cause = if has_writes { CloseCause::Client } else { CloseCause::ClientWithoutWrites };
+        self.announced_cause.set(Some(cause)).ok();
     }
 
     /// A hangup is visible before the `NBD_CMD_DISC` that precedes it has been read. That command
-    /// decides whether the client's attachment ends or is suspended.
+    /// decides whether the client's implicit attachment ends.
     fn may_have_unread_disconnect(&self) -> bool {
-        !self.has_disconnect_command.initialized() && self.poll_hangup()
+        !self.announced_cause.initialized() && self.poll_hangup()
     }
 
     /// Returns once `get_close_cause` is final for a connection that its peer has closed.
     pub async fn wait_for_last_command(&self) {
         if self.may_have_unread_disconnect() {
-            self.has_disconnect_command.wait().await;
+            self.announced_cause.wait().await;
         }
     }
 
-    pub fn note_close_cause(&self, cause: CloseCause) {
+    fn note_close_cause(&self, cause: CloseCause) {
         self.close_cause.get_or_init(|| cause);
     }
 
     /// `result` is what the NBD server returned for this connection.
     pub fn note_result(&self, result: &Result<(), ConnectionError>) {
         self.note_close_cause(match result {
-            Err(ConnectionError::Io(error)) => classify_socket_error(error.kind()),
-            Ok(()) | Err(ConnectionError::InvalidMagic { .. }) => CloseCause::Hangup,
+            Ok(()) | Err(ConnectionError::Io(_) | ConnectionError::InvalidMagic { .. }) => {
+                CloseCause::Hangup
+            }
             Err(_) => CloseCause::Gateway,
         });
-        self.has_disconnect_command.set(false).ok();
+        self.announced_cause.set(None).ok();
     }
 
     pub fn get_close_cause(&self) -> CloseCause {
-        if self.has_disconnect_command.get() == Some(&true) {
-            return match self.has_ended_without_writes.load(Ordering::SeqCst) {
-                true => CloseCause::ClientWithoutWrites,
-                false => CloseCause::Client,
-            };
+        if !self.has_export.load(Ordering::SeqCst) {
+            return CloseCause::ClientWithoutWrites;
         }
-        self.poll_hangup();
-        match *self.close_cause.get_or_init(|| CloseCause::Gateway) {
-            CloseCause::Hangup if !self.has_export.load(Ordering::SeqCst) => CloseCause::Refused,
-            // Preemption ends with the exit of a process, which TCP does not show.
-            CloseCause::Hangup
-                if self.transport == Transport::Unix
-                    && self.has_ended_without_writes.load(Ordering::SeqCst) =>
-            {
-                CloseCause::HangupWithoutWrites
-            }
-            cause => cause,
-        }
+        self.announced_cause.get().copied().flatten().unwrap_or_else(|| {
+            self.poll_hangup();
+            *self.close_cause.get_or_init(|| CloseCause::Gateway)
+        })
     }
 
     fn poll_hangup(&self) -> bool {
@@ -202,10 +157,7 @@ impl Connection {
         let has_hangup =
             retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0);
         if has_hangup {
-            self.note_close_cause(match socket_error(&self.socket) {
-                Ok(Ok(())) => CloseCause::Hangup,
-                Ok(Err(error)) | Err(error) => classify_socket_error(error.kind()),
-            });
+            self.note_close_cause(CloseCause::Hangup);
         }
         has_hangup
     }

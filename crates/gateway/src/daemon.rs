@@ -1,6 +1,14 @@
 //! Start, load reporting and shutdown of the gateway.
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs::{DirBuilder, File},
+    io,
+    net::SocketAddr,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use mirrorvol_core::{
     coordinator::CoordinatorConfig,
@@ -23,17 +31,17 @@ use tokio_util::{
 
 use crate::{
     Config,
-    attachment_socket::SocketDirectory,
+    attached_exports::ExportDirectory,
     client_certificates::CertificateCounts,
     connection::Transport,
-    export::ExportScope,
-    listener::{Acceptor, TlsPolicy},
-    restoration::{Restoration, report_restoration},
-    snapshot_clients::{SnapshotBindings, maintain_bindings},
+    host_table::{HostTable, HostTableError},
+    listener::Acceptor,
+    provider::ExportScope,
+    snapshot_bindings::SnapshotReaders,
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
-    state_directory::StateDirectory,
-    volume::{Volumes, follow_index, start_saved_volumes},
+    tcp_endpoint::TcpEndpoint,
+    volume::{Volumes, follow_index},
 };
 
 /// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
@@ -41,6 +49,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// More shards raise the peak rate, and cost CPU time below it. See `journal/shards.md`.
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
+const STATE_DIR_MODE: u32 = 0o700;
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A volume that is not released by then is recovered by its next owner, as after a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,6 +67,8 @@ pub enum Error {
     StateDirectory { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     SavedFloors(io::Error),
+    #[error(transparent)]
+    HostTable(#[from] HostTableError),
     #[error(transparent)]
     Shard(#[from] ShardError),
     #[error(transparent)]
@@ -81,11 +92,12 @@ pub struct Gateway {
     saved_floors: Arc<SavedFloors>,
     pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
-    pub socket_directory: SocketDirectory,
-    pub state_directory: StateDirectory,
-    pub snapshot_bindings: SnapshotBindings,
-    pub restoration: Restoration,
-    /// Closed and empty once the sockets of the attachments that existed at the start are listening,
+    pub export_directory: ExportDirectory,
+    /// `None` if the gateway has no `nbd_socket`, and so no client of a plain name.
+    pub host_table: Option<HostTable>,
+    pub snapshot_readers: SnapshotReaders,
+    _state_dir_lock: File,
+    /// Closed and empty once the attachments that existed at the start are exported,
     /// and the first attempt to publish the saved floors has ended.
     pub initial_reads: TaskTracker,
     /// The connections and volumes. They end after `shutdown` is cancelled.
@@ -104,42 +116,42 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tracing::info!(?path, "listening for NBD clients");
     }
     if let Some(address) = config.nbd_address {
-        tcp_listener = Some(bind_tcp(address).await?);
+        let (listener, address) = bind_tcp(address).await?;
+        tcp_listener =
+            Some((listener, Arc::new(TcpEndpoint::new(config.nbd_tls, address, &credentials)?)));
     }
     if let Some(address) = config.metrics_address {
         endpoint = Some(Endpoint::bind(address).await?);
     }
 
-    let (socket_directory, listeners) = SocketDirectory::open(config.nbd_socket.as_deref())?;
+    let tcp_endpoint = tcp_listener.as_ref().map(|(_, endpoint)| endpoint.clone());
+    let (export_directory, listeners) =
+        ExportDirectory::open(config.nbd_socket.as_deref(), tcp_endpoint)?;
     let mut registry = Registry::default();
     let gateway = Arc::new(Gateway::start(
         &config,
         &credentials,
         &mut registry,
-        socket_directory,
+        export_directory,
         shutdown.clone(),
     )?);
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
-    let scope = ExportScope::AllVolumes(Arc::default());
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
     services.spawn(gateway.saved_floors.clone().copy_periodically());
     services.spawn(gateway.clone().publish_saved_floors(gateway.initial_reads.token()));
     services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
-    services.spawn(maintain_bindings(gateway.clone()));
-    start_saved_volumes(&gateway);
     services.spawn(follow_index(gateway.clone()));
-    services.spawn(report_restoration(gateway.clone()));
     services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {
-        services.spawn(acceptor.clone().accept_unix(socket, scope.clone()));
+        services
+            .spawn(acceptor.clone().accept_unix(socket, ExportScope::AllVolumes(Arc::default())));
+        services.spawn(gateway.clone().sweep_host_table());
     }
-    if let Some((listener, address)) = tcp_listener {
-        let tls = TlsPolicy::new(config.nbd_tls, address, &credentials);
+    if let Some((listener, endpoint)) = tcp_listener {
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
-        let service = acceptor.accept_tcp(listener, transport, tls, scope, config.tcp_timeout);
-        services.spawn(service);
+        services.spawn(acceptor.accept_tcp(listener, transport, endpoint, config.tcp_timeout));
     }
     if let Some(endpoint) = endpoint {
         let gateway = gateway.clone();
@@ -174,20 +186,34 @@ async fn bind_tcp(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Erro
     Ok((listener, address))
 }
 
+/// Creates the directory, and fails if another process uses it.
+fn lock_state_dir(path: &Path) -> io::Result<File> {
+    DirBuilder::new().recursive(true).mode(STATE_DIR_MODE).create(path)?;
+    // The parent may deny reading, but then this process is unlikely to have created `path`.
+    if let Ok(parent) = File::open(path.join("..")) {
+        parent.sync_all().ok();
+    }
+    let lock = File::open(path)?;
+    lock.try_lock().map_err(io::Error::other)?;
+    Ok(lock)
+}
+
 impl Gateway {
     fn start(
         config: &Config,
         credentials: &Credentials,
         registry: &mut Registry,
-        socket_directory: SocketDirectory,
+        export_directory: ExportDirectory,
         shutdown: CancellationToken,
     ) -> Result<Self, Error> {
         let Config { name, io_timeout, eject_timeout, .. } = config.clone();
         let path = config.resolve_state_dir();
-        let state_directory =
-            StateDirectory::open(&path).map_err(|cause| Error::StateDirectory { path, cause })?;
+        let state_dir_lock =
+            lock_state_dir(&path).map_err(|cause| Error::StateDirectory { path, cause })?;
+        let host_table =
+            config.nbd_socket.as_ref().map(|socket| HostTable::open(socket, &name)).transpose()?;
         let saved_floors = Arc::new(
-            SavedFloors::open(socket_directory.get_path(), &config.resolve_state_dir())
+            SavedFloors::open(export_directory.get_socket_directory(), &config.resolve_state_dir())
                 .map_err(Error::SavedFloors)?,
         );
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
@@ -229,14 +255,25 @@ impl Gateway {
             saved_floors,
             shards,
             volumes,
-            snapshot_bindings: SnapshotBindings::load_bindings(&state_directory, &tasks),
-            restoration: Restoration::default(),
-            state_directory,
-            socket_directory,
+            export_directory,
+            host_table,
+            snapshot_readers: SnapshotReaders::default(),
+            _state_dir_lock: state_dir_lock,
             initial_reads,
             tasks,
             shutdown,
         })
+    }
+
+    /// Requires a client of a plain name.
+    pub fn get_host_table(&self) -> &HostTable {
+        self.host_table.as_ref().expect("plain names are exported only on nbd_socket")
+    }
+
+    async fn sweep_host_table(self: Arc<Self>) {
+        let has_task =
+            |name: &str| name.parse().is_ok_and(|it: Name| self.volumes.lock().contains_key(&it));
+        self.get_host_table().sweep_periodically(has_task).await;
     }
 
     fn get_health(&self) -> Health {

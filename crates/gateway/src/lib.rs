@@ -1,24 +1,24 @@
 //! The gateway daemon: it exports every volume over NBD, and owns one while a client uses it.
 
-mod attachment_socket;
+mod attached_exports;
 mod client_certificates;
 mod config;
 mod connection;
 mod daemon;
 mod export;
-mod host_file;
+mod host_table;
 mod limiter;
 mod listener;
 mod loopback_peer;
 mod process;
+mod provider;
 mod quota;
 mod refusal;
-mod restoration;
-mod snapshot_clients;
+mod snapshot_bindings;
 mod snapshot_export;
 mod snapshot_sockets;
 mod socket;
-mod state_directory;
+mod tcp_endpoint;
 mod volume;
 mod volume_list;
 

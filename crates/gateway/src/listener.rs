@@ -2,14 +2,13 @@
 
 use std::{
     io,
-    net::SocketAddr,
     os::fd::{AsFd, OwnedFd},
     sync::Arc,
     time::Duration,
 };
 
-use mirrorvol_nbd::{ConnectionError, Server, Stream, TlsAcceptor};
-use mirrorvol_wire::{ConnectionSource, Credentials};
+use mirrorvol_nbd::{ConnectionError, Server, Stream, TlsOffer};
+use mirrorvol_wire::ConnectionSource;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -22,38 +21,17 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    attachment_socket::AttachmentListener,
-    config::TlsMode,
+    attached_exports::AttachmentListener,
     connection::Transport,
     daemon::Gateway,
-    export::{ExportScope, VolumeProvider},
-    loopback_peer::is_peer_privileged,
+    provider::{ExportScope, VolumeProvider},
     quota::Quotas,
     socket::SocketFile,
+    tcp_endpoint::TcpEndpoint,
 };
 
 /// An accept fails for as long as the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Decides which TCP clients must use STARTTLS.
-pub struct TlsPolicy {
-    mode: TlsMode,
-    address: SocketAddr,
-    acceptor: TlsAcceptor,
-}
-
-impl TlsPolicy {
-    pub fn new(mode: TlsMode, address: SocketAddr, credentials: &Credentials) -> Self {
-        let acceptor = Arc::new(credentials.build_server_config()).into();
-        Self { mode, address, acceptor }
-    }
-
-    fn select_acceptor(&self, stream: &TcpStream) -> Option<TlsAcceptor> {
-        let report_error = |error: &_| tracing::warn!(%error, "cannot identify a local client");
-        let check_peer = || is_peer_privileged(stream).inspect_err(report_error).unwrap_or(false);
-        self.mode.is_required(self.address, check_peer).then(|| self.acceptor.clone())
-    }
-}
 
 trait ClientSocket: Stream + AsFd + Sized + 'static {
     /// Adds `descriptor` to the epoll set of the calling runtime.
@@ -133,8 +111,7 @@ impl Acceptor {
         self: Arc<Self>,
         listener: TcpListener,
         transport: Transport,
-        tls: TlsPolicy,
-        scope: ExportScope,
+        endpoint: Arc<TcpEndpoint>,
         tcp_timeout: Duration,
     ) {
         loop {
@@ -142,8 +119,9 @@ impl Acceptor {
                 let (stream, address) = listener.accept().await?;
                 configure_tcp_stream(&stream, tcp_timeout)?;
                 let peer = ConnectionSource::Address(address.ip());
-                let tls = tls.select_acceptor(&stream);
-                self.start_connection(stream, peer, transport, tls, scope.clone()).await
+                let tls = endpoint.select_tls_offer(&stream);
+                self.start_connection(stream, peer, transport, tls, ExportScope::OwnAttachments)
+                    .await
             };
             handle_accept_result(result.await).await;
         }
@@ -154,7 +132,7 @@ impl Acceptor {
         stream: impl ClientSocket,
         peer: ConnectionSource,
         transport: Transport,
-        tls: Option<TlsAcceptor>,
+        tls: Option<TlsOffer>,
         scope: ExportScope,
     ) -> io::Result<()> {
         let Some(quota) = self.quotas.admit_connection(peer).await else {
@@ -175,7 +153,6 @@ impl Acceptor {
             certificate,
             certificate_serial,
             opened,
-            bound_connections: Default::default(),
         };
         let acceptor = self.clone();
         self.gateway.tasks.spawn(async move {
@@ -193,9 +170,6 @@ impl Acceptor {
             if let (Some(opened), Some(result)) = (provider.opened.get(), &result) {
                 opened.connection.note_result(result);
             }
-            for bound in provider.bound_connections.lock().drain(..) {
-                bound.release_connection(&acceptor.gateway, matches!(result, Some(Ok(()))));
-            }
             if let Some(Err(error)) = result {
                 acceptor.report_error(peer, &error);
             }
@@ -207,7 +181,7 @@ impl Acceptor {
     async fn serve_connection<S: ClientSocket>(
         self: Arc<Self>,
         socket: S,
-        tls: Option<&TlsAcceptor>,
+        tls: Option<&TlsOffer>,
         provider: &VolumeProvider,
     ) -> Result<(), ConnectionError> {
         let Some(mut connection) = Server::negotiate_export(socket, tls, provider).await? else {

@@ -1,31 +1,11 @@
 //! The identity and the exit of a client process, from `/proc`.
 
-use std::{sync::LazyLock, time::Duration};
-
 use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{ProcError, ProcResult, process::Process, sys::kernel::random};
-use rustix::{
-    io::Errno,
-    process::{Pid, test_kill_process},
-    time::{ClockId, clock_gettime},
-};
 use tokio::task::spawn_blocking;
 
 /// The `start_ticks` of a process that `/proc` does not show.
 const UNKNOWN_START_TICKS: u64 = 0;
-
-/// Returns an empty string if `/proc` has none, so that all such hosts count as one.
-pub fn get_boot_id() -> &'static str {
-    static BOOT_ID: LazyLock<String> = LazyLock::new(|| random::boot_id().unwrap_or_default());
-    &BOOT_ID
-}
-
-/// Returns the `start_ticks` of a process that has run for `age`. It exceeds `UNKNOWN_START_TICKS`.
-pub fn compute_start_ticks(age: Duration) -> u64 {
-    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).expect("it is not negative");
-    let start_ms = uptime.saturating_sub(age).as_millis() as u64;
-    (start_ms * procfs::ticks_per_second() / 1000).max(UNKNOWN_START_TICKS + 1)
-}
 
 /// Returns `None` if no running process has `pid`.
 fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {
@@ -67,11 +47,7 @@ pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
 }
 
 fn has_exited(process: &ProcessIdentity) -> bool {
-    if process.start_ticks != UNKNOWN_START_TICKS {
-        return read_identity(process.pid).is_ok_and(|present| present.as_ref() != Some(process));
-    }
-    random::boot_id().is_ok_and(|boot_id| boot_id != process.boot_id)
-        || Pid::from_raw(process.pid).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+    read_identity(process.pid).is_ok_and(|present| present.as_ref() != Some(process))
 }
 
 /// Returns the `processes` that have certainly exited.

@@ -32,6 +32,7 @@ use crate::{
     connection::Connection,
     daemon::Gateway,
     refusal::{describe_missing_volume, describe_refusal},
+    snapshot_bindings::BoundConnection,
 };
 
 /// A `SnapshotRead` must not cross a multiple of this.
@@ -85,7 +86,7 @@ struct Source {
     connection: Connection,
     /// A replica that has missed the deletion would still answer.
     is_deleted: AtomicBool,
-    /// Cancelled when the attachment of the client's socket ends.
+    /// Cancelled when the client's attachment ends.
     removal: CancellationToken,
 }
 
@@ -97,6 +98,8 @@ pub struct SnapshotExport {
     dirty_bitmaps: Vec<Arc<BlockStatus>>,
     shard: Arc<Shard<OwnerPool>>,
     requests: JoinSet<()>,
+    /// Set for a client that has opened the plain name.
+    pub binding: Option<BoundConnection>,
 }
 
 impl SnapshotExport {
@@ -128,7 +131,15 @@ impl SnapshotExport {
             watched.removal.run_until_cancelled(watched.follow_record(&metadata, &name, id)).await;
             watched.connection.close_connection(DETACHED);
         });
-        Ok(Self { group_name, source, allocation: Arc::default(), dirty_bitmaps, shard, requests })
+        Ok(Self {
+            group_name,
+            source,
+            allocation: Arc::default(),
+            dirty_bitmaps,
+            shard,
+            requests,
+            binding: None,
+        })
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -153,6 +164,12 @@ impl Export for SnapshotExport {
 
     fn check_connection(&self) {
         self.source.connection.close_if_disconnected();
+    }
+
+    fn note_disconnect_command(&mut self, _has_writes: bool) {
+        if let Some(binding) = self.binding.take() {
+            binding.finish_connection();
+        }
     }
 }
 

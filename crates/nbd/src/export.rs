@@ -84,9 +84,6 @@ pub trait Export: Send {
     fn check_connection(&self);
 
     /// Called when the server has read `NBD_CMD_DISC`. Earlier requests may be outstanding.
-    fn note_disconnect_command(&self) {}
-
-    /// Called when the stream has ended between two commands or with `NBD_CMD_DISC`, and no command
-    /// could change data.
-    fn note_end_without_writes(&self) {}
+    /// `has_writes` tells whether any of the connection's commands could change data.
+    fn note_disconnect_command(&mut self, _has_writes: bool) {}
 }

@@ -17,7 +17,7 @@ mod transmission;
 
 pub use error::ConnectionError;
 pub use export::{Export, ExportInfo, ExportProvider, Refusal, Submission};
-pub use negotiation::{NegotiatedConnection, Stream};
+pub use negotiation::{NegotiatedConnection, Stream, TlsOffer};
 pub use reply::{MAX_EXTENT_COUNT, ReplyQueue};
 pub use server::Server;
 pub use tokio_rustls::TlsAcceptor;

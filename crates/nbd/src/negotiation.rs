@@ -28,6 +28,12 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
+pub struct TlsOffer {
+    pub acceptor: TlsAcceptor,
+    /// The client must use STARTTLS before any other option.
+    pub is_required: bool,
+}
+
 /// What the negotiation has settled.
 #[derive(Clone, Copy, Debug)]
 pub struct SessionParameters {
@@ -74,27 +80,32 @@ enum NextStep<E> {
 
 enum TlsState {
     Unavailable,
+    Optional,
     Required,
     Unauthorized(Refusal),
     Active,
 }
 
-/// Returns `None` if the client aborts. With `tls`, the client must start TLS first.
+/// Returns `None` if the client aborts.
 pub async fn negotiate_session<S: Stream, P: ExportProvider>(
     socket: S,
-    tls: Option<&TlsAcceptor>,
+    tls: Option<&TlsOffer>,
     provider: &P,
 ) -> Result<Option<NegotiatedConnection<S, P::Export>>, ConnectionError> {
     let mut stream = Either::Left(socket);
     let client_flags = exchange_flags(&mut stream).await?;
     // The specification forbids TLS without fixed newstyle negotiation.
-    if tls.is_some() && client_flags & u32::from(FLAG_FIXED_NEWSTYLE) == 0 {
-        return Err(ConnectionError::TlsRequired);
-    }
+    let tls_state =
+        match (tls.map(|it| it.is_required), client_flags & u32::from(FLAG_FIXED_NEWSTYLE)) {
+            (Some(true), 0) => return Err(ConnectionError::TlsRequired),
+            (None, _) | (Some(false), 0) => TlsState::Unavailable,
+            (Some(false), _) => TlsState::Optional,
+            (Some(true), _) => TlsState::Required,
+        };
     let mut negotiation = Negotiation {
         provider,
         needs_padding: client_flags & u32::from(FLAG_NO_ZEROES) == 0,
-        tls_state: tls.map_or(TlsState::Unavailable, |_| TlsState::Required),
+        tls_state,
         has_structured_replies: false,
         contexts: ContextSelection::default(),
         output: Vec::new(),
@@ -109,9 +120,10 @@ pub async fn negotiate_session<S: Stream, P: ExportProvider>(
             NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
             NextStep::StartTls => {
                 let Either::Left(socket) = stream else { unreachable!("TLS starts only once") };
-                let handshake = tls.expect("TLS is required").accept(socket).await;
+                let handshake = tls.expect("TLS is offered").acceptor.accept(socket).await;
                 let tls_stream = handshake.map_err(ConnectionError::TlsHandshake)?;
-                // No option is accepted before this point, so there is no state to reset.
+                // The specification discards what was negotiated in plaintext.
+                (negotiation.has_structured_replies, negotiation.contexts) = Default::default();
                 negotiation.tls_state = match provider.authorize_client(tls_stream.get_ref().1) {
                     Ok(()) => TlsState::Active,
                     Err(refusal) => TlsState::Unauthorized(refusal),
@@ -218,7 +230,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         match &self.tls_state {
             TlsState::Required => return Err(ConnectionError::TlsRequired),
             TlsState::Unauthorized(refusal) => return Err(refusal.clone().into()),
-            TlsState::Unavailable | TlsState::Active => {}
+            TlsState::Unavailable | TlsState::Optional | TlsState::Active => {}
         }
         let name = String::from_utf8_lossy(name.ok_or(ConnectionError::NameTooLong)?);
         let (info, session) = self.open_session(&name).await?;
@@ -239,7 +251,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             _ if [OPT_STARTTLS, OPT_ABORT].contains(&option) => {}
             TlsState::Required => return Err(OptionError::TlsRequired),
             TlsState::Unauthorized(refusal) => return Err(refusal.clone().into()),
-            TlsState::Unavailable | TlsState::Active => {}
+            TlsState::Unavailable | TlsState::Optional | TlsState::Active => {}
         }
         if option == OPT_SET_META_CONTEXT {
             // Even an invalid request replaces the earlier selection.
@@ -250,7 +262,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             ClientOption::StartTls => {
                 return match self.tls_state {
                     TlsState::Unavailable => Err(OptionError::TlsUnavailable),
-                    TlsState::Required => Ok(NextStep::StartTls),
+                    TlsState::Optional | TlsState::Required => Ok(NextStep::StartTls),
                     TlsState::Active | TlsState::Unauthorized(_) => Err(OptionError::TlsActive),
                 };
             }

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    ConnectionError, Export, ExportProvider, NegotiatedConnection, Stream, memory::MemoryPool,
-    negotiation::negotiate_session, transmission::serve_commands,
+    ConnectionError, Export, ExportProvider, NegotiatedConnection, Stream, TlsOffer,
+    memory::MemoryPool, negotiation::negotiate_session, transmission::serve_commands,
 };
 
 const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,10 +18,10 @@ pub struct Server {
 }
 
 impl Server {
-    /// Returns `None` if the client aborts. With `tls`, the client must use STARTTLS.
+    /// Returns `None` if the client aborts.
     pub async fn negotiate_export<S: Stream, P: ExportProvider>(
         socket: S,
-        tls: Option<&TlsAcceptor>,
+        tls: Option<&TlsOffer>,
         provider: &P,
     ) -> Result<Option<NegotiatedConnection<S, P::Export>>, ConnectionError> {
         timeout(NEGOTIATION_TIMEOUT, negotiate_session(socket, tls, provider))

@@ -116,11 +116,7 @@ impl<E: Export> CommandReader<'_, E> {
     async fn read_commands(mut self) -> Result<(), ConnectionError> {
         let mut has_writes = false;
         loop {
-            let header = self.read_header().await.inspect_err(|error| {
-                if error.is_disconnect() && self.buffer.is_empty() && !has_writes {
-                    self.export.note_end_without_writes();
-                }
-            })?;
+            let header = self.read_header().await?;
             let command = validate_command(&header, self.parameters);
             has_writes |= matches!(command, Ok(Command::Write | Command::WriteZeros { .. }));
             match command {
@@ -130,10 +126,7 @@ impl<E: Export> CommandReader<'_, E> {
                 Err(error) => self.answer_command(&header, Some(error)).await?,
             }
         }
-        if !has_writes {
-            self.export.note_end_without_writes();
-        }
-        self.export.note_disconnect_command();
+        self.export.note_disconnect_command(has_writes);
         self.wait_for(self.window.wait_until_empty()).await;
         Ok(())
     }

@@ -1,14 +1,13 @@
-//! The volumes that have a connection, an attachment or a fence on this gateway. Each has one task.
+//! The volumes that have a connection or an attachment on this gateway. Each has one task.
 
-mod client_files;
 mod observation;
 mod task;
 
 use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_core::{
-    attachment::{Access, ConnectionId, WriterScope},
-    id::{Name, VolumeId},
+    attachment::{Access, ConnectionId, OpenRequest},
+    id::Name,
     record::VolumeRecord,
 };
 use mirrorvol_nbd::Refusal;
@@ -27,7 +26,7 @@ pub type Volumes = Mutex<HashMap<Name, Arc<VolumeHandle>>>;
 
 /// What a volume's connections share with its task.
 pub struct VolumeHandle {
-    /// Holds at most two messages per connection, and one per new attachment or rebuild.
+    /// Holds at most two messages per connection, and one per new attachment.
     messages: mpsc::UnboundedSender<Message>,
     /// Runs the task, the connections and the links of this volume.
     pub shard: Arc<Shard<OwnerPool>>,
@@ -38,30 +37,15 @@ pub struct VolumeHandle {
     pub record: watch::Sender<Option<Arc<VolumeRecord>>>,
     /// A throttled connection holds the lock while it waits, so connections pass in FIFO order.
     pub limiter: tokio::sync::Mutex<RateLimiter>,
-    /// See `AttachmentManager::get_restored_rebuild`.
-    restored_rebuild_ms: Mutex<Option<u64>>,
-    /// The last rebuild for which the task was sent `Message::Rebuilt`.
-    announced_rebuild_ms: Mutex<Option<u64>>,
-}
-
-impl VolumeHandle {
-    /// Returns whether the task has restored its clients after that rebuild, and makes it do so.
-    pub fn poll_restoration(&self, rebuilt_at_ms: u64) -> bool {
-        if self.announced_rebuild_ms.lock().replace(rebuilt_at_ms) != Some(rebuilt_at_ms) {
-            self.messages.send(Message::Rebuilt).ok();
-        }
-        *self.restored_rebuild_ms.lock() == Some(rebuilt_at_ms)
-    }
 }
 
 type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;
 
 enum Message {
-    Open(Arc<Connection>, WriterScope, Option<VolumeId>, OpenReply),
+    Open(Arc<Connection>, OpenRequest, OpenReply),
     Close(ConnectionId),
-    Rebuilt,
     /// The volume's key in this gateway's index has this revision. The token is dropped after the
-    /// next read of the volume, which starts its attachments' sockets.
+    /// next read of the volume, which exports its attachments.
     Indexed(i64, Option<TaskTrackerToken>),
 }
 
@@ -78,16 +62,7 @@ fn send_message(gateway: &Arc<Gateway>, name: Name, message: Message) -> Arc<Vol
     handle.clone()
 }
 
-/// Starts the task of each volume with saved clients, since etcd may have lost its key in the index.
-pub fn start_saved_volumes(gateway: &Arc<Gateway>) {
-    let directories =
-        gateway.socket_directory.runtime_state.iter().chain([&gateway.state_directory]);
-    for name in directories.flat_map(|directory| directory.list_saved_volumes()) {
-        gateway.volumes.lock().entry(name).or_insert_with_key(|it| VolumeTask::start(gateway, it));
-    }
-}
-
-/// Starts the task of each volume that has an attachment or a fence on this gateway.
+/// Starts the task of each volume that has an attachment on this gateway.
 pub async fn follow_index(gateway: Arc<Gateway>) {
     let mut watch = gateway.metadata.watch_gateway_volumes(&gateway.name);
     let startup = &gateway.initial_reads;
@@ -111,15 +86,11 @@ impl VolumeConnection {
         gateway: &Arc<Gateway>,
         name: &Name,
         connection: Arc<Connection>,
-        scope: WriterScope,
-        expected_id: Option<VolumeId>,
+        request: OpenRequest,
     ) -> Result<(Self, OpenedVolume), Refusal> {
         let (sender, receiver) = oneshot::channel();
-        let volume = send_message(
-            gateway,
-            name.clone(),
-            Message::Open(connection.clone(), scope, expected_id, sender),
-        );
+        let volume =
+            send_message(gateway, name.clone(), Message::Open(connection.clone(), request, sender));
         let connection = Self { connection, volume };
         let reply = receiver.await.map_err(|_| describe_refusal(name, "the client disconnected"));
         Ok((connection, reply??))

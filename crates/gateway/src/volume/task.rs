@@ -10,43 +10,42 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Action, AttachmentManager, ClientConnection, CloseCause, ConnectionId, MetadataFailure,
-        Observation, StoredVolume, WriterScope,
+        Action, AttachmentManager, Client, ClientConnection, ConnectionId, MetadataFailure,
+        OpenRequest, WriterScope,
     },
-    id::{AttachmentId, Name},
+    id::Name,
     record::{StoredRecord, SwapOutcome, VolumeRecord},
 };
-use mirrorvol_metadata::{EntryWatch, Stored};
+use mirrorvol_metadata::{EntryWatch, Error, Stored};
+use mirrorvol_nbd::Refusal;
 use mirrorvol_owner::{OwnedVolume, VolumeStatus};
-use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
     sync::{mpsc, watch},
-    time::{sleep, sleep_until, timeout},
+    time::{sleep_until, timeout},
 };
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{
-    Message, OpenReply, OpenedVolume, VolumeHandle, client_files::ClientFiles,
-    observation::observe_volume,
+    Message, OpenReply, OpenedVolume, VolumeHandle,
+    observation::{VolumeState, observe_volume},
 };
 use crate::{
-    attachment_socket::{AttachedExport, VolumeSockets},
+    attached_exports::{AttachedExport, PublishedExports},
     connection::Connection,
     daemon::Gateway,
-    process::list_exited,
+    host_table::HostTableError,
     refusal::{describe_refusal, explain_refusal},
-    state_directory::{SAVE_RETRY_INTERVAL, UNSAVED_CLIENT},
 };
 
-/// How soon the exit of a client without a connection ends its attachment or fence.
+/// How soon the exit of a client without a connection ends its implicit attachment.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How soon a new TCP connection notices that an earlier one has answered a probe.
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Bounds a new connection's wait for the unread commands of closed TCP connections.
+/// Bounds a new connection's wait for the unread commands of closed connections.
 const LAST_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum CallResult {
-    Read(Result<Box<(StoredVolume, Observation)>, MetadataFailure>),
+    Read(Result<VolumeState, Error>),
     Swap(Box<VolumeRecord>, SwapOutcome),
 }
 
@@ -61,7 +60,6 @@ struct IndexKey {
 
 struct PendingOpen {
     reply: OpenReply,
-    /// Names the client in the log.
     client_description: String,
 }
 
@@ -71,7 +69,6 @@ pub struct VolumeTask {
     handle: Arc<VolumeHandle>,
     messages: mpsc::UnboundedReceiver<Message>,
     manager: AttachmentManager,
-    client_files: ClientFiles,
     /// The origin of the manager's time.
     start_time: Instant,
     /// Each has its reply channel until it is accepted.
@@ -80,11 +77,12 @@ pub struct VolumeTask {
     /// An ownership has its own watch, so this exists only without one.
     record_watch: Option<EntryWatch<VolumeRecord>>,
     call: Option<Pin<Box<dyn Future<Output = CallResult> + Send>>>,
-    sockets: VolumeSockets,
+    exports: PublishedExports,
     index_key: Option<IndexKey>,
     exit_poll_time: Instant,
     probe_time: Instant,
-    save_retry_time: Instant,
+    /// The failure of an `Action::Bind`, until the `Action::Accept` that follows it.
+    bind_error: Option<HostTableError>,
 }
 
 /// Waits forever if there is no `future`.
@@ -95,9 +93,15 @@ async fn wait_if_present<F: Future>(future: Option<F>) -> F::Output {
     }
 }
 
-async fn wait_for_disconnection(connection: &Connection) {
-    while !connection.is_disconnected() {
-        sleep(PROBE_POLL_INTERVAL).await;
+/// Names the client in the log.
+fn describe_client(client: &Client) -> String {
+    match client {
+        Client::ByName(process) => format!("process {}", process.pid),
+        Client::ById { id, scope: WriterScope::Process(process), .. } => {
+            format!("process {} of attachment {id}", process.pid)
+        }
+        Client::ById { id, .. } => format!("attachment {id}"),
+        Client::ByAlias { alias, .. } => format!("client {alias}"),
     }
 }
 
@@ -112,29 +116,23 @@ impl VolumeTask {
             waiting_requests: Default::default(),
             record: Default::default(),
             limiter: Default::default(),
-            restored_rebuild_ms: Default::default(),
-            announced_rebuild_ms: Default::default(),
         });
-        let writer_changes = gateway.socket_directory.get_writer_file(name).load_value();
-        let client_files = ClientFiles::load_files(gateway, name);
-        let saved_clients = client_files.get_clients();
         let task = Self {
             gateway: gateway.clone(),
             name: name.clone(),
             handle: handle.clone(),
             messages,
-            manager: AttachmentManager::new(gateway.name.clone(), writer_changes, saved_clients),
-            client_files,
+            manager: AttachmentManager::new(gateway.name.clone()),
             start_time: Instant::now(),
             connections: BTreeMap::new(),
             ownership: None,
             record_watch: None,
             call: None,
-            sockets: VolumeSockets::default(),
+            exports: PublishedExports::default(),
             index_key: None,
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
             probe_time: Instant::now(),
-            save_retry_time: Instant::now(),
+            bind_error: None,
         };
         gateway.tasks.spawn_on(task.run_until_finished(), &handle.shard.runtime);
         handle
@@ -143,18 +141,10 @@ impl VolumeTask {
     async fn run_until_finished(mut self) {
         loop {
             let deadline = self.perform_actions();
-            let (is_writing, now) = (self.client_files.is_writing(), self.get_time());
-            if !is_writing
-                && self.manager.handle_finished_save(|it| self.client_files.has_fence(it), now)
-            {
-                continue;
-            }
             let is_finished = self.manager.is_finished()
                 && self.index_key.as_ref().is_none_or(|key| key.is_read_finished);
             let is_stopped = self.gateway.shutdown.is_cancelled() && self.manager.is_released();
-            // The volume's next task loads the file.
-            if (is_finished || is_stopped) && !is_writing && self.remove_handle() {
-                self.gateway.restoration.progress.notify_one();
+            if (is_finished || is_stopped) && self.remove_handle() {
                 if let Some(IndexKey { revision, .. }) = self.index_key.filter(|_| is_finished) {
                     // After a failure, the gateway's next start deletes the key.
                     let key = Stored { revision, value: self.name };
@@ -166,7 +156,7 @@ impl VolumeTask {
                 }
                 return;
             }
-            self.handle_next_input(deadline, is_writing).await;
+            self.handle_next_input(deadline).await;
         }
     }
 
@@ -180,10 +170,10 @@ impl VolumeTask {
         self.start_time.elapsed()
     }
 
-    async fn handle_next_input(&mut self, deadline: Option<Instant>, is_writing: bool) {
-        let has_unconnected = !self.manager.list_unconnected_processes().is_empty();
+    async fn handle_next_input(&mut self, deadline: Option<Instant>) {
+        let has_unconnected = self.manager.needs_binding_poll();
         let has_rivals = !self.manager.list_rivals().is_empty();
-        let can_stop = self.manager.is_released() && !is_writing;
+        let can_stop = self.manager.is_released();
         tokio::select! {
             biased;
             _ = wait_if_present(self.ownership.as_mut().map(|(_, status)| status.changed())) => {
@@ -196,24 +186,22 @@ impl VolumeTask {
                 self.manager.handle_record_change(record.as_ref(), self.get_time());
             }
             () = sleep_until(self.exit_poll_time.into()), if has_unconnected => {
-                self.report_exits().await;
+                self.refresh_bindings().await.ok();
             }
             () = sleep_until(self.probe_time.into()), if has_rivals => self.probe_rivals().await,
-            () = sleep_until(self.save_retry_time.into()), if self.client_files.is_outdated() => {
-                self.save_retry_time = Instant::now() + SAVE_RETRY_INTERVAL;
-                self.client_files.retry_writes();
-            }
             () = self.handle.waiting_requests.notified() => {}
             () = wait_if_present(deadline.map(|time| sleep_until(time.into()))) => {}
             () = self.gateway.shutdown.cancelled(), if can_stop => {}
-            () = self.client_files.wait_until_idle(), if is_writing => {}
         }
     }
 
-    async fn report_exits(&mut self) {
+    async fn refresh_bindings(&mut self) -> Result<(), HostTableError> {
         self.exit_poll_time = Instant::now() + EXIT_POLL_INTERVAL;
-        let exited_processes = list_exited(self.manager.list_unconnected_processes()).await;
-        self.manager.handle_process_exits(&exited_processes, self.get_time());
+        if let Some(table) = &self.gateway.host_table {
+            let bindings = table.list_running(self.name.as_str()).await?;
+            self.manager.handle_bindings(bindings, self.get_time());
+        }
+        Ok(())
     }
 
     async fn probe_rivals(&mut self) {
@@ -231,29 +219,10 @@ impl VolumeTask {
 
     async fn handle_message(&mut self, message: Message) {
         match message {
-            Message::Open(connection, scope, expected_id, reply) => {
-                let new_id = AttachmentId(u64::from_le_bytes(generate_random_bytes()));
-                let (id, client) = (connection.id, connection.client.clone());
-                let client_description = match &scope {
-                    WriterScope::Process(process) => format!("process {} on {client}", process.pid),
-                    WriterScope::Attachment | WriterScope::Connection => client.to_string(),
-                };
-                self.manager.open_connection(
-                    id,
-                    client,
-                    scope,
-                    new_id,
-                    expected_id,
-                    self.get_time(),
-                );
-                self.connections
-                    .insert(id, (connection, Some(PendingOpen { reply, client_description })));
-                // Without etcd no read would show that the new client's predecessor is gone.
-                self.remove_predecessors().await;
-                self.report_exits().await;
+            Message::Open(connection, request, reply) => {
+                self.open_connection(connection, request, reply).await;
             }
             Message::Close(id) => self.remove_connection(id),
-            Message::Rebuilt => self.manager.schedule_read(self.get_time()),
             Message::Indexed(revision, startup_token) => {
                 let (is_read_started, is_read_finished) = (false, false);
                 let startup_token = startup_token.filter(|_| self.ownership.is_none());
@@ -267,23 +236,58 @@ impl VolumeTask {
         }
     }
 
+    async fn open_connection(
+        &mut self,
+        connection: Arc<Connection>,
+        request: OpenRequest,
+        reply: OpenReply,
+    ) {
+        let pending = PendingOpen { reply, client_description: describe_client(&request.client) };
+        if matches!(request.client, Client::ByName(_))
+            && let Err(error) = self.refresh_bindings().await
+        {
+            return self.send_refusal(pending, describe_refusal(&self.name, error));
+        }
+        self.manager.open_connection(connection.id, request, self.get_time());
+        self.connections.insert(connection.id, (connection, Some(pending)));
+        // Without etcd no read would show that the new client's predecessor is gone.
+        self.remove_predecessors().await;
+    }
+
+    fn send_refusal(
+        &self,
+        PendingOpen { reply, client_description }: PendingOpen,
+        refusal: Refusal,
+    ) {
+        tracing::warn!(volume = %self.name, client = %client_description, "refused a client: {refusal}");
+        reply.send(Err(refusal)).ok();
+    }
+
+    /// The task learns of a refusal here as of any other end of the connection.
+    fn accept_connection(&mut self, id: ConnectionId, opened: OpenedVolume) {
+        let (connection, pending) = self.connections.get_mut(&id).expect("it is opening");
+        let (connection, pending) = (connection.clone(), pending.take().expect("it is opening"));
+        if let Some(error) = self.bind_error.take() {
+            self.send_refusal(pending, describe_refusal(&self.name, error));
+        } else if !connection.is_disconnected() {
+            connection.note_export();
+            self.handle.clients.add_connection(id, connection);
+            pending.reply.send(Ok(opened)).ok();
+        }
+    }
+
     fn remove_connection(&mut self, id: ConnectionId) {
         if let Some((connection, _)) = self.connections.remove(&id) {
             self.manager.close_connection(id, connection.get_close_cause(), self.get_time());
             self.handle.clients.remove_connection(id);
             connection.close_connection("the client closed the connection");
-            // The attachment lists the certificates of its remaining connections.
-            if connection.certificate_serial.is_some() {
-                self.manager.schedule_read(self.get_time());
-            }
         }
     }
 
     fn handle_owner_status(&mut self) {
         let Some((_, receiver)) = &mut self.ownership else { return };
-        let VolumeStatus { record, availability, close_reason, revocation_notice, .. } =
+        let VolumeStatus { record, availability, close_reason, .. } =
             receiver.borrow_and_update().clone();
-        self.manager.handle_revocation_notice(revocation_notice);
         if let Some(reason) = close_reason {
             self.ownership = None;
             let has_answered_read = self.handle.clients.recall_requests();
@@ -310,38 +314,44 @@ impl VolumeTask {
                 }
                 self.manager.handle_swap_outcome(outcome, self.get_time());
             }
-            CallResult::Read(Err(failure)) => {
-                if let Some(key) = self.index_key.as_mut().filter(|_| !failure.is_transient) {
+            CallResult::Read(Ok(state)) => {
+                let result = self.complete_observation(state).await;
+                let result = result
+                    .map_err(|it| MetadataFailure { message: it.to_string(), is_transient: true });
+                self.manager.handle_read(result, self.get_time());
+            }
+            CallResult::Read(Err(error)) => {
+                let is_transient = matches!(error, Error::Unavailable(_));
+                if let Some(key) = self.index_key.as_mut().filter(|_| !is_transient) {
                     key.startup_token = None;
                 }
+                let failure = MetadataFailure { message: error.to_string(), is_transient };
                 self.manager.handle_read(Err(failure), self.get_time());
             }
-            CallResult::Read(Ok(answer)) => {
-                let (volume, mut observation) = *answer;
-                if let StoredVolume::Present(stored) = &volume {
-                    self.update_owner(StoredRecord::clone(stored));
-                }
-                let Gateway { name: gateway, socket_directory, .. } = &*self.gateway;
-                for entry in volume.get_attachments().iter_on_gateway(gateway) {
-                    if entry.is_explicit() {
-                        let state = self
-                            .sockets
-                            .bind_socket(socket_directory, AttachedExport::new(&self.name, entry))
-                            .await;
-                        observation.sockets.push((entry.id, state));
-                    }
-                }
-                if let Some(key) = self.index_key.as_mut().filter(|key| key.is_read_started) {
-                    (key.is_read_finished, key.startup_token) = (true, None);
-                }
-                self.remove_predecessors().await;
-                observation.certificate_serials = (self.connections.values())
-                    .filter_map(|(it, _)| Some((it.client.clone(), it.certificate_serial.clone()?)))
-                    .collect();
-                observation.write_evidence = self.handle.clients.list_write_evidence();
-                self.manager.handle_read(Ok((volume, observation)), self.get_time());
+        }
+    }
+
+    /// Exports the record's explicit attachments, and tells the manager of this host's clients.
+    async fn complete_observation(
+        &mut self,
+        (stored, mut observation): VolumeState,
+    ) -> Result<VolumeState, HostTableError> {
+        if let Some(stored) = &stored {
+            self.update_owner(StoredRecord::clone(stored));
+            let Gateway { name: gateway, export_directory, .. } = &*self.gateway;
+            let entries = stored.record.attachments.iter_on_gateway(gateway);
+            for entry in entries.filter(|entry| entry.is_explicit()).collect::<Vec<_>>() {
+                let export = AttachedExport::new(&self.name, entry);
+                let state = self.exports.publish_export(export_directory, export).await;
+                observation.sockets.push((entry.id, state));
             }
         }
+        self.remove_predecessors().await;
+        self.refresh_bindings().await?;
+        if let Some(key) = self.index_key.as_mut().filter(|key| key.is_read_started) {
+            (key.is_read_finished, key.startup_token) = (true, None);
+        }
+        Ok((stored, observation))
     }
 
     /// Removes the connections that their clients have closed, although their tasks have not read
@@ -370,13 +380,8 @@ impl VolumeTask {
         while let Some(action) = self.manager.poll_action(now) {
             self.perform_action(action);
         }
-        let rebuild_ms = self.manager.get_restored_rebuild();
-        if std::mem::replace(&mut *self.handle.restored_rebuild_ms.lock(), rebuild_ms) != rebuild_ms
-        {
-            self.gateway.restoration.progress.notify_one();
-        }
-        self.sockets
-            .retain_sockets(|id| self.manager.iter_attachments().any(|entry| entry.id == id));
+        self.exports
+            .retain_exports(|id| self.manager.iter_attachments().any(|entry| entry.id == id));
         if self.ownership.is_some() {
             self.record_watch = None;
         } else if self.call.is_none() && !self.manager.is_finished() {
@@ -386,34 +391,6 @@ impl VolumeTask {
         deadline.into_iter().chain(expiry_time).min()
     }
 
-    fn reply_after_save(
-        &self,
-        connection: Arc<Connection>,
-        reply: OpenReply,
-        opened: OpenedVolume,
-    ) {
-        let (files, name) = (self.client_files.clone(), self.name.clone());
-        let expected = files.get_clients();
-        tokio::spawn(async move {
-            let client = &connection.client;
-            let is_saved = tokio::select! {
-                is_saved = files.wait_for_client(client, opened.access, &expected) => is_saved,
-                () = wait_for_disconnection(&connection) => false,
-            };
-            let result = if connection.is_disconnected() {
-                Err(describe_refusal(&name, "the connection has ended"))
-            } else if is_saved {
-                connection.note_export();
-                Ok(opened)
-            } else {
-                tracing::warn!(volume = %name, %client, "refused a client: {UNSAVED_CLIENT}");
-                connection.note_close_cause(CloseCause::Refused);
-                Err(describe_refusal(&name, UNSAVED_CLIENT))
-            };
-            reply.send(result).ok();
-        });
-    }
-
     fn perform_action(&mut self, action: Action) {
         let (gateway, name, handle) = (&self.gateway, &self.name, &self.handle);
         let volume = self.ownership.as_ref().map(|(volume, _)| volume);
@@ -421,18 +398,9 @@ impl VolumeTask {
             Action::ReadVolume => {
                 self.index_key.iter_mut().for_each(|key| key.is_read_started = true);
                 let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
-                let known = self.manager.list_known_processes();
                 let known_id = self.manager.get_record().map(|record| record.volume.id);
-                let has_opening = self.connections.values().any(|(_, reply)| reply.is_some());
-                let read = observe_volume(
-                    gateway.clone(),
-                    name.clone(),
-                    owner,
-                    known,
-                    known_id,
-                    has_opening,
-                );
-                self.call = Some(Box::pin(async { CallResult::Read(read.await.map(Box::new)) }));
+                let read = observe_volume(gateway.clone(), name.clone(), owner, known_id);
+                self.call = Some(Box::pin(async { CallResult::Read(read.await) }));
             }
             Action::SwapRecord { stored, record } => {
                 let metadata = gateway.metadata.clone();
@@ -452,26 +420,22 @@ impl VolumeTask {
                 handle.clients.start_forwarding(volume.expect("it is owned"))
             }
             Action::Release => volume.expect("it is owned").release(),
-            Action::SaveWriterChanges(changes) => {
-                gateway.socket_directory.get_writer_file(name).save_value(&changes);
+            Action::Bind(binding) => {
+                self.bind_error =
+                    gateway.get_host_table().replace_binding(name.as_str(), &binding).err();
             }
-            Action::SaveClients(clients) => self.client_files.save_clients(*clients),
+            Action::Unbind(binding) => {
+                gateway.get_host_table().remove_binding(name.as_str(), &binding)
+            }
             Action::Accept { connection: id, size_bytes, access } => {
-                let (connection, reply) = self.connections.get_mut(&id).expect("it is opening");
-                handle.clients.add_connection(id, connection.clone());
-                let PendingOpen { reply, .. } = reply.take().expect("it is opening");
-                let connection = connection.clone();
-                self.reply_after_save(connection, reply, OpenedVolume { size_bytes, access });
+                self.accept_connection(id, OpenedVolume { size_bytes, access });
             }
             Action::Close { connection: id, refusal } => {
                 let (connection, reply) = self.connections.remove(&id).expect("it is open");
                 connection.close_connection(&refusal.to_string());
                 handle.clients.remove_connection(id);
-                if let Some(PendingOpen { reply, client_description }) = reply {
-                    let refusal =
-                        explain_refusal(name, &gateway.name, &connection.client, &refusal);
-                    tracing::warn!(volume = %name, client = %client_description, "refused a client: {refusal}");
-                    reply.send(Err(refusal)).ok();
+                if let Some(pending) = reply {
+                    self.send_refusal(pending, explain_refusal(name, &gateway.name, &refusal));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::Write,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -10,16 +10,18 @@ use std::{
 };
 
 use mirrorvol_api::AttachmentStatus;
-use mirrorvol_core::record::VolumeRecord;
-use mirrorvol_metadata::OrphanedFences;
+use mirrorvol_core::{
+    attachment::Command,
+    id::AttachmentId,
+    record::{OwnerKind, VolumeRecord},
+};
 use mirrorvol_nbd::protocol::*;
-use zerocopy::IntoBytes;
 
 use crate::{
-    attachments_tcp::open_partitioned_connection,
+    attachments_rebuild::get_state_directory,
     harness::{Disk, Guest, MIB, TestCluster, Topology, wait_until},
-    metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
-    raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
+    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_nodes},
+    raw_nbd::RawClient,
 };
 
 impl TestCluster {
@@ -39,7 +41,50 @@ impl TestCluster {
     /// The test's own process outlives a simulated power loss, and so would keep its attachment.
     pub fn forget_clients(&self, volume: &str) {
         self.run(&["volume", "detach", volume]);
-        self.run(&["volume", "unfence", volume, "--yes"]);
+        self.forget_bindings();
+    }
+
+    /// Makes the test's own process a new client of every name, as its restart would.
+    pub fn forget_bindings(&self) {
+        let pid = std::process::id().to_string();
+        for path in self.list_bindings() {
+            if path.file_name().unwrap().to_str().unwrap().split('.').nth(1) == Some(&pid) {
+                // A gateway may have removed it meanwhile.
+                fs::remove_file(path).ok();
+            }
+        }
+    }
+
+    pub fn get_host_table_path(&self) -> PathBuf {
+        let socket = self.get_process("gateway-0").nbd_socket.as_ref().unwrap();
+        socket.with_file_name("mirrorvol-bindings")
+    }
+
+    fn list_bindings(&self) -> Vec<PathBuf> {
+        let names = fs::read_dir(self.get_host_table_path()).into_iter().flatten().flatten();
+        let files = names.flat_map(|name| fs::read_dir(name.path())).flatten().flatten();
+        files.map(|file| file.path()).collect()
+    }
+
+    #[track_caller]
+    pub fn wait_for_binding_count(&self, expected: usize) {
+        wait_until(&format!("the host has {expected} bindings"), || {
+            let bindings = self.list_bindings();
+            if bindings.len() == expected { Ok(()) } else { Err(bindings) }
+        });
+    }
+
+    /// Leaves the record of a `volume detach` whose controller crashed between its swap and its fence.
+    pub fn interrupt_detach(&self, id: Option<&str>) {
+        let id = id.map(|id| AttachmentId(u64::from_str_radix(id, 16).unwrap()));
+        let detach = |record: &mut VolumeRecord| {
+            *record = record.apply_command(&Command::Detach(id), true)?;
+            record.epoch = record.attachments.get_epoch();
+            let owner = record.owner.as_mut().expect("a gateway owns the volume");
+            (owner.kind, owner.name) = (OwnerKind::Controller, "crashed".parse()?);
+            Ok::<_, anyhow::Error>(())
+        };
+        Disk::block_on(self.connect_etcd().update_record(&"vm".parse().unwrap(), detach)).unwrap();
     }
 
     pub fn restart_gateway(&self, gateway: &str) {
@@ -61,10 +106,16 @@ impl TestCluster {
     /// Waits until `gateway-0` next refuses `guest` as fenced.
     #[track_caller]
     pub fn wait_for_refusal(&self, guest: &Guest) {
+        self.wait_for_logged_refusal(guest, "this client is fenced", &guest.describe_client());
+    }
+
+    /// Waits until `gateway-0` next logs `reason` for `client`, while the request of `guest` waits.
+    #[track_caller]
+    pub fn wait_for_logged_refusal(&self, guest: &Guest, reason: &str, client: &str) {
         let count_refusals = || {
             let log = fs::read_to_string(&self.get_process("gateway-0").log_file).unwrap();
-            let refusals = log.lines().filter(|line| line.contains("this client is fenced"));
-            refusals.filter(|line| line.contains(&guest.describe_client())).count()
+            let refusals = log.lines().filter(|line| line.contains(reason));
+            refusals.filter(|line| line.contains(client)).count()
         };
         let initial_count = count_refusals();
         wait_until("the guest is refused", || {
@@ -136,10 +187,9 @@ fn displaced_guest_never_resends_its_write_over_that_of_its_successor() {
         cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
         cluster.restart_gateway("gateway-0");
         cluster.wait_for_refusal(&former);
-        assert_eq!(cluster.get_status("vm").fenced_clients[0].client, former.describe_client());
         cluster.start_guest("gateway-0").verify_block(3);
         drop(former);
-        cluster.wait_for_status("vm", "has no fence", |status| status.fenced_clients.is_empty());
+        cluster.wait_for_binding_count(0);
     }
 }
 
@@ -163,8 +213,8 @@ fn idle_guest_keeps_its_volume_across_a_restart_or_crash_of_its_gateway() {
             "in use through gateway gateway-0",
         );
         Guest::assert_read_only(&cluster.get_uri("gateway-0", "vm"));
-        cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-1"]);
-        cluster.run(&["volume", "migration", "vm", "--revoke"]);
+        let (id, _) = cluster.create_attachment("vm", "gateway-1", &["--migrate"]);
+        cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
         guest.verify_block(byte);
     }
 }
@@ -181,12 +231,11 @@ fn attachment_of_a_client_that_exited_while_its_gateway_was_down_ends_without_a_
 }
 
 #[test]
-fn guest_of_a_deleted_volume_reaches_the_next_one_of_that_name_only_when_unfenced() {
+fn guest_of_a_deleted_volume_reaches_no_later_one_of_that_name() {
     let cluster = TestCluster::start_for_guests();
     let guest = cluster.start_guest("gateway-0");
     guest.write_block(1);
     cluster.restart_gateway("gateway-0");
-    // The second volume passes the fence on without ever having had a client.
     for _ in 0..2 {
         cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
         cluster.create_volume("vm", 16 * MIB);
@@ -195,16 +244,11 @@ fn guest_of_a_deleted_volume_reaches_the_next_one_of_that_name_only_when_unfence
     cluster.wait_for_refusal(&guest);
     cluster.start_guest("gateway-0").verify_block(0);
 
-    cluster.assert_refused(&["volume", "unfence", "vm"], "1 fenced client");
-    cluster.run(&["volume", "unfence", "vm", "--yes"]);
-    guest.finish_request();
-
     cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
-    let etcd = cluster.connect_etcd();
-    let list_fences = || Disk::block_on(etcd.list_entries::<OrphanedFences>()).unwrap();
-    assert_eq!(list_fences().len(), 1);
+    cluster.wait_for_binding_count(1);
     drop(guest);
-    wait_until("the fence is dropped", || list_fences().pop().map(Box::new).map_or(Ok(()), Err));
+    cluster.wait_for_binding_count(0);
+    let etcd = cluster.connect_etcd();
     wait_until("the gateway's index is empty", || {
         let gateway = "gateway-0".parse().unwrap();
         let listing = async { etcd.watch_gateway_volumes(&gateway).receive_volumes().await };
@@ -258,14 +302,23 @@ pub fn start_with_etcd_proxy() -> (TestCluster, Arc<AtomicBool>) {
 #[test]
 fn repeated_detach_fences_the_gateway_if_the_first_was_interrupted() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
-    let _guest = cluster.start_guest("gateway-0");
-    let epoch = cluster.get_status("vm").epoch;
+    let guest = cluster.start_guest("gateway-0");
+    guest.write_block(1);
     is_reachable.store(false, Ordering::SeqCst);
-    let detach =
-        |record: &mut VolumeRecord| record.detach_clients(None).map_err(anyhow::Error::from);
-    Disk::block_on(cluster.connect_etcd().update_record(&"vm".parse().unwrap(), detach)).unwrap();
+    cluster.interrupt_detach(None);
     cluster.run(&["volume", "detach", "vm"]);
-    assert!(cluster.get_status("vm").epoch > epoch);
+    assert_write_is_fenced(&cluster, &guest);
+}
+
+/// Starts a write of `guest`, whose gateway cannot reach etcd, and waits until the replicas refuse it.
+#[track_caller]
+pub fn assert_write_is_fenced(cluster: &TestCluster, guest: &Guest) {
+    guest.start_write(2);
+    wait_until("the gateway is fenced", || {
+        guest.assert_request_waits();
+        let count = cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
+        (count == 0).then_some(()).ok_or(count)
+    });
 }
 
 #[test]
@@ -278,12 +331,7 @@ fn detach_stops_a_guest_whose_gateway_cannot_reach_etcd() {
 
     is_reachable.store(false, Ordering::SeqCst);
     cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
-    guest.start_write(2);
-    wait_until("the gateway is fenced", || {
-        guest.assert_request_waits();
-        let count = cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
-        (count == 0).then_some(()).ok_or(count)
-    });
+    assert_write_is_fenced(&cluster, &guest);
     is_reachable.store(true, Ordering::SeqCst);
     cluster.wait_for_refusal(&guest);
     assert_eq!(reader.read_range(0..4096), vec![1; 4096]);
@@ -324,19 +372,32 @@ fn gateway_takes_its_volume_back_from_the_controller_without_closing_connections
 }
 
 #[test]
-fn tcp_client_that_dies_with_an_unacknowledged_reply_loses_its_volume() {
-    let options = [LOOPBACK_TCP_OPTION, "--set=gateway.tcp_timeout=3s"];
-    let cluster = TestCluster::start_with_options(Topology::default(), &options);
-    cluster.create_volume("vm", 16 * MIB);
-    let address = cluster.get_tcp_address("gateway-0");
-    let mut stream = open_partitioned_connection(address, "vm/guest");
-    assert_eq!(cluster.get_status("vm").attachments[0].client, "client guest of host 127.0.0.1");
+fn process_gets_no_export_unless_the_host_has_stored_its_binding() {
+    let cluster = TestCluster::start_for_guests();
+    let (path, uri) =
+        (cluster.get_host_table_path().join("vm"), cluster.get_uri("gateway-0", "vm"));
+    // A dangling link lists as empty, and no file can be created in it.
+    std::os::unix::fs::symlink("missing", &path).unwrap();
+    Guest::assert_refused(&uri, "mirrorvol-bindings");
+    cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
+    fs::remove_file(path).unwrap();
+    Guest::start(&uri).write_block(1);
+}
 
-    stream.write_all(RawClient::build_request(CMD_READ, 0, 0, 4096).as_bytes()).unwrap();
-    cluster
-        .wait_for_status("vm", "is released", |it| it.owner.is_none() && it.attachments.is_empty());
-    cluster.start_guest("gateway-0").write_block(1);
-    let uri = format!("nbd://{address}/vm/guest").parse().unwrap();
-    let result = Disk::block_on(mirrorvol_bench::client::Client::connect(&uri, Default::default()));
-    assert!(result.err().unwrap().to_string().contains("this client is fenced"));
+#[test]
+fn displaced_guest_stays_fenced_after_a_loss_of_etcd_and_of_the_state_dir() {
+    let cluster = TestCluster::start_for_guests();
+    let former = cluster.start_guest("gateway-0");
+    former.write_block(1);
+    cluster.stop(&["gateway-0"]);
+    former.start_write(2);
+    let successor = cluster.start_guest("gateway-1");
+    successor.write_block(3);
+    successor.disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_refusal(&former);
+    cluster.start_guest("gateway-0").verify_block(3);
 }

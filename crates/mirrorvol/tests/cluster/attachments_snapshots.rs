@@ -29,13 +29,10 @@ fn reader_does_not_reach_a_recreated_snapshot_if_etcd_was_lost_while_its_gateway
 }
 
 #[test]
-fn gateway_without_its_files_adopts_the_stored_bindings() {
+fn reader_does_not_reach_a_recreated_snapshot_after_a_loss_of_etcd_and_of_the_state_dir() {
     check_recreated_snapshot(|cluster| {
         cluster.stop(&["gateway-0"]);
-        let path = get_state_directory(cluster, "gateway-0").join("snapshots.bindings");
-        std::fs::remove_file(&path).unwrap();
-        cluster.start_processes(&["gateway-0"]);
-        wait_until("the bindings are adopted", || path.exists().then_some(()).ok_or(&path));
+        std::fs::remove_dir_all(get_state_directory(cluster, "gateway-0")).unwrap();
     });
 }
 

@@ -1,43 +1,73 @@
-//! TCP clients, which the gateway knows only by their address, certificate and client name.
+//! A TCP client reaches only the attachments of its certificate, and writes on one connection.
 
 use std::{
+    fs,
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     process::Stdio,
+    time::Duration,
 };
 
-use mirrorvol_bench::client::NbdUri;
-use mirrorvol_core::record::VolumeRecord;
+use mirrorvol_bench::client::{Address, Client, NbdUri};
 use mirrorvol_nbd::protocol::*;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use socket2::{SockFilter, SockRef};
 use zerocopy::IntoBytes;
 
 use crate::{
     attachments_rebuild::get_state_directory,
     harness::{Disk, Guest, MIB, TestCluster, Topology, run_program, wait_until},
+    metadata_loss::rebuild_metadata,
     raw_nbd::{LOOPBACK_TCP_OPTION, RawClient},
 };
 
-/// Returns a cluster with the volume `vm`, and the URI of its client `guest` on each of two gateways.
-fn start_cluster(options: &[&str]) -> (TestCluster, [NbdUri; 2]) {
+const NO_ATTACHMENT: &str = "this client has no such attachment";
+
+/// Returns a cluster with two gateways and the volume `vm`.
+fn start_cluster(options: &[&str]) -> TestCluster {
     let topology = Topology { gateways: 2, ..Topology::default() };
     let options = [&[LOOPBACK_TCP_OPTION], options].concat();
     let cluster = TestCluster::start_with_options(topology, &options);
     cluster.create_volume("vm", 16 * MIB);
-    let format_uri = |gateway| format!("nbd://{}/vm/guest", cluster.get_tcp_address(gateway));
-    let uris = ["gateway-0", "gateway-1"].map(|gateway| format_uri(gateway).parse().unwrap());
-    (cluster, uris)
+    cluster
 }
 
-fn set_client_name(uri: &NbdUri, client_name: &str) -> NbdUri {
-    NbdUri { export: format!("vm/{client_name}"), ..uri.clone() }
+/// Attaches `vm` to `gateway-0`.
+fn attach_volume(cluster: &TestCluster, options: &[&str]) -> NbdUri {
+    cluster.create_tcp_attachment("vm", "gateway-0", options).1
 }
 
-/// Opens `export` on a connection whose client drops every later packet, as in a network partition.
-pub fn open_partitioned_connection(address: SocketAddr, export: &str) -> TcpStream {
-    /// The classic BPF instruction that returns a constant: here 0 bytes of each packet to keep.
-    const BPF_RETURN: u16 = 6;
+fn build_uri(cluster: &TestCluster, gateway: &str, export: &str) -> NbdUri {
+    NbdUri {
+        address: Address::Tcp(cluster.get_tcp_address(gateway).to_string()),
+        export: export.into(),
+    }
+}
+
+fn wait_for_release(cluster: &TestCluster) {
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+}
+
+#[track_caller]
+fn assert_detached(uri: &NbdUri) {
+    let output = Guest::try_start(uri, |command| command.arg("--read-only")).err();
+    let output = output.unwrap_or_else(|| panic!("{uri} is served"));
+    assert!(output.contains(NO_ATTACHMENT), "{output}");
+}
+
+fn list_exports(uri: &NbdUri) -> Vec<String> {
+    let list = run_program("nbdinfo", &["--json", "--list", &uri.to_string()]);
+    let exports = serde_json::from_str::<Value>(&list).unwrap()["exports"].take();
+    exports
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["export-name"].as_str().unwrap().into())
+        .collect()
+}
+
+fn open_connection(address: SocketAddr, export: &str) -> TcpStream {
     let mut stream = TcpStream::connect(address).unwrap();
     let flags = u32::from(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).to_be_bytes();
     let option = OptionHeader {
@@ -47,6 +77,14 @@ pub fn open_partitioned_connection(address: SocketAddr, export: &str) -> TcpStre
     };
     stream.write_all(&[&flags, option.as_bytes(), export.as_bytes()].concat()).unwrap();
     stream.read_exact(&mut [0; size_of::<Greeting>() + size_of::<ExportDetails>()]).unwrap();
+    stream
+}
+
+/// Opens `export` on a connection whose client drops every later packet, as in a network partition.
+fn open_partitioned_connection(address: SocketAddr, export: &str) -> TcpStream {
+    /// The classic BPF instruction that returns a constant: here 0 bytes of each packet to keep.
+    const BPF_RETURN: u16 = 6;
+    let stream = open_connection(address, export);
     // A delayed acknowledgement would be sent in the partition, and count as an answer.
     SockRef::from(&stream).set_tcp_quickack(true).unwrap();
     SockRef::from(&stream).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
@@ -54,33 +92,131 @@ pub fn open_partitioned_connection(address: SocketAddr, export: &str) -> TcpStre
 }
 
 #[test]
-fn fenced_tcp_client_is_refused_by_every_gateway() {
-    let (cluster, uris) = start_cluster(&[]);
-    let former = Guest::start(&uris[0]);
-    former.write_block(1);
-    cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
-    Guest::start(&cluster.get_uri("gateway-1", "vm")).write_block(2);
-    cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
-    for uri in &uris {
-        Guest::assert_refused(uri, "this client is fenced");
+fn plain_names_are_refused_with_the_command_that_attaches_them() {
+    let cluster = start_cluster(&[]);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let guest = Guest::start(&attach_volume(&cluster, &[]));
+    for (export, target) in [("vm", "vm"), ("vm/guest", "vm"), ("vm@daily", "vm@daily")] {
+        let command =
+            format!("`mirrorvol volume attach {target} --gateway gateway-0 --protocol nbd-tcp`");
+        Guest::assert_refused(&build_uri(&cluster, "gateway-0", export), &command);
     }
-    drop(former);
-    cluster.run(&["volume", "unfence", "vm", "--yes"]);
-    Guest::start(&uris[1]).verify_block(2);
+    guest.write_block(1);
 }
 
 #[test]
-fn second_tcp_client_of_one_address_reads_until_the_first_has_left() {
-    let (_cluster, [uri, _]) = start_cluster(&[]);
+fn certificate_reaches_and_lists_only_its_own_attachments() {
+    for option in ["--set=gateway.nbd_tls=auto", "--set=gateway.nbd_tls=required"] {
+        let cluster = start_cluster(&[option]);
+        cluster.create_volume("other", MIB);
+        cluster.run(&["snapshot", "create", "vm@daily"]);
+        let tree = cluster.get_credentials_dir("");
+        let tree = tree.to_str().unwrap();
+        cluster.run(&[
+            "credentials",
+            "issue",
+            "--dir",
+            tree,
+            "--nbd-client=first",
+            "--nbd-client=second",
+        ]);
+        let build_tls_uri = |certificate: &str, export: &str| {
+            let address = cluster.get_tcp_address("gateway-0").to_string();
+            let credentials_dir = Some(cluster.get_credentials_dir(certificate));
+            NbdUri { address: Address::Tls { address, credentials_dir }, export: export.into() }
+        };
+        let attach = |target, certificate| {
+            cluster
+                .create_tcp_attachment(target, "gateway-0", &["--certificate", certificate])
+                .1
+                .export
+        };
+        let first_exports = vec![attach("vm", "first"), attach("vm@daily", "first")];
+        let second_exports = vec![attach("other", "second")];
+        let unix_export = cluster.create_attachment("vm", "gateway-0", &["--read-only"]).1.export;
+        let all_exports = [&first_exports[..], &second_exports, &[unix_export]].concat();
+        let owners = [
+            ("nbd-client/first", first_exports),
+            ("nbd-client/second", second_exports),
+            ("operator/admin", vec![]),
+        ];
+        for (certificate, mut own_exports) in owners {
+            own_exports.sort();
+            assert_eq!(list_exports(&build_tls_uri(certificate, "")), own_exports);
+            for export in &all_exports {
+                let uri = build_tls_uri(certificate, export);
+                match own_exports.contains(export) {
+                    true => Guest::start_reader(&uri).verify_block(0),
+                    false => assert_detached(&uri),
+                }
+            }
+        }
+        Guest::start(&build_tls_uri("nbd-client/first", &all_exports[0])).write_block(1);
+        let expected = if option.ends_with("auto") { NO_ATTACHMENT } else { "TLS" };
+        Guest::assert_refused(&build_uri(&cluster, "gateway-0", &all_exports[0]), expected);
+    }
+}
+
+#[test]
+fn attachment_that_no_client_could_use_is_refused() {
+    let attach = ["volume", "attach", "vm", "--gateway=gateway-0", "--protocol=nbd-tcp"];
+    let cases = [
+        (&[][..], None, "no nbd_address"),
+        (&[LOOPBACK_TCP_OPTION, "--set=gateway.nbd_tls=required"], None, "requires TLS"),
+        (
+            &[LOOPBACK_TCP_OPTION, "--set=gateway.nbd_tls=disabled"],
+            Some("--certificate=admin"),
+            "nbd_tls is disabled",
+        ),
+    ];
+    for (options, certificate, expected) in cases {
+        let cluster = TestCluster::start_with_volume(options);
+        cluster.assert_refused(&[&attach[..], certificate.as_slice()].concat(), expected);
+        assert_eq!(cluster.get_status("vm").attachments, []);
+    }
+}
+
+#[test]
+fn displaced_client_is_refused_by_every_gateway() {
+    for is_gateway_killed in [false, true] {
+        let cluster = start_cluster(&[]);
+        let uri = attach_volume(&cluster, &[]);
+        let former = Guest::start(&uri);
+        former.write_block(1);
+        cluster.pause_all_threads("gateway-0");
+        former.start_write(2);
+        cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
+        let successor = Guest::start(&cluster.create_tcp_attachment("vm", "gateway-1", &[]).1);
+        successor.write_block(3);
+        match is_gateway_killed {
+            true => cluster.restart_tcp_gateway("gateway-0"),
+            false => cluster.resume(&["gateway-0"]),
+        }
+        cluster.wait_for_logged_refusal(&former, NO_ATTACHMENT, &uri.export);
+        assert_detached(&build_uri(&cluster, "gateway-1", &uri.export));
+        successor.verify_block(3);
+        drop(successor);
+        cluster.run(&["volume", "detach", "vm"]);
+        cluster.wait_for_logged_refusal(&former, NO_ATTACHMENT, &uri.export);
+        Guest::start(&attach_volume(&cluster, &[])).verify_block(3);
+    }
+}
+
+#[test]
+fn second_client_of_an_attachment_is_refused_until_the_first_has_left() {
+    let cluster = start_cluster(&[]);
+    let (uri, reader_uri) =
+        (attach_volume(&cluster, &[]), attach_volume(&cluster, &["--read-only"]));
     let first = Guest::start(&uri);
     first.write_block(1);
-    Guest::assert_read_only(&uri);
-    let reader = Guest::start_reader(&uri);
+    Guest::assert_refused(&uri, "another connection of this attachment");
+    Guest::assert_read_only(&reader_uri);
+    let readers = [(); 2].map(|()| Guest::start_reader(&reader_uri));
     first.write_block(2);
-    reader.verify_block(2);
+    readers[0].verify_block(2);
     drop(first);
     Guest::start(&uri).write_block(3);
-    reader.verify_block(3);
+    readers[1].verify_block(3);
 }
 
 #[test]
@@ -94,12 +230,12 @@ fn lost_connection_delivers_no_old_write_if_multi_conn_is_advertised() {
 }
 
 fn check_lost_connection(options: &[&str]) {
-    let (cluster, [uri, _]) = start_cluster(options);
-    let address = cluster.get_tcp_address("gateway-0");
+    let cluster = start_cluster(options);
+    let (uri, address) = (attach_volume(&cluster, &[]), cluster.get_tcp_address("gateway-0"));
     let mut lost_stream = open_partitioned_connection(address, &uri.export);
     let guest = wait_until("the client reconnects", || {
         let result = Guest::try_start(&uri, |command| command);
-        result.inspect_err(|output| assert!(output.contains("earlier connection"), "{output}"))
+        result.inspect_err(|output| assert!(output.contains("another connection"), "{output}"))
     });
     guest.write_block(1);
     // The socket drops only the packets that it receives, so this write reaches the gateway's host.
@@ -112,159 +248,143 @@ fn check_lost_connection(options: &[&str]) {
     guest.verify_block(1);
 }
 
+/// The close is queued behind the unsent writes, so the former connection still answers probes.
 #[test]
-fn anonymous_client_only_reads_and_does_not_displace_a_suspended_writer() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let anonymous_uri = NbdUri { export: "vm".into(), ..uri.clone() };
-    Guest::assert_read_only(&anonymous_uri);
-    Guest::start(&uri).write_block(1);
-    cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
-    let reader = Guest::start_reader(&anonymous_uri);
-    Guest::start(&uri).write_block(2);
-    reader.verify_block(2);
+fn writer_that_reconnects_behind_its_own_backlog_gets_no_read_only_export() {
+    let cluster = start_cluster(&[]);
+    let uri = attach_volume(&cluster, &[]);
+    let mut stream = open_connection(cluster.get_tcp_address("gateway-0"), &uri.export);
+    cluster.pause(&["node-0-0", "node-1-0"]);
+    stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    let header = RawClient::build_request(CMD_WRITE, 0, MIB, 1 << 18);
+    while stream.write_all(&[header.as_bytes(), &[2; 1 << 18]].concat()).is_ok() {}
+    drop(stream);
+    let error = Disk::block_on(Client::connect(&uri, Duration::ZERO)).err();
+    let error = error.expect("the former connection can still deliver writes").to_string();
+    assert!(error.contains("another connection"), "{error}");
+    cluster.resume(&["node-0-0", "node-1-0"]);
+    wait_until("the client reconnects", || Guest::try_start(&uri, |command| command))
+        .write_block(1);
 }
 
 #[test]
-fn writer_without_a_disconnect_command_is_fenced_by_a_detach() {
+fn client_that_dies_with_an_unacknowledged_reply_keeps_its_attachment_until_a_detach() {
+    let cluster = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
+    let (uri, address) = (attach_volume(&cluster, &[]), cluster.get_tcp_address("gateway-0"));
+    let mut stream = open_partitioned_connection(address, &uri.export);
+    stream.write_all(RawClient::build_request(CMD_READ, 0, 0, 4096).as_bytes()).unwrap();
+    wait_for_release(&cluster);
+    Guest::assert_read_only(&cluster.get_uri("gateway-0", "vm"));
+    cluster.run(&["volume", "detach", "vm"]);
+    Guest::start(&cluster.get_uri("gateway-0", "vm")).write_block(1);
+    assert_detached(&uri);
+}
+
+#[test]
+fn unconnected_writer_keeps_its_volume_until_a_detach() {
     for option in ["--set=gateway.tcp_multi_conn=false", "--set=gateway.tcp_multi_conn=true"] {
-        let (cluster, [uri, _]) = start_cluster(&[option]);
+        let cluster = start_cluster(&[option]);
+        let (uri, reader_uri) =
+            (attach_volume(&cluster, &[]), attach_volume(&cluster, &["--read-only"]));
+        let shared_uri = cluster.get_uri("gateway-0", "vm");
         Guest::start(&uri).write_block(1);
-        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+        wait_for_release(&cluster);
+        for tool_uri in [&shared_uri, &reader_uri] {
+            run_program("qemu-img", &["info", &tool_uri.to_string()]);
+        }
+        Guest::assert_read_only(&shared_uri);
+        Guest::assert_refused(
+            &cluster.get_uri("gateway-1", "vm"),
+            "in use through gateway gateway-0",
+        );
+        cluster
+            .assert_refused(&["volume", "attach", "vm", "--gateway=gateway-0"], "already writes");
+        cluster.assert_refused(&["volume", "delete", "vm", "--yes"], "gateway-0");
+        let output = cluster.get_scratch_path("output.raw");
+        cluster.assert_refused(&["volume", "export", "vm", "--output", &output], "is attached");
+        let reader = Guest::start_reader(&reader_uri);
+        Guest::start(&uri).write_block(2);
+        reader.verify_block(2);
         cluster.run(&["volume", "detach", "vm"]);
-        Guest::assert_refused(&uri, "this client is fenced");
+        [&uri, &reader_uri].into_iter().for_each(assert_detached);
     }
 }
 
 #[test]
-fn named_writer_keeps_its_volume_across_a_restart_of_its_gateway() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let first = Guest::start(&set_client_name(&uri, "first"));
-    first.write_block(1);
+fn attachments_outlast_a_crash_of_their_gateway_and_a_loss_of_etcd_and_of_the_state_dir() {
+    let cluster = start_cluster(&[]);
+    let (detached_id, detached_uri) = cluster.create_tcp_attachment("vm", "gateway-0", &[]);
+    let former = Guest::start(&detached_uri);
+    cluster.run(&["volume", "detach", "vm", "--attachment", &detached_id]);
+    former.start_write(9);
+    let guest = Guest::start(&attach_volume(&cluster, &[]));
+    let reader = Guest::start_reader(&attach_volume(&cluster, &["--read-only"]));
+    guest.write_block(1);
     cluster.restart_tcp_gateway("gateway-0");
-    Guest::assert_read_only(&set_client_name(&uri, "second"));
-    first.write_block(2);
-    first.verify_block(2);
-    assert_eq!(cluster.get_status("vm").attachments[0].client, "client first of host 127.0.0.1");
-    Guest::assert_refused(&set_client_name(&uri, "a/b"), "correct the client name");
+    Guest::assert_read_only(&cluster.get_uri("gateway-0", "vm"));
+    guest.write_block(2);
+
+    cluster.stop(&["gateway-0"]);
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    rebuild_metadata(&cluster, None);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_logged_refusal(&former, NO_ATTACHMENT, &detached_uri.export);
+    guest.verify_block(2);
+    guest.write_block(3);
+    reader.verify_block(3);
 }
 
 #[test]
-fn named_writer_resumes_after_a_hangup_until_another_client_attaches() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let first_uri = set_client_name(&uri, "first");
-    for byte in [1, 2] {
-        Guest::start(&first_uri).write_block(byte);
-        cluster.wait_for_status("vm", "is detached", |status| status.attachments.is_empty());
-    }
-    let second = Guest::start(&set_client_name(&uri, "second"));
-    second.write_block(3);
-    second.disconnect();
-    Guest::assert_refused(&first_uri, "this client is fenced");
-}
-
-#[test]
-fn named_writer_resumes_through_another_gateway() {
-    let (cluster, uris) = start_cluster(&[]);
-    for (byte, uri) in [(1, &uris[0]), (2, &uris[1]), (3, &uris[0])] {
-        Guest::start(uri).write_block(byte);
-        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    }
-    let guest = Guest::start(&uris[0]);
-    guest.verify_block(3);
-    cluster.kill(&["gateway-0"]);
-    let returned =
-        wait_until("gateway-1 admits the client", || Guest::try_start(&uris[1], |command| command));
-    returned.write_block(4);
-    assert_eq!(cluster.get_status("vm").fenced_clients, []);
-}
-
-#[test]
-fn reader_that_timed_out_does_not_reach_a_later_volume() {
-    let (cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
-    let _lost_stream = open_partitioned_connection(cluster.get_tcp_address("gateway-0"), "vm");
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+fn no_client_reaches_a_later_volume_of_the_name_or_blocks_its_attachments() {
+    let cluster = start_cluster(&["--set=gateway.tcp_timeout=3s"]);
+    let (uri, reader_uri) =
+        (attach_volume(&cluster, &[]), attach_volume(&cluster, &["--read-only"]));
+    // These readers time out, are reset, disconnect, and stay connected across a restart.
+    let _lost_stream =
+        open_partitioned_connection(cluster.get_tcp_address("gateway-0"), &reader_uri.export);
+    drop(Guest::start_reader(&reader_uri));
+    Guest::start_reader(&reader_uri).disconnect();
+    wait_for_release(&cluster);
+    let (writer, reader) = (Guest::start(&uri), Guest::start_reader(&reader_uri));
+    writer.write_block(1);
+    cluster.restart_tcp_gateway("gateway-0");
+    reader.verify_block(1);
     cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
     cluster.create_volume("vm", 16 * MIB);
-    Guest::assert_refused(&NbdUri { export: "vm".into(), ..uri }, "this client is fenced");
-}
-
-#[test]
-fn named_client_does_not_reach_its_successor_on_another_gateway() {
-    let (cluster, uris) = start_cluster(&[]);
-    let first = Guest::start(&set_client_name(&uris[0], "first"));
-    first.write_block(1);
-    cluster.kill(&["gateway-0"]);
-    cluster.run(&["volume", "takeover", "vm", "--gateway", "gateway-1"]);
-    let second = Guest::start(&set_client_name(&uris[1], "second"));
-    second.write_block(2);
-    let uri = set_client_name(&uris[1], "first");
-    let output = Guest::try_start(&uri, |command| command.arg("--read-only")).err();
-    assert!(output.expect("the reader started").contains("this client is fenced"));
-    second.verify_block(2);
+    let later_uris = [attach_volume(&cluster, &[]), attach_volume(&cluster, &["--read-only"])];
+    writer.start_write(2);
+    cluster.wait_for_logged_refusal(&writer, NO_ATTACHMENT, &uri.export);
+    reader.start_read(0);
+    cluster.wait_for_logged_refusal(&reader, NO_ATTACHMENT, &reader_uri.export);
+    later_uris.iter().for_each(|uri| Guest::start_reader(uri).verify_block(0));
 }
 
 #[test]
 fn multi_conn_applies_only_to_read_only_exports() {
-    let (_cluster, [uri, _]) = start_cluster(&["--set=gateway.tcp_multi_conn=true"]);
-    let anonymous_uri = NbdUri { export: "vm".into(), ..uri.clone() };
-    for (uri, expected) in [(&anonymous_uri, true), (&uri, false)] {
+    let cluster = start_cluster(&["--set=gateway.tcp_multi_conn=true"]);
+    let (uri, reader_uri) =
+        (attach_volume(&cluster, &[]), attach_volume(&cluster, &["--read-only"]));
+    for (uri, expected) in [(&reader_uri, true), (&uri, false)] {
         let output = run_program("nbdinfo", &["--json", "--no-content", &uri.to_string()]);
-        let export = &serde_json::from_str::<serde_json::Value>(&output).unwrap()["exports"][0];
+        let export = &serde_json::from_str::<Value>(&output).unwrap()["exports"][0];
         assert_eq!(export["is_read_only"], expected);
         assert_eq!(export["can_multi_conn"], expected);
     }
     let guest = Guest::start(&uri);
-    Guest::assert_read_only(&uri);
+    Guest::assert_refused(&uri, "another connection");
     guest.write_block(1);
-}
-
-/// `volume delete`, `force-promote` and `resolve` share this check.
-#[test]
-fn suspended_writer_counts_as_a_client() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    Guest::start(&uri).write_block(1);
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let delete = std::panic::AssertUnwindSafe(|| cluster.run(&["volume", "delete", "vm", "--yes"]));
-    assert!(std::panic::catch_unwind(delete).is_err(), "the check ignored a suspended writer");
-    let error = cluster.run_failing(&["volume", "delete", "vm", "--yes"]);
-    assert!(error.contains("has a client on gateway-0"), "{error}");
-    let output = cluster.get_scratch_path("output.raw");
-    cluster.assert_refused(&["volume", "export", "vm", "--output", &output], "is attached at");
-}
-
-#[test]
-fn stored_anonymous_writer_outlasts_a_reader_of_its_host() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
-    let add_writer = |record: &mut VolumeRecord| {
-        let text = concat!(
-            r#"{"entries":[{"id":7,"gateway":"gateway-0","client":{"Network":{"address":"#,
-            r#""127.0.0.1","certificate":null}},"access":"ReadWrite","state":"Active"}],"#,
-            r#""is_shared":false}"#
-        );
-        record.attachments = serde_json::from_str(text).unwrap();
-        Ok::<_, mirrorvol_metadata::Error>(())
-    };
-    Disk::block_on(etcd.update_record(&name, add_writer)).unwrap();
-    let uri = NbdUri { export: "vm".into(), ..uri };
-    run_program("qemu-img", &["info", &uri.to_string()]);
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let guest = Guest::start(&uri);
-    guest.write_block(1);
-    guest.disconnect();
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    Guest::assert_read_only(&uri);
 }
 
 #[test]
 fn interrupted_export_over_tcp_leaves_no_client() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
+    let cluster = start_cluster(&[]);
     let disk = cluster.attach("vm");
     disk.write(0..8 * MIB);
     cluster.detach("vm", disk);
     // The limit keeps the export running until the signal arrives.
     cluster.run(&["volume", "limits", "vm", "--bandwidth=1KiB"]);
-    let (output, gateway_uri) = (cluster.get_scratch_path("output.raw"), uri.to_string());
+    let output = cluster.get_scratch_path("output.raw");
+    let gateway_uri = format!("nbd://{}", cluster.get_tcp_address("gateway-0"));
     let arguments = ["volume", "export", "vm", "--output", &output, "--gateway-uri", &gateway_uri];
     let mut export = cluster.build_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the export has written data", || {
@@ -280,210 +400,39 @@ fn interrupted_export_over_tcp_leaves_no_client() {
 }
 
 #[test]
-fn named_reader_that_was_reset_neither_fences_the_writer_nor_reaches_a_later_volume() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let wait_for_release =
-        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let job_uri = set_client_name(&uri, "job");
-    drop((Guest::start(&uri), Guest::start_reader(&job_uri)));
-    wait_for_release();
-    let job = Guest::start_reader(&job_uri);
-    Guest::start(&uri).write_block(1);
-    drop(job);
-    wait_for_release();
-    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
-    cluster.create_volume("vm", 16 * MIB);
-    Guest::assert_refused(&job_uri, "this client is fenced");
-}
-
-#[test]
-fn anonymous_reader_that_was_reset_does_not_reach_a_later_volume() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let uri = NbdUri { export: "vm".into(), ..uri };
-    Guest::start_reader(&uri).verify_block(0);
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
-    cluster.create_volume("vm", 16 * MIB);
-    let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
-    assert!(reader.is_err(), "the anonymous reader reached a later volume");
-}
-
-#[test]
-fn anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_volume() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let uri = NbdUri { export: "vm".into(), ..uri };
-    Guest::start_reader(&uri).disconnect();
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    cluster.run(&["volume", "delete", "vm", "--yes"]);
-    cluster.create_volume("vm", 16 * MIB);
-    Guest::start_reader(&uri).verify_block(0);
-}
-
-#[test]
-fn interrupted_named_reader_does_not_reach_a_later_volume_after_another_has_disconnected() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let wait_for_release =
-        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let wait_for_sole_attachment =
-        || cluster.wait_for_status("vm", "has one attachment", |it| it.attachments.len() == 1);
-    let job_uri = set_client_name(&uri, "job");
-    // A named client gets a read-only attachment only while the volume has a writer.
-    let writer = Guest::start(&uri);
-    Guest::start_reader(&job_uri).verify_block(0);
-    wait_for_sole_attachment();
-    Guest::start_reader(&job_uri).disconnect();
-    wait_for_sole_attachment();
-    writer.disconnect();
-    wait_for_release();
-    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
-    cluster.create_volume("vm", 16 * MIB);
-    let reader = Guest::try_start(&job_uri, |command| command.arg("--read-only"));
-    assert!(reader.is_err(), "the interrupted reader reached a later volume");
-}
-
-#[test]
-#[should_panic(expected = "the later volume fences anonymous clients")]
-fn interrupted_anonymous_reader_that_disconnected_leaves_no_fence_for_a_later_volume() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let uri = NbdUri { export: "vm".into(), ..uri };
-    let interrupted = Guest::start_reader(&uri);
-    interrupted.verify_block(0);
-    cluster.restart_tcp_gateway("gateway-0");
-    interrupted.verify_block(0);
-    interrupted.disconnect();
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    cluster.run(&["volume", "delete", "vm", "--yes"]);
-    cluster.create_volume("vm", 16 * MIB);
-    let reader = Guest::try_start(&uri, |command| command.arg("--read-only"));
-    let is_fenced = reader.as_ref().is_err_and(|output| output.contains("this client is fenced"));
-    assert!(!is_fenced, "the later volume fences anonymous clients");
-    reader.unwrap().verify_block(0);
-}
-
-#[test]
-fn named_reader_whose_reconnect_was_refused_does_not_reach_a_later_volume() {
-    let (cluster, uris) = start_cluster(&[]);
-    let source = Guest::start(&uris[1]);
-    let reader = Guest::start_reader(&set_client_name(&uris[1], "job"));
-    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-0"]);
-    let destination = Guest::start(&set_client_name(&uris[0], "destination"));
-    destination.write_block(1);
-    source.disconnect();
-    drop(reader);
-    cluster.wait_for_status("vm", "has one attachment and the owner gateway-0", |status| {
-        status.attachments.len() == 1
-            && status.owner.as_ref().is_some_and(|owner| owner.as_str() == "gateway-0")
-    });
-    destination.write_block(2);
-
-    let job_uri = set_client_name(&uris[0], "job");
-    let (directory, moved_directory) =
-        (get_state_directory(&cluster, "gateway-0"), cluster.get_scratch_path("state"));
-    std::fs::rename(&directory, &moved_directory).unwrap();
-    Guest::assert_refused(&job_uri, "cannot save this client in its state_dir");
-    std::fs::rename(&moved_directory, &directory).unwrap();
-    destination.disconnect();
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    cluster.run(&["volume", "delete", "vm", "--yes", "--force"]);
-    cluster.create_volume("vm", 16 * MIB);
-    let reader = Guest::try_start(&job_uri, |command| command.arg("--read-only"));
-    assert!(reader.is_err(), "the refused reader reached a later volume");
-}
-
-#[test]
-fn migration_permit_gives_one_client_name_no_second_writable_connection() {
-    let (cluster, uris) = start_cluster(&[]);
-    let source = Guest::start(&uris[0]);
-    cluster.run(&["volume", "migration", "vm", "--gateway", "gateway-1"]);
-    Guest::assert_refused(&uris[1], "this client name is in use through gateway gateway-0");
+fn each_side_of_a_migration_reaches_only_its_own_gateway() {
+    let cluster = start_cluster(&[]);
+    let source_uri = attach_volume(&cluster, &[]);
+    let source = Guest::start(&source_uri);
+    let (_, destination_uri) = cluster.create_tcp_attachment("vm", "gateway-1", &["--migrate"]);
+    assert_detached(&build_uri(&cluster, "gateway-1", &source_uri.export));
+    assert_detached(&build_uri(&cluster, "gateway-0", &destination_uri.export));
     source.write_block(1);
-    Guest::start(&set_client_name(&uris[1], "destination")).write_block(2);
+    Guest::start(&destination_uri).write_block(2);
+    source.verify_block(2);
 }
 
 #[test]
-fn writer_resumes_beside_a_permitted_writer_until_that_permit_ends() {
-    let (cluster, uris) = start_cluster(&[]);
-    let migration = ["volume", "migration", "vm", "--gateway", "gateway-1"];
-    for (command, other_uri) in [(&migration[..], &uris[1]), (&["volume", "share", "vm"], &uris[0])]
-    {
-        let uri = set_client_name(&uris[0], command[1]);
-        let mut guest = Guest::start(&uri);
-        cluster.run(command);
-        let other = Guest::start(&set_client_name(other_uri, "other"));
-        let suspend_guest = |guest| {
-            drop(guest);
-            cluster.wait_for_status("vm", "has one attachment", |it| it.attachments.len() == 1);
-        };
-        suspend_guest(guest);
-        guest = Guest::start(&uri);
-        guest.write_block(1);
-        suspend_guest(guest);
-        if command == migration {
-            crate::attachments_migration::revoke_keeping(&cluster, "other");
+fn writer_resumes_beside_a_second_writer_until_the_migration_or_sharing_ends() {
+    let cluster = start_cluster(&[]);
+    let (_, kept_uri) = cluster.create_tcp_attachment("vm", "gateway-1", &[]);
+    let kept = Guest::start(&kept_uri);
+    for is_migration in [true, false] {
+        let (id, uri) = if is_migration {
+            cluster.create_tcp_attachment("vm", "gateway-0", &["--migrate"])
         } else {
-            cluster.run(&["volume", "share", "vm", "--revoke"]);
+            cluster.run(&["volume", "share", "vm"]);
+            cluster.create_tcp_attachment("vm", "gateway-1", &[])
+        };
+        for byte in [1, 2] {
+            Guest::start(&uri).write_block(byte);
+            kept.verify_block(byte);
         }
-        other.write_block(2);
-        other.disconnect();
-        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-        Guest::assert_refused(&uri, "this client is fenced");
+        match is_migration {
+            true => cluster.run(&["volume", "detach", "vm", "--attachment", &id]),
+            false => cluster.run(&["volume", "share", "vm", "--revoke"]),
+        };
+        kept.write_block(3);
+        assert_detached(&uri);
     }
-}
-
-#[test]
-fn suspended_writer_resumes_after_clients_that_sent_no_write() {
-    let (cluster, uris) = start_cluster(&[]);
-    let wait_for_release =
-        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let tool_uris = [
-        cluster.get_uri("gateway-0", "vm"),
-        cluster.get_uri("gateway-1", "vm"),
-        set_client_name(&uris[0], "tool"),
-        NbdUri { export: "vm".into(), ..uris[1].clone() },
-    ];
-    Guest::start(&uris[0]).write_block(1);
-    for tool_uri in &tool_uris {
-        wait_for_release();
-        run_program("qemu-img", &["info", &tool_uri.to_string()]);
-        wait_for_release();
-        Guest::start(&uris[0]).write_block(2);
-    }
-}
-
-#[test]
-fn suspended_writer_stays_fenced_after_a_write_or_a_detach() {
-    let (cluster, [uri, _]) = start_cluster(&[]);
-    let wait_for_release =
-        || cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    let get_tool_uri = |client_name| set_client_name(&uri, &format!("tool-{client_name}"));
-    let check_fence = |client_name, interfere: &dyn Fn(Guest, &str) -> Guest| {
-        let writer_uri = set_client_name(&uri, client_name);
-        Guest::start(&writer_uri).write_block(1);
-        let suspended = wait_for_release().fenced_clients.into_iter().find(|it| it.is_suspended);
-        interfere(Guest::start(&get_tool_uri(client_name)), &suspended.unwrap().id).disconnect();
-        wait_for_release();
-        Guest::assert_refused(&writer_uri, "this client is fenced");
-    };
-    check_fence("before-hangup", &|tool, _| {
-        tool.write_block(2);
-        drop(tool);
-        Guest::start(&get_tool_uri("before-hangup"))
-    });
-    check_fence("before-restart", &|tool, _| {
-        tool.write_block(2);
-        cluster.restart_tcp_gateway("gateway-0");
-        tool.verify_block(2);
-        tool
-    });
-    check_fence("before-detach", &|tool, id| {
-        cluster.run(&["volume", "detach", "vm", "--attachment", id]);
-        tool
-    });
-    check_fence("before-sharing", &|tool, _| {
-        cluster.run(&["volume", "share", "vm"]);
-        let other = Guest::start(&set_client_name(&uri, "other"));
-        other.write_block(2);
-        other.disconnect();
-        tool
-    });
 }

@@ -1,4 +1,4 @@
-//! One process writes through the socket of `volume attach`, whether or not it is connected.
+//! Which process writes through a Unix socket: that of `volume attach`, or the shared one.
 
 use std::{
     fs,
@@ -10,37 +10,36 @@ use std::{
 
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_core::{
-    attachment::{Access, Attachment},
-    id::AttachmentId,
+    attachment::{self, Access, Attachment},
     record::VolumeRecord,
 };
 use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
 
 use crate::{
-    attachments::start_with_etcd_proxy,
+    attachments::{assert_write_is_fenced, start_with_etcd_proxy},
     attachments_explicit::get_socket,
+    attachments_rebuild::get_state_directory,
     harness::{Disk, Guest, TestCluster, VolumeState, run_program, wait_until},
     metadata_loss::read_first_byte,
     raw_nbd::RawClient,
 };
 
 #[test]
-fn idle_guest_stays_the_writer_of_its_socket_across_a_restart_or_crash_of_its_gateway() {
+fn idle_guest_keeps_its_attachment_across_a_loss_of_all_files_of_its_gateway() {
     let cluster = TestCluster::start_for_guests();
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     let guest = Guest::start(&uri);
-    let description = guest.describe_client();
-    cluster.wait_for_status("vm", "names its writer", |status| {
-        status.attachments[0].client.ends_with(&description)
-    });
     for (byte, stop_gateway) in [(1, TestCluster::stop as fn(&_, &[&str])), (2, TestCluster::kill)]
     {
         guest.write_block(byte);
         stop_gateway(&cluster, &["gateway-0"]);
         fs::remove_dir_all(get_socket(&uri).parent().unwrap()).unwrap();
+        fs::remove_dir_all(cluster.get_host_table_path()).unwrap();
+        fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
         cluster.start_processes(&["gateway-0"]);
-        Guest::assert_read_only(&uri);
+        Guest::assert_read_only(&cluster.get_uri("gateway-0", "vm"));
         guest.verify_block(byte);
+        Guest::assert_read_only(&uri);
     }
 }
 
@@ -50,11 +49,12 @@ fn reader_that_connects_before_the_guest_has_reconnected_leaves_it_writable() {
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     let guest = Guest::start(&uri);
     guest.write_block(1);
+    let (_, reader_uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
     cluster.restart_gateway("gateway-0");
-    let reader = Guest::start_reader(&uri);
-    reader.verify_block(1);
+    let readers = [&reader_uri, &cluster.get_uri("gateway-0", "vm")].map(Guest::start_reader);
+    readers.iter().for_each(|reader| reader.verify_block(1));
     guest.write_block(2);
-    reader.verify_block(2);
+    readers.iter().for_each(|reader| reader.verify_block(2));
 }
 
 #[test]
@@ -82,46 +82,63 @@ fn guest_that_started_while_etcd_was_down_stays_the_writer_across_a_crash_of_its
     cluster.kill(&["gateway-0"]);
     cluster.start_processes(&["etcd", "gateway-0"]);
     wait_until("the socket exists", || fs::metadata(get_socket(&uri)));
-    Guest::assert_read_only(&uri);
     guest.verify_block(2);
+    Guest::assert_read_only(&uri);
     guest.write_block(3);
 }
 
 #[test]
-fn revoking_the_sharing_fences_the_second_writer_of_a_socket() {
+fn revoking_the_sharing_ends_the_second_attachment() {
     let cluster = TestCluster::start_for_guests();
-    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     cluster.run(&["volume", "share", "vm"]);
-    let (first, second) = (Guest::start(&uri), Guest::start(&uri));
+    let uris = [(); 2].map(|()| cluster.create_attachment("vm", "gateway-0", &[]).1);
+    let [first, second] = uris.each_ref().map(Guest::start);
     second.write_block(1);
     cluster.run(&["volume", "share", "vm", "--revoke"]);
     second.start_write(2);
-    cluster.wait_for_refusal(&second);
-    cluster.wait_for_status("vm", "lists the fenced writer", |status| {
-        status.fenced_clients.iter().any(|it| it.client == second.describe_client())
-    });
     first.verify_block(1);
     first.write_block(3);
     drop(first);
-    cluster.wait_for_refusal(&second);
-    Guest::start(&uri).verify_block(3);
+    Guest::start(&uris[0]).verify_block(3);
+    assert!(!get_socket(&uris[1]).exists());
+    second.assert_request_waits();
+}
+
+#[test]
+fn revoking_the_sharing_stops_the_second_writer_of_a_socket_while_the_first_is_connected() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    cluster.run(&["volume", "share", "vm"]);
+    let first = Guest::start(&uri);
+    let second = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    Disk::block_on(second.write(0, vec![1; 4096].into())).unwrap();
+    cluster.run(&["volume", "share", "vm", "--revoke"]);
+    Disk::block_on(second.write(0, vec![2; 4096].into())).unwrap_err();
+    let second = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    Disk::block_on(second.write(0, vec![2; 4096].into())).unwrap_err();
+    first.verify_block(1);
+    first.write_block(3);
 }
 
 #[test]
 fn attachment_that_reuses_an_id_has_its_own_options() {
     let cluster = TestCluster::start_for_guests();
     let (id, uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
-    // One swap ends the attachment and creates it again, as a gateway that was paused sees it.
-    let (client, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
+    // The paused gateway sees both commands as one change.
+    cluster.pause_all_threads("gateway-0");
     let replace = |record: &mut VolumeRecord| {
         let former = record.attachments.iter_all().next().unwrap().clone();
-        record.detach_clients(None).unwrap();
         let attachment = Attachment { access: Access::ReadWrite, socket: None, ..former };
-        record.add_explicit_attachment(attachment).unwrap();
-        record.version += 1;
-        Ok::<_, mirrorvol_metadata::Error>(())
+        *record = record.apply_command(&attachment::Command::Detach(None), true)?;
+        *record = record.apply_command(
+            &attachment::Command::Attach { attachment, is_migration: false },
+            true,
+        )?;
+        record.epoch = record.attachments.get_epoch();
+        Ok::<_, anyhow::Error>(())
     };
-    Disk::block_on(client.update_entry(&name, replace)).unwrap();
+    Disk::block_on(cluster.connect_etcd().update_record(&"vm".parse().unwrap(), replace)).unwrap();
+    cluster.resume(&["gateway-0"]);
     cluster.wait_for_status("vm", "has a socket", |status| status.attachments[0].uri.is_some());
     let guest = Guest::start(&uri);
     guest.write_block(1);
@@ -158,18 +175,14 @@ fn probe_volume(cluster: &TestCluster, uri: &NbdUri) {
 /// fio's parent process reads the size in this way, and its job then connects.
 #[test]
 fn running_process_that_closes_without_a_write_leaves_the_volume_to_the_next_one() {
-    let cluster = TestCluster::start_for_guests();
-    let check_socket = |uri: &NbdUri| {
+    check_each_socket(|cluster, uri| {
+        probe_volume(cluster, uri);
         for byte in [1, 2] {
-            probe_volume(&cluster, uri);
             let guest = Guest::start(uri);
             guest.write_block(byte);
             guest.disconnect();
         }
-        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    };
-    check_socket(&cluster.get_uri("gateway-0", "vm"));
-    check_socket(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    });
 }
 
 /// The test's process acts as a forwarder to the Unix socket, such as `ssh -L`. It closes
@@ -218,6 +231,9 @@ class Handler(socketserver.BaseRequestHandler):
                         return
                     peers[source].sendall(data)
 
+    def finish(self):
+        print(flush=True)
+
 class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
     pass
 
@@ -234,6 +250,16 @@ server.serve_forever()
         forwarder.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         forwarder
     }
+
+    /// Waits until a connection that starts after this call has ended.
+    fn wait_for_next_connection(&self) {
+        let stdout = self.0.stdout.as_ref().unwrap();
+        let count_connections = || rustix::io::ioctl_fionread(stdout).unwrap();
+        let expected_count = count_connections() + 2;
+        wait_until("the guest has connected again", || {
+            (count_connections() >= expected_count).then_some(()).ok_or(expected_count)
+        });
+    }
 }
 
 impl Drop for ForkingForwarder {
@@ -243,13 +269,12 @@ impl Drop for ForkingForwarder {
     }
 }
 
-#[test]
-#[should_panic(expected = "the detached guest overwrote its successor")]
-fn guest_behind_a_forking_forwarder_does_not_overwrite_its_successor() {
-    let cluster = TestCluster::start_for_guests();
+/// Detaches a guest that has an unanswered write of 2 to `uri`, through a forking forwarder. Its
+/// successor writes 3 and leaves. Returns the former guest, which can reach its gateway again.
+fn replace_forwarded_guest(cluster: &TestCluster, uri: &NbdUri) -> (Guest, ForkingForwarder) {
     let listen_path = cluster.get_scratch_path("forwarder.sock");
-    let _forwarder = ForkingForwarder::start(&listen_path, &cluster.get_uri("gateway-0", "vm"));
-    let former = Guest::start(&format!("nbd+unix:///vm?socket={listen_path}").parse().unwrap());
+    let forwarder = ForkingForwarder::start(&listen_path, uri);
+    let former = Guest::start(&NbdUri::from_socket(listen_path, &uri.export));
     former.write_block(1);
     cluster.stop(&["gateway-0"]);
     former.start_write(2);
@@ -258,15 +283,29 @@ fn guest_behind_a_forking_forwarder_does_not_overwrite_its_successor() {
     successor.write_block(3);
     successor.disconnect();
     cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-
     cluster.start_processes(&["gateway-0"]);
-    wait_until("the former guest is answered or refused", || {
-        let is_refused = cluster.read_logs().contains("this client is fenced");
-        (is_refused || former.poll_request().is_some()).then_some(()).ok_or(())
-    });
-    let byte = cluster.attach("vm").read_range(0..4096)[0];
-    assert_ne!(byte, 2, "the detached guest overwrote its successor");
-    assert_eq!(byte, 3);
+    (former, forwarder)
+}
+
+/// The rule of docs/nbd.md: a plain name identifies the process that holds the socket.
+#[test]
+fn each_process_of_a_forking_forwarder_is_a_new_client_of_a_plain_name() {
+    let cluster = TestCluster::start_for_guests();
+    let (former, _forwarder) =
+        replace_forwarded_guest(&cluster, &cluster.get_uri("gateway-0", "vm"));
+    former.finish_request();
+    Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(2);
+}
+
+#[test]
+fn attached_guest_behind_a_forking_forwarder_does_not_overwrite_its_successor() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let (former, forwarder) = replace_forwarded_guest(&cluster, &uri);
+    forwarder.wait_for_next_connection();
+    former.assert_request_waits();
+    assert!(!get_socket(&uri).exists());
+    Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1).verify_block(3);
 }
 
 /// Runs `check` on the shared socket, and then on the socket of an attachment.
@@ -277,39 +316,33 @@ fn check_each_socket(check: impl Fn(&TestCluster, &NbdUri)) {
     check(&cluster, &cluster.create_attachment("vm", "gateway-0", &[]).1);
 }
 
-/// Returns whether the test's process can write. Its connection ends with `NBD_CMD_DISC`.
-fn try_write(cluster: &TestCluster, uri: &NbdUri, byte: u8) -> bool {
-    let is_written = Disk::block_on(async {
-        let client = Client::connect(uri, Duration::ZERO).await.unwrap();
-        client.write(0, vec![byte; 4096].into()).await.is_ok()
-    });
-    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-    is_written
+#[test]
+fn forwarder_is_fenced_by_any_later_writer_of_the_shared_socket() {
+    let cluster = TestCluster::start_for_guests();
+    let uri = cluster.get_uri("gateway-0", "vm");
+    probe_volume(&cluster, &uri);
+    let successor = Guest::start(&uri);
+    successor.write_block(3);
+    successor.disconnect();
+    for gateway in ["gateway-0", "gateway-0", "gateway-1"] {
+        let error = cluster.try_attach(gateway, "vm").err().expect("the process was admitted");
+        assert!(error.to_string().contains("mirrorvol volume attach vm --gateway"), "{error}");
+    }
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    assert_eq!(Disk::block_on(client.read(0, 4096)).unwrap(), vec![3; 4096]);
 }
 
 #[test]
-fn forwarder_only_reads_after_a_successor_on_its_own_socket() {
-    check_each_socket(|cluster, uri| {
-        probe_volume(cluster, uri);
-        let successor = Guest::start(uri);
-        successor.write_block(3);
-        successor.disconnect();
-        for _ in 0..2 {
-            assert!(!try_write(cluster, uri, 2), "the resent write replaced the successor's");
-        }
-        cluster.run(&["volume", "unfence", "vm", "--yes"]);
-        assert!(try_write(cluster, uri, 2));
-    });
-}
-
-#[test]
-fn forwarder_writes_after_a_client_that_has_only_read() {
-    check_each_socket(|cluster, uri| {
-        probe_volume(cluster, uri);
-        run_program("qemu-img", &["info", &uri.to_string()]);
-        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
-        assert!(try_write(cluster, uri, 2));
-    });
+fn attached_forwarder_writes_after_a_client_that_has_only_read() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    probe_volume(&cluster, &uri);
+    for tool_uri in [&uri, &cluster.get_uri("gateway-0", "vm")] {
+        run_program("qemu-img", &["info", &tool_uri.to_string()]);
+    }
+    let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    Disk::block_on(client.write(0, vec![2; 4096].into())).unwrap();
 }
 
 #[test]
@@ -324,60 +357,42 @@ fn consecutive_fio_jobs_write_as_processes_and_as_threads() {
     });
 }
 
-#[test]
-fn client_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
-    let (cluster, is_reachable) = start_with_etcd_proxy();
-    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
-    guest.write_block(1);
-    let reader = cluster.attach("vm");
-    let id = cluster.get_status("vm").attachments[1].id.clone();
-    is_reachable.store(false, Ordering::SeqCst);
-    cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &id], "may still use");
-    wait_until("the detached client is not served", || {
-        read_first_byte(&reader).map_or(Ok(()), Err)
-    });
-    assert!(cluster.try_attach("gateway-0", "vm").is_err(), "the detached client has reconnected");
-    guest.write_block(2);
-}
-
-/// Returns the writer and a reader of a gateway without etcd, and the id of the reader's attachment.
-fn start_isolated_reader() -> (TestCluster, Guest, Disk, String) {
+/// Returns the writer of a gateway without etcd, a reader of it, and the ids of their attachments.
+fn start_isolated_clients() -> (TestCluster, Guest, Disk, [String; 2]) {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     guest.write_block(1);
     let reader = cluster.attach("vm");
     cluster.wait_for_state("vm", VolumeState::Healthy);
     let status = cluster.wait_for_status("vm", "has the reader", |it| it.attachments.len() == 2);
-    guest.write_block(2);
+    guest.write_block(3);
     is_reachable.store(false, Ordering::SeqCst);
-    (cluster, guest, reader, status.attachments[1].id.clone())
+    (cluster, guest, reader, [0, 1].map(|index| status.attachments[index].id.clone()))
 }
 
-/// Leaves the state of a `volume detach` whose controller crashed directly after its swap.
-fn interrupt_detach(cluster: &TestCluster, id: &str) {
-    cluster.kill(&["controller"]);
-    let id = AttachmentId(u64::from_str_radix(id, 16).unwrap());
-    let detach =
-        |record: &mut VolumeRecord| record.detach_clients(Some(id)).map_err(anyhow::Error::from);
-    Disk::block_on(cluster.connect_etcd().update_record(&"vm".parse().unwrap(), detach)).unwrap();
+#[test]
+fn detach_of_a_reader_of_an_isolated_gateway_fails_and_leaves_the_writer_served() {
+    let (cluster, guest, _reader, [_, reader_id]) = start_isolated_clients();
+    cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &reader_id], "gateway-0");
+    guest.write_block(2);
 }
 
 #[test]
 fn restarted_controller_completes_the_interrupted_detach_of_an_isolated_gateways_client() {
-    let (cluster, guest, reader, id) = start_isolated_reader();
-    interrupt_detach(&cluster, &id);
+    let (cluster, guest, _reader, [writer_id, _]) = start_isolated_clients();
+    cluster.kill(&["controller"]);
+    cluster.interrupt_detach(Some(&writer_id));
     cluster.start_processes(&["controller"]);
-    wait_until("the detached client is not served", || {
-        read_first_byte(&reader).map_or(Ok(()), Err)
-    });
-    guest.write_block(3);
+    cluster.wait_for_status("vm", "was taken over and released", |it| it.owner.is_none());
+    assert_write_is_fenced(&cluster, &guest);
 }
 
 /// Known issue: no running process knows of the detach.
 #[test]
 #[should_panic(expected = "the detached client is still served")]
 fn client_of_an_isolated_gateway_is_not_served_after_an_interrupted_detach() {
-    let (cluster, _guest, reader, id) = start_isolated_reader();
-    interrupt_detach(&cluster, &id);
+    let (cluster, _guest, reader, _) = start_isolated_clients();
+    cluster.kill(&["controller"]);
+    cluster.interrupt_detach(None);
     assert_eq!(read_first_byte(&reader), None, "the detached client is still served");
 }

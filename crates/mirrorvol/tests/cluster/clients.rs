@@ -20,7 +20,7 @@ fn run_on_each_transport(test: impl Fn(&TestCluster, &str)) {
     let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
     cluster.create_volumes(&["unix", "tcp"], SIZE_BYTES).unwrap();
     test(&cluster, &cluster.get_uri("gateway-0", "unix").to_string());
-    test(&cluster, &format!("nbd://{}/tcp/client", cluster.get_tcp_address("gateway-0")));
+    test(&cluster, &cluster.create_tcp_attachment("tcp", "gateway-0", &[]).1.to_string());
     cluster.assert_images_converge(&["unix", "tcp"]);
 }
 
@@ -144,16 +144,13 @@ fn nbdinfo_shows_capabilities_and_allocation() {
             |arguments| serde_json::from_str::<Value>(&run_program("nbdinfo", arguments));
         let (list_arguments, map_arguments) = (["--json", "--list", uri], ["--json", "--map", uri]);
         let list = read_json(&list_arguments).unwrap();
-        assert_eq!(list["exports"].as_array().unwrap().len(), 2, "{list}");
+        let expected_count = if uri.starts_with("nbd+unix") { 2 } else { 1 };
+        assert_eq!(list["exports"].as_array().unwrap().len(), expected_count, "{list}");
         let export = &list["exports"][0];
         assert_eq!(export["export-size"], SIZE_BYTES);
         assert_eq!(export["block_size_maximum"], MAX_PAYLOAD_BYTES);
         assert_eq!(export["can_multi_conn"], uri.starts_with("nbd+unix"));
-        // A listed name has no client name, so over TCP it is read-only.
-        let opened: Value =
-            serde_json::from_str(&run_program("nbdinfo", &["--json", uri])).unwrap();
-        assert_eq!(export["is_read_only"], uri.starts_with("nbd:"));
-        let export = if uri.starts_with("nbd:") { &opened["exports"][0] } else { export };
+        assert_eq!(export["is_read_only"], false);
         for flag in ["can_flush", "can_fua", "can_trim", "can_zero", "can_fast_zero", "can_df"] {
             assert_eq!(export[flag], true, "{flag}");
         }
@@ -227,13 +224,15 @@ fn waiting_requests_of_a_closed_connection_never_take_effect() {
 fn only_one_tcp_connection_of_a_client_writes_at_a_time() {
     let cluster = TestCluster::start_with_options(Topology::default(), &[LOOPBACK_TCP_OPTION]);
     cluster.create_volume("vm", SIZE_BYTES);
-    let uri = format!("nbd://{}/vm/client", cluster.get_tcp_address("gateway-0")).parse().unwrap();
+    let uri = cluster.create_tcp_attachment("vm", "gateway-0", &[]).1;
     Disk::block_on(async {
         let old_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
-        let new_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
-        new_client.read(0, 512).await.unwrap();
+        let error =
+            Client::connect(&uri, Duration::ZERO).await.err().expect("two connections write");
+        assert!(error.to_string().contains("another connection"), "{error}");
         old_client.write(0, vec![1; 512].into()).await.unwrap();
-        new_client.write(0, vec![2; 512].into()).await.unwrap_err();
+        old_client.disconnect().await;
+        let new_client = Client::connect(&uri, Duration::ZERO).await.unwrap();
         assert_eq!(new_client.read(0, 512).await.unwrap(), vec![1; 512]);
     });
 }

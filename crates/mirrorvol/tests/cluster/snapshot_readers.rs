@@ -10,8 +10,8 @@ use std::{
 };
 
 use mirrorvol_api::{ByteRange, CreationState, SnapshotStatus};
+use mirrorvol_bench::client::{Address, NbdUri};
 use mirrorvol_core::record::VolumeRecord;
-use mirrorvol_metadata::SnapshotClient;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
@@ -56,14 +56,6 @@ fn list_snapshots(cluster: &TestCluster) -> Vec<SnapshotStatus> {
 fn read_record(cluster: &TestCluster) -> VolumeRecord {
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     Disk::block_on(client.read_record(&name)).unwrap().unwrap().record
-}
-
-fn wait_for_client_count(cluster: &TestCluster, expected: usize) {
-    let client = cluster.connect_etcd();
-    wait_until(&format!("etcd has {expected} snapshot clients"), || {
-        let entries = Disk::block_on(client.list_entries::<SnapshotClient>()).unwrap();
-        if entries.len() == expected { Ok(()) } else { Err(entries) }
-    });
 }
 
 /// Dropping it kills the process.
@@ -156,16 +148,16 @@ fn corrupt_copies_are_combined_reported_and_repaired() {
     NODES.iter().for_each(|node| assert_same_content(&cluster.export_replica(node), &expected));
 }
 
-/// The options of QEMU's NBD driver for `SNAPSHOT`.
-fn format_source(cluster: &TestCluster, is_tcp: bool) -> String {
-    let server = if is_tcp {
-        let address = cluster.get_tcp_address("gateway-0");
-        format!("type=inet,server.host={},server.port={}", address.ip(), address.port())
-    } else {
-        let socket = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
-        format!("type=unix,server.path={}", socket.display())
+/// Returns the options of QEMU's NBD driver for `uri`.
+fn format_source(uri: &NbdUri) -> String {
+    let server = match &uri.address {
+        Address::Unix(socket) => format!("type=unix,server.path={}", socket.display()),
+        Address::Tcp(address) => {
+            format!("type=inet,server.host={}", address.replace(':', ",server.port="))
+        }
+        Address::Tls { .. } => panic!("{uri} needs credentials"),
     };
-    format!("driver=nbd,server.{server},export={SNAPSHOT},reconnect-delay=3")
+    format!("driver=nbd,server.{server},export={},reconnect-delay=3", uri.export)
 }
 
 /// Returns a `qemu-img convert` that is stopped after a part of its copy.
@@ -199,7 +191,10 @@ fn read_with_new_client(source: &str, expected: u8) {
 fn process_never_reaches_a_recreated_snapshot() {
     for restarts_gateway in [false, true] {
         let cluster = start_with_snapshot(&[]);
-        let (source, path) = (format_source(&cluster, false), cluster.get_scratch_path("copy"));
+        let (source, path) = (
+            format_source(&cluster.get_uri("gateway-0", SNAPSHOT)),
+            cluster.get_scratch_path("copy"),
+        );
         let backup = start_backup(&source, &path);
         // The restart comes first, since the deletion would fail a read that is in flight.
         if restarts_gateway {
@@ -209,7 +204,7 @@ fn process_never_reaches_a_recreated_snapshot() {
         replace_snapshot(&cluster, 2);
         read_with_new_client(&source, 2);
         assert_backup_is_not_mixed(backup, &path);
-        wait_for_client_count(&cluster, 0);
+        cluster.wait_for_binding_count(0);
     }
 }
 
@@ -217,56 +212,61 @@ fn process_never_reaches_a_recreated_snapshot() {
 fn process_resumes_its_snapshot_after_a_restart_of_the_gateway() {
     let cluster = start_with_snapshot(&[]);
     let path = cluster.get_scratch_path("copy");
-    let mut backup = start_backup(&format_source(&cluster, false), &path);
+    let mut backup = start_backup(&format_source(&cluster.get_uri("gateway-0", SNAPSHOT)), &path);
     cluster.kill(&["gateway-0"]);
     cluster.start_processes(&["gateway-0"]);
     backup.send_signal(Signal::CONT);
     assert!(backup.wait_for_success());
     assert_same_content(&fs::read(path).unwrap(), &build_content(&list_all_regions(1)));
-    wait_for_client_count(&cluster, 0);
+    cluster.wait_for_binding_count(0);
 }
 
 #[test]
-fn tcp_host_reaches_a_recreated_snapshot_only_after_a_disconnect_or_an_unfence() {
-    let cluster = start_with_snapshot(&[LOOPBACK_TCP_OPTION]);
-    let path = cluster.get_scratch_path("copy");
-    let backup = start_backup(&format_source(&cluster, true), &path);
-    replace_snapshot(&cluster, 2);
-    assert_backup_is_not_mixed(backup, &path);
-    wait_for_client_count(&cluster, 0);
-    read_with_new_client(&format_source(&cluster, true), 2);
-
-    replace_snapshot(&cluster, 1);
-    let path = cluster.get_scratch_path("interrupted");
-    let backup = start_backup(&format_source(&cluster, true), &path);
-    cluster.restart_tcp_gateway("gateway-0");
-    let source = format_source(&cluster, true);
-    // This client has the identity of `backup`, and its disconnect must not end that binding.
-    read_with_new_client(&source, 1);
-    replace_snapshot(&cluster, 2);
-    assert_backup_is_not_mixed(backup, &path);
-    let refused =
-        Command::new("qemu-img").args(["info", "--image-opts", &source]).output().unwrap();
-    for next_step in ["export vm@nightly/CLIENT", "snapshot unfence vm@nightly"] {
-        assert_contains(&String::from_utf8_lossy(&refused.stderr), next_step);
+fn tcp_attachment_never_reaches_a_recreated_snapshot_and_blocks_no_other() {
+    for restarts_gateway in [false, true] {
+        let cluster = start_with_snapshot(&[LOOPBACK_TCP_OPTION]);
+        let attach_snapshot =
+            || format_source(&cluster.create_tcp_attachment(SNAPSHOT, "gateway-0", &[]).1);
+        let (source, path) = (attach_snapshot(), cluster.get_scratch_path("copy"));
+        let backup = start_backup(&source, &path);
+        if restarts_gateway {
+            cluster.restart_tcp_gateway("gateway-0");
+        }
+        // The disconnect of a second client must not let `backup` reach the later snapshot.
+        read_with_new_client(&source, 1);
+        replace_snapshot(&cluster, 2);
+        read_with_new_client(&attach_snapshot(), 2);
+        assert_backup_is_not_mixed(backup, &path);
+        let refused = Command::new("qemu-img").args(["info", "--image-opts", &source]).output();
+        assert!(!refused.unwrap().status.success(), "the attachment reached the later snapshot");
     }
-    read_with_new_client(&source.replace(SNAPSHOT, &format!("{SNAPSHOT}/next")), 2);
-    assert_contains(&cluster.run_failing(&["snapshot", "unfence", SNAPSHOT]), "--yes");
-    cluster.run(&["snapshot", "unfence", SNAPSHOT, "--yes"]);
-    read_with_new_client(&source, 2);
-    let error = cluster.run_failing(&["snapshot", "unfence", SNAPSHOT, "--yes"]);
-    assert_contains(&error, "no fenced client");
 }
 
 #[test]
-fn interrupted_tcp_client_with_a_name_affects_no_other_client_of_its_host() {
-    let cluster = start_with_snapshot(&[LOOPBACK_TCP_OPTION]);
-    let (source, path) = (format_source(&cluster, true), cluster.get_scratch_path("copy"));
-    let backup = start_backup(&source.replace(SNAPSHOT, &format!("{SNAPSHOT}/backup")), &path);
-    cluster.restart_tcp_gateway("gateway-0");
+fn process_reaches_a_recreated_snapshot_only_if_it_has_announced_the_end_of_every_connection() {
+    let cluster = start_with_snapshot(&[]);
+    let disconnect = |disk: Disk| Disk::block_on(disk.volume.client.disconnect());
+    let [first, second] = [(); 2].map(|()| cluster.attach(SNAPSHOT));
+    disconnect(first);
     replace_snapshot(&cluster, 2);
-    read_with_new_client(&source, 2);
-    assert_backup_is_not_mixed(backup, &path);
+    let assert_refused = || {
+        let error = cluster.try_attach("gateway-0", SNAPSHOT).err().expect("the name was rebound");
+        assert_contains(
+            &error.to_string(),
+            "mirrorvol volume attach vm@nightly --gateway gateway-0",
+        );
+    };
+    assert_refused();
+    disconnect(second);
+    cluster.wait_for_binding_count(0);
+
+    let [interrupted, finished] = [(); 2].map(|()| cluster.attach(SNAPSHOT));
+    assert_eq!(finished.read_range(0..512), vec![2; 512]);
+    interrupted.volume.client.abort_connection();
+    disconnect(finished);
+    disconnect(cluster.attach(SNAPSHOT));
+    replace_snapshot(&cluster, 1);
+    assert_refused();
 }
 
 #[test]

@@ -147,6 +147,11 @@ impl Credentials {
         &self.directory
     }
 
+    /// Returns the DNS names and IP addresses for which the certificate was issued.
+    pub fn read_hosts(&self) -> Result<Vec<String>, CredentialsError> {
+        Ok(certificate::read_certificate(self.get_directory())?.1)
+    }
+
     pub fn get_identity(&self) -> &Identity {
         &self.identity
     }

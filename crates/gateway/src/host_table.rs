@@ -1,0 +1,218 @@
+//! The id that each process of this host has got for a plain volume or snapshot name.
+//!
+//! Each binding is the empty file `NAME/BOOT_ID.PID.START_TICKS.ID.GATEWAY`. So every change is one
+//! atomic system call, and the gateways of a host share the table without a lock, which a paused one
+//! could hold. No process survives a restart of the host, so nothing is synced.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use mirrorvol_core::{
+    attachment::{Binding, ProcessIdentity},
+    id::{AttachmentId, Name},
+};
+use rustix::process::geteuid;
+
+use crate::process::list_exited;
+
+const DIRECTORY_NAME: &str = "mirrorvol-bindings";
+const DIRECTORY_MODE: u32 = 0o700;
+/// How soon an exit removes the binding of a name that no client uses any more.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot use {path:?} ({cause}): the gateway's user must own that directory and have space in it"
+)]
+pub struct HostTableError {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+/// A `name` argument is a valid `VOLUME` or `VOLUME@SNAPSHOT`, and so one component of a path.
+pub struct HostTable {
+    directory: PathBuf,
+    gateway: Name,
+}
+
+fn format_binding(Binding { process, id, gateway }: &Binding) -> String {
+    let ProcessIdentity { boot_id, pid, start_ticks } = process;
+    format!("{boot_id}.{pid}.{start_ticks}.{id}.{gateway}")
+}
+
+fn parse_binding(file_name: &str) -> Option<Binding> {
+    let mut fields = file_name.splitn(5, '.');
+    let process = ProcessIdentity {
+        boot_id: fields.next()?.to_owned(),
+        pid: fields.next()?.parse().ok()?,
+        start_ticks: fields.next()?.parse().ok()?,
+    };
+    let id = AttachmentId(u64::from_str_radix(fields.next()?, 16).ok()?);
+    Some(Binding { process, id, gateway: fields.next()?.parse().ok()? })
+}
+
+fn create_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(path)
+}
+
+/// A missing directory is empty.
+fn list_directory(path: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(path).and_then(|entries| {
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    });
+    entries.or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(Vec::new()) } else { Err(it) })
+}
+
+impl HostTable {
+    /// Creates the table in the directory of `nbd_socket`, unless another gateway has.
+    pub fn open(nbd_socket: &Path, gateway: &Name) -> Result<Self, HostTableError> {
+        let directory = nbd_socket.with_file_name(DIRECTORY_NAME);
+        let table = Self { directory, gateway: gateway.clone() };
+        let result = create_directory(&table.directory).and_then(|()| {
+            let is_own = fs::symlink_metadata(&table.directory)?.uid() == geteuid().as_raw();
+            is_own.then_some(()).ok_or(ErrorKind::PermissionDenied.into())
+        });
+        table.wrap_error(result).map(|()| table)
+    }
+
+    fn wrap_error<T>(&self, result: io::Result<T>) -> Result<T, HostTableError> {
+        result.map_err(|cause| HostTableError { path: self.directory.clone(), cause })
+    }
+
+    fn get_path(&self, name: &str, binding: &Binding) -> PathBuf {
+        self.directory.join(name).join(format_binding(binding))
+    }
+
+    /// Includes those of exited processes.
+    fn list_stored(&self, name: &str) -> Result<Vec<Binding>, HostTableError> {
+        let file_names = self.wrap_error(list_directory(&self.directory.join(name)))?;
+        Ok(file_names.iter().filter_map(|file_name| parse_binding(file_name)).collect())
+    }
+
+    pub fn list_for_process(
+        &self,
+        name: &str,
+        process: &ProcessIdentity,
+    ) -> Result<Vec<Binding>, HostTableError> {
+        Ok(self.list_stored(name)?.into_iter().filter(|it| it.process == *process).collect())
+    }
+
+    /// Returns the bindings of running processes, and removes this gateway's others. Another gateway
+    /// may have another PID namespace.
+    pub async fn list_running(&self, name: &str) -> Result<Vec<Binding>, HostTableError> {
+        let mut bindings = self.list_stored(name)?;
+        let exited = list_exited(bindings.iter().map(|it| it.process.clone()).collect()).await;
+        for binding in bindings.extract_if(.., |binding| exited.contains(&binding.process)) {
+            if binding.gateway == self.gateway {
+                self.remove_binding(name, &binding);
+            }
+        }
+        Ok(bindings)
+    }
+
+    pub fn add_binding(&self, name: &str, binding: &Binding) -> Result<(), HostTableError> {
+        let path = self.get_path(name, binding);
+        let create_file = || {
+            create_directory(&self.directory.join(name))?;
+            File::create(&path).map(drop)
+        };
+        // The removal of another binding may remove the directory between the two calls.
+        let attempts = std::iter::repeat_with(create_file).take(3);
+        let mut results =
+            attempts.filter(|it| !matches!(it, Err(error) if error.kind() == ErrorKind::NotFound));
+        self.wrap_error(results.next().unwrap_or(Err(ErrorKind::NotFound.into())))
+    }
+
+    /// Makes `binding` the only one of its process.
+    pub fn replace_binding(&self, name: &str, binding: &Binding) -> Result<(), HostTableError> {
+        let former_bindings = self.list_for_process(name, &binding.process)?;
+        for former in former_bindings.iter().filter(|former| *former != binding) {
+            // Its gateway may have removed it meanwhile.
+            fs::rename(self.get_path(name, former), self.get_path(name, binding)).ok();
+        }
+        self.add_binding(name, binding)
+    }
+
+    /// After a failure, the process stays bound until it exits.
+    pub fn remove_binding(&self, name: &str, binding: &Binding) {
+        let path = self.get_path(name, binding);
+        if let Err(error) = fs::remove_file(&path)
+            && error.kind() != ErrorKind::NotFound
+        {
+            tracing::warn!(?path, %error, "cannot remove a client's binding");
+        }
+        // This fails while the name has other bindings.
+        fs::remove_dir(self.directory.join(name)).ok();
+    }
+
+    /// Never returns. It skips each name that `is_polled` by its volume's task.
+    pub async fn sweep_periodically(&self, is_polled: impl Fn(&str) -> bool) {
+        loop {
+            for name in list_directory(&self.directory).unwrap_or_default() {
+                if !is_polled(&name) {
+                    self.list_running(&name).await.ok();
+                }
+            }
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::process::identify_process;
+
+    async fn build_binding(gateway: &str) -> Binding {
+        let process = identify_process(std::process::id() as i32).await.unwrap();
+        Binding { process, id: AttachmentId(7), gateway: gateway.parse().unwrap() }
+    }
+
+    fn open_table(directory: &Path, Binding { gateway, .. }: &Binding) -> HostTable {
+        HostTable::open(&directory.join(format!("{gateway}.sock")), gateway).unwrap()
+    }
+
+    #[tokio::test]
+    async fn former_gateway_does_not_remove_the_binding_that_another_has_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (former, later) = (build_binding("a.0").await, build_binding("a.1").await);
+        let tables = [&former, &later].map(|binding| open_table(directory.path(), binding));
+        tables[0].replace_binding("vm", &former).unwrap();
+        tables[1].replace_binding("vm", &later).unwrap();
+        assert_eq!(tables[0].list_running("vm").await.unwrap(), std::slice::from_ref(&later));
+        tables[0].remove_binding("vm", &former);
+        assert_eq!(tables[0].list_running("vm").await.unwrap(), std::slice::from_ref(&later));
+        tables[1].remove_binding("vm", &later);
+        assert_eq!(list_directory(&tables[0].directory).unwrap(), [""; 0]);
+    }
+
+    #[tokio::test]
+    async fn binding_ends_with_its_process_or_its_boot() {
+        let directory = tempfile::tempdir().unwrap();
+        let running = build_binding("gateway").await;
+        let table = open_table(directory.path(), &running);
+        let (mut reused_pid, mut earlier_boot) = (running.clone(), running.clone());
+        reused_pid.process.start_ticks += 1;
+        earlier_boot.process.boot_id = "earlier".into();
+        for binding in [&running, &reused_pid, &earlier_boot] {
+            table.add_binding("vm", binding).unwrap();
+        }
+        assert_eq!(table.list_running("vm").await.unwrap(), std::slice::from_ref(&running));
+        assert_eq!(table.list_stored("vm").unwrap(), [running]);
+    }
+
+    #[tokio::test]
+    async fn unreadable_table_is_not_taken_for_an_empty_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let binding = build_binding("gateway").await;
+        let table = open_table(directory.path(), &binding);
+        fs::write(table.directory.join("vm"), "").unwrap();
+        assert!(table.list_running("vm").await.is_err());
+        assert!(table.replace_binding("vm", &binding).is_err());
+    }
+}

@@ -1,0 +1,331 @@
+//! Which exports one connection may list and select, and as which client it opens them.
+
+use std::{
+    os::fd::{AsFd, OwnedFd},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use mirrorvol_core::{
+    attachment::{
+        self, Access, AttachmentState, Client, OpenRequest, Principal, ProcessIdentity,
+        WriterScope, check_selection,
+    },
+    id::{AttachmentId, Name, VolumeId},
+    record::VolumeRecord,
+    snapshot::SnapshotName,
+};
+use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue};
+use mirrorvol_wire::{
+    ConnectionSource, Identity, Role,
+    credentials::{Serial, generate_random_bytes},
+};
+use tokio::{sync::SetOnce, time::timeout};
+
+use crate::{
+    attached_exports::AttachedExport,
+    client_certificates::CertificateGuard,
+    connection::{Connection, Transport},
+    daemon::Gateway,
+    export::{GatewayExport, VolumeExport},
+    process::{identify_peer, identify_process},
+    quota::ConnectionQuota,
+    refusal::{
+        describe_missing_tcp_export, describe_missing_volume, describe_refusal, explain_refusal,
+    },
+    snapshot_bindings::BoundConnection,
+    snapshot_export::{FoundSnapshot, SnapshotExport},
+    volume::VolumeConnection,
+    volume_list::VolumeList,
+};
+
+/// Bounds a TCP client's wait for a gateway that has just started.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The exports that a listening socket offers.
+#[derive(Clone)]
+pub enum ExportScope {
+    /// Every volume and snapshot, by its plain name.
+    AllVolumes(Arc<VolumeList>),
+    Attachment(Arc<AttachedExport>),
+    /// The TCP attachments of the client's certificate.
+    OwnAttachments,
+}
+
+/// What an export name selects.
+struct Selection {
+    volume: Name,
+    snapshot: Option<Name>,
+    /// `None` for a plain name.
+    attached: Option<Arc<AttachedExport>>,
+    /// From the prefix `ID:`, which selects one volume of one cluster.
+    expected_id: Option<VolumeId>,
+}
+
+impl Selection {
+    fn check_volume_id(&self, record: &VolumeRecord) -> Result<(), Refusal> {
+        check_selection(record, self.expected_id).map_err(|it| describe_refusal(&self.volume, it))
+    }
+}
+
+/// The exports of one connection.
+pub struct VolumeProvider {
+    pub gateway: Arc<Gateway>,
+    pub socket: Arc<OwnedFd>,
+    pub peer: ConnectionSource,
+    pub transport: Transport,
+    pub quota: ConnectionQuota,
+    pub scope: ExportScope,
+    /// The name in the client's certificate.
+    pub certificate: OnceLock<Name>,
+    /// With the `ROLE/NAME` in that certificate.
+    pub certificate_serial: SetOnce<(Serial, String)>,
+    /// Outlives the export, so that the volume's task learns why the connection ended.
+    pub opened: OnceLock<Arc<VolumeConnection>>,
+}
+
+fn split_volume_id(export_name: &str) -> Result<(Option<VolumeId>, &str), Refusal> {
+    let Some((text, name)) = export_name.split_once(':') else { return Ok((None, export_name)) };
+    let id = u64::from_str_radix(text, 16)
+        .map_err(|_| Refusal::NotFound(format!("invalid volume id {text:?} in the export name")))?;
+    Ok((Some(VolumeId(id)), name))
+}
+
+/// Returns the volume, and the snapshot's name if there is one.
+fn parse_plain_name(text: &str) -> Result<(Name, Option<Name>), Refusal> {
+    if text.contains('@') {
+        let name = text.parse::<SnapshotName>().map_err(|it| Refusal::NotFound(it.to_string()))?;
+        return Ok((name.volume, Some(name.snapshot)));
+    }
+    let volume = text.parse::<Name>();
+    Ok((volume.map_err(|it| Refusal::NotFound(format!("select a volume by name: {it}")))?, None))
+}
+
+impl VolumeProvider {
+    async fn select_export(&self, export_name: &str) -> Result<Selection, Refusal> {
+        let (expected_id, name) = split_volume_id(export_name)?;
+        let attached = match &self.scope {
+            ExportScope::AllVolumes(_) => {
+                let (volume, snapshot) = parse_plain_name(name)?;
+                return Ok(Selection { volume, snapshot, attached: None, expected_id });
+            }
+            ExportScope::Attachment(export) if export.format_name() == name => export.clone(),
+            ExportScope::Attachment(export) => {
+                let expected = export.format_name();
+                return Err(Refusal::NotFound(format!(
+                    "this socket has only the export {expected}"
+                )));
+            }
+            ExportScope::OwnAttachments => self.find_tcp_export(name).await?,
+        };
+        let (volume, snapshot) =
+            (attached.volume.clone(), attached.snapshot.clone().map(|it| it.0));
+        Ok(Selection { volume, snapshot, attached: Some(attached), expected_id })
+    }
+
+    async fn find_tcp_export(&self, name: &str) -> Result<Arc<AttachedExport>, Refusal> {
+        let (gateway, certificate) = (&self.gateway, self.certificate.get());
+        let find_export = || gateway.export_directory.find_tcp_export(certificate, name);
+        if find_export().is_none() {
+            self.wait_for_initial_reads().await?;
+        }
+        find_export().ok_or_else(|| {
+            let refusal = describe_missing_tcp_export(name, &gateway.name, certificate);
+            tracing::warn!(peer = ?self.peer, export = ?name, "refused a client: {refusal}");
+            refusal
+        })
+    }
+
+    async fn wait_for_initial_reads(&self) -> Result<(), Refusal> {
+        timeout(STARTUP_TIMEOUT, self.gateway.initial_reads.wait()).await.map_err(|_| {
+            let message = "the gateway has not read its attachments from etcd since its start; \
+                           see `mirrorvol cluster status`";
+            Refusal::Denied(message.into())
+        })
+    }
+
+    /// Returns `None` unless `selection` is a snapshot.
+    async fn find_snapshot(&self, selection: &Selection) -> Result<Option<FoundSnapshot>, Refusal> {
+        let Some(snapshot) = selection.snapshot.clone() else { return Ok(None) };
+        let name = SnapshotName { volume: selection.volume.clone(), snapshot };
+        let found = FoundSnapshot::find_snapshot(&self.gateway, &name).await?;
+        let attached = selection.attached.as_ref().and_then(|it| it.snapshot.as_ref());
+        if attached.is_some_and(|(_, id)| *id != found.snapshot.id) {
+            return Err(Refusal::NotFound(format!("the attached snapshot {name} was deleted")));
+        }
+        selection.check_volume_id(&found.record)?;
+        Ok(Some(found))
+    }
+
+    fn get_peer_pid(&self) -> i32 {
+        match self.peer {
+            ConnectionSource::Process(Some(pid)) => pid,
+            ConnectionSource::Process(None) | ConnectionSource::Address(_) => 0,
+        }
+    }
+
+    /// Identifies a client that opens `volume`, or one of its snapshots, by the plain name.
+    async fn identify_process(&self, volume: &Name) -> Result<ProcessIdentity, Refusal> {
+        identify_process(self.get_peer_pid()).await.map_err(|cause| {
+            let next_step =
+                format!("run `mirrorvol volume attach {volume} --gateway {}`", self.gateway.name);
+            describe_refusal(volume, format!("cannot identify the client: {cause}; {next_step}"))
+        })
+    }
+
+    async fn identify_client(
+        &self,
+        Selection { volume, attached, .. }: &Selection,
+    ) -> Result<Client, Refusal> {
+        let Some(attachment) = attached.as_ref().map(|export| &export.attachment) else {
+            return Ok(Client::ByName(self.identify_process(volume).await?));
+        };
+        let scope = if self.transport == Transport::Unix && attachment.is_writer() {
+            WriterScope::Process(identify_peer(self.get_peer_pid()).await.map_err(|cause| {
+                describe_refusal(volume, format!("cannot identify the client: {cause}"))
+            })?)
+        } else {
+            WriterScope::Connection
+        };
+        Ok(Client::ById { id: attachment.id, principal: attachment.principal.clone(), scope })
+    }
+
+    async fn open_snapshot(
+        &self,
+        selection: Selection,
+        found: FoundSnapshot,
+        bitmap_names: &[String],
+        connection: Connection,
+    ) -> Result<(ExportInfo, GatewayExport), Refusal> {
+        let (snapshot, gateway) = (found.snapshot.clone(), &self.gateway);
+        let removal = selection.attached.as_ref().map(|it| it.removal.clone()).unwrap_or_default();
+        let mut export = SnapshotExport::new(gateway, found, bitmap_names, connection, removal)?;
+        let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
+        // An attachment reaches only one snapshot, so it needs no binding.
+        if selection.attached.is_none() {
+            let process = self.identify_process(&selection.volume).await?;
+            let name = SnapshotName { volume: selection.volume, snapshot: snapshot.name };
+            export.binding =
+                Some(BoundConnection::bind_process(gateway, &name, snapshot.id, process)?);
+        }
+        let info = self.build_info(snapshot.size_bytes, true);
+        Ok((info, GatewayExport::Snapshot { export, _charge: charge }))
+    }
+
+    async fn open_volume(
+        &self,
+        selection: Selection,
+        connection: Connection,
+    ) -> Result<(ExportInfo, GatewayExport), Refusal> {
+        let request = OpenRequest {
+            client: self.identify_client(&selection).await?,
+            new_id: AttachmentId(u64::from_le_bytes(generate_random_bytes())),
+            expected_volume: selection.expected_id,
+            certificate_serial: self.certificate_serial.get().map(|(serial, _)| serial.to_string()),
+        };
+        let name = selection.volume;
+        // Every other refusal precedes the admission, which changes the volume's attachments.
+        let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;
+        let (opened, volume) =
+            VolumeConnection::open_volume(&self.gateway, &name, connection.into(), request).await?;
+        let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
+        let opened = self.opened.get_or_init(|| opened.into()).clone();
+        let export = VolumeExport::new(name, opened, volume.size_bytes);
+        Ok((info, GatewayExport::Volume { export, _charge: charge }))
+    }
+
+    fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
+        let can_multi_conn = self.transport.can_multi_conn(is_read_only);
+        ExportInfo { size_bytes, can_multi_conn, is_read_only }
+    }
+
+    /// Publishes the client's certificate, and ends the connection once that is revoked. It never
+    /// returns.
+    pub async fn close_on_revocation<T>(&self) -> T {
+        let (serial, subject) = self.certificate_serial.wait().await.clone();
+        let _guard = CertificateGuard::new(&self.gateway, serial.clone(), subject);
+        self.gateway.metadata.get_credentials().get_revocations().wait_for_revocation(serial).await;
+        tracing::warn!(peer = ?self.peer, "closed an NBD connection: its certificate was revoked");
+        let _ = rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Both);
+        std::future::pending().await
+    }
+}
+
+impl ExportProvider for VolumeProvider {
+    type Export = GatewayExport;
+
+    fn authorize_client(&self, connection: &rustls::ServerConnection) -> Result<(), Refusal> {
+        let serial = Serial::from_peer(connection).expect("the handshake verified a certificate");
+        if self.gateway.metadata.get_credentials().get_revocations().is_revoked(&serial) {
+            return Err(Refusal::Denied(format!("the certificate {serial} was revoked")));
+        }
+        match Identity::from_peer(connection) {
+            Some(Identity { role: role @ (Role::NbdClient | Role::Operator), name, .. }) => {
+                let _ = self.certificate_serial.set((serial, format!("{role}/{name}")));
+                self.certificate.get_or_init(|| name);
+                Ok(())
+            }
+            _ => {
+                Err(Refusal::Denied("the certificate's role must be nbd-client or operator".into()))
+            }
+        }
+    }
+
+    async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
+        match &self.scope {
+            ExportScope::AllVolumes(list) => list.list_names(&self.gateway.metadata).await,
+            ExportScope::Attachment(export) => Ok([export.format_name()].into()),
+            ExportScope::OwnAttachments => {
+                self.wait_for_initial_reads().await?;
+                Ok(self.gateway.export_directory.list_tcp_exports(self.certificate.get()))
+            }
+        }
+    }
+
+    async fn describe_export(&self, export_name: &str) -> Result<ExportInfo, Refusal> {
+        let (selection, gateway) = (self.select_export(export_name).await?, &self.gateway);
+        if let Some(found) = self.find_snapshot(&selection).await? {
+            return Ok(self.build_info(found.snapshot.size_bytes, true));
+        }
+        let name = &selection.volume;
+        let stored = gateway.metadata.read_record(name).await;
+        let stored = stored.map_err(|error| describe_refusal(name, error))?;
+        let record = stored.ok_or_else(|| describe_missing_volume(name))?.record;
+        if selection.expected_id.is_some() {
+            selection.check_volume_id(&record)?;
+        }
+        let attachments = &record.attachments;
+        let is_writable = if let Some(export) = &selection.attached {
+            let refuse_client =
+                || explain_refusal(name, &gateway.name, &attachment::Refusal::Detached);
+            attachments.find_by_id(export.attachment.id).ok_or_else(refuse_client)?.is_writer()
+        } else {
+            let own_principal = Principal::Process { pid: self.get_peer_pid() };
+            let mut writers = attachments.iter_writers().filter(|it| it.gateway == gateway.name);
+            attachments.is_shared()
+                || writers
+                    .all(|it| it.principal == own_principal || it.state != AttachmentState::Active)
+        };
+        Ok(self.build_info(record.volume.size_bytes, !is_writable))
+    }
+
+    async fn list_dirty_bitmaps(&self, export_name: &str) -> Result<Vec<String>, Refusal> {
+        let found = self.find_snapshot(&self.select_export(export_name).await?).await?;
+        let bases = found.iter().flat_map(FoundSnapshot::list_earlier_snapshots);
+        Ok(bases.map(|base| base.name.to_string()).collect())
+    }
+
+    async fn open_export(
+        &self,
+        export_name: &str,
+        bitmap_names: &[String],
+        replies: Arc<ReplyQueue>,
+    ) -> Result<(ExportInfo, GatewayExport), Refusal> {
+        let selection = self.select_export(export_name).await?;
+        let connection = Connection::new(self.socket.clone(), self.transport, replies);
+        match self.find_snapshot(&selection).await? {
+            Some(found) => self.open_snapshot(selection, found, bitmap_names, connection).await,
+            None => self.open_volume(selection, connection).await,
+        }
+    }
+}
