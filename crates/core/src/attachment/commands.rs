@@ -1,7 +1,8 @@
 //! What operators' commands change in a volume's attachments.
 //!
-//! Every command has one path: `apply_command`, a takeover whose first swap writes the result if it
-//! `has_list_change`, and a wait until `is_list_stored`.
+//! Every command has one path. It reads the record and calls `apply_command`. A takeover's first swap
+//! writes a result that `has_list_change`. That repeats until the command changes nothing in a
+//! confirmed record whose list `is_list_stored`.
 
 use std::collections::BTreeSet;
 
@@ -159,8 +160,10 @@ impl VolumeRecord {
     /// No other client has written since an implicit attachment that moves to an unused `gateway`.
     /// So its process may continue there, until a new client replaces it.
     fn reserve_for_gateway(&mut self, gateway: &Name) {
-        (self.reserved_gateway, self.handover_request) = (Some(gateway.clone()), None);
         let attachments = &mut self.attachments;
+        let is_in_use = attachments.iter_on_gateway(gateway).any(|entry| !entry.is_disconnected());
+        self.reserved_gateway = (!is_in_use).then(|| gateway.clone());
+        self.handover_request = None;
         let can_move = !attachments.has_gateway(gateway) && !attachments.is_migrating();
         attachments.remove_entries(|entry| {
             let is_movable = !entry.is_explicit() && entry.state != AttachmentState::Ended;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Access, Attachment, AttachmentState, Attachments, Principal};
 use crate::{
     counter::Epoch,
-    id::{AttachmentId, Name, OwnerId},
+    id::{AttachmentId, Name},
     message::ReplicaDetails,
     record::VolumeRecord,
 };
@@ -83,8 +83,10 @@ impl VolumeRecord {
         epoch != previous.attachments.epoch && (is_shared || !self.attachments.is_empty())
     }
 
-    /// Returns whether `replicas` show that no owner with an earlier list can acknowledge a request,
-    /// and that a rebuild would find this list or a later one. Removed members do not count.
+    /// Returns whether `replicas` show that no owner with another list can acknowledge a request,
+    /// and that a rebuild would find this list or a successor. Removed members do not count.
+    ///
+    /// Requires a confirmed record: an absent replica may have a list that a restored one has lost.
     pub fn is_list_stored<'a>(
         &self,
         replicas: impl IntoIterator<Item = &'a ReplicaDetails>,
@@ -101,7 +103,7 @@ impl VolumeRecord {
             None => (self.assignments.iter().map(|assignment| &assignment.node).collect(), 1),
         };
         let stored = replicas.into_iter().filter(|details| {
-            nodes.contains(&&details.member.node) && details.label.attachments.can_follow(&list)
+            nodes.contains(&&details.member.node) && details.label.attachments == list
         });
         stored.count() >= quorum.min(nodes.len())
     }
@@ -116,14 +118,7 @@ impl VolumeRecord {
     ) {
         let lists = replicas.iter().map(|details| &details.label.attachments);
         let newest = lists.max_by_key(|list| list.epoch).filter(|_| !has_given_up_replicas);
-        let mut list = newest.cloned().unwrap_or_default();
-        // A later owner with another list had a restored record, and either list may lack a detach.
-        for ReplicaDetails { label, fence, .. } in replicas {
-            if fence.owner_id != OwnerId::NONE && fence.epoch >= list.epoch {
-                list.entries.retain(|entry| label.attachments.entries.contains(entry));
-                list.is_shared &= label.attachments.is_shared;
-            }
-        }
+        let list = newest.cloned().unwrap_or_default();
         let restore_entry = |ListEntry { id, gateway, principal, access, alias }| Attachment {
             alias,
             ..Attachment::new(id, gateway, principal, access)

@@ -1,119 +1,202 @@
-//! The controller: it enforces the revocations of an operator's command, with the production plan.
+//! The controller: it runs an operator's commands, and creates, deletes and rebuilds the volume.
 
 use std::time::Duration;
 
 use mirrorvol_core::{
-    attachment::{Access, Enforcement},
-    id::AttachmentId,
-    record::{Availability, VolumeRecord},
+    attachment::{Command, CommandError},
+    block::ChecksumKey,
+    id::{Incarnation, Name, OwnerId, VolumeId},
+    record::{Owner, OwnerKind, VolumeRecord},
+    replica::VolumeDescriptor,
 };
 
-use super::{World, oracle::GuestId};
-use crate::violation::{CheckResult, ensure};
+use super::{
+    REPLICA_COUNT, World,
+    oracle::GuestId,
+    owner::{build_acquired_record, mark_outdated},
+    replicas::Replicas,
+};
+use crate::{
+    naming::create_name,
+    violation::{CheckResult, ensure},
+};
 
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a gateway's takeover gets to store the list before the controller starts another.
+const TAKEOVER_INTERVAL: Duration = Duration::from_millis(500);
+const REBUILD_EPOCH_STEP: u64 = 1_000_000;
 
-/// What the operator may assume once the command has succeeded.
-#[derive(Clone)]
-pub enum Promise {
-    None,
-    /// These guests never reach the volume again.
-    Detached(Vec<GuestId>),
-    /// Only one guest writes.
-    Unshared,
+/// A command that has not returned yet.
+pub struct PendingCommand {
+    command: Command,
+    /// Once the command has succeeded, these guests never reach the volume again.
+    detached_guests: Vec<GuestId>,
+    probed_gateway: Option<Name>,
+    takeover_time: Duration,
+    deadline: Duration,
 }
 
-/// A command that has changed the record, and has not returned yet.
-pub struct PendingCommand {
-    id: Option<AttachmentId>,
-    promise: Promise,
-    /// The command ends only a reader.
-    is_for_reader: bool,
-    confirmation_deadline: Duration,
+impl PendingCommand {
+    pub fn is_attach(&self) -> bool {
+        matches!(self.command, Command::Attach { .. })
+    }
 }
 
 #[derive(Default)]
 pub struct Controller {
-    pub are_nodes_blocked: bool,
+    pub blocked_replicas: [bool; REPLICA_COUNT],
     /// A crash of the controller drops them.
     pub commands: Vec<PendingCommand>,
 }
 
 impl Controller {
-    pub fn start_enforcement(
-        &mut self,
-        id: Option<AttachmentId>,
-        ended_access: Option<Access>,
-        promise: Promise,
-        world: &World,
-    ) {
-        let is_for_reader = ended_access == Some(Access::ReadOnly);
-        let confirmation_deadline = world.now + CONFIRMATION_TIMEOUT;
-        self.commands.push(PendingCommand { id, promise, is_for_reader, confirmation_deadline });
+    pub fn start_command(&mut self, command: Command, detached_guests: Vec<GuestId>, world: &World) {
+        world.record_line(format_args!("{command:?}"));
+        let (takeover_time, deadline) = (world.now, world.now + COMMAND_TIMEOUT);
+        let probed_gateway = None;
+        let pending =
+            PendingCommand { command, detached_guests, probed_gateway, takeover_time, deadline };
+        self.commands.push(pending);
     }
 
-    pub fn run_step(&mut self, world: &mut World) -> CheckResult {
-        for command in std::mem::take(&mut self.commands) {
-            let Some(record) = world.metadata.get_record() else { continue };
-            match record.plan_enforcement(command.id) {
-                Enforcement::AwaitGateway { .. } if world.now < command.confirmation_deadline => {
-                    self.commands.push(command);
-                    continue;
-                }
-                Enforcement::Complete | Enforcement::AwaitGateway { can_fence: false } => {}
-                Enforcement::FenceOwner | Enforcement::AwaitGateway { can_fence: true } => {
-                    let has_writer =
-                        record.attachments.iter_active().any(|it| it.access == Access::ReadWrite);
-                    ensure!(
-                        !(command.is_for_reader && has_writer),
-                        Unavailable,
-                        "the detach of reader {:?} interrupts a writer",
-                        command.id
-                    );
-                    self.fence_owner(world);
-                }
+    pub fn run_step(&mut self, world: &mut World) {
+        for mut pending in std::mem::take(&mut self.commands) {
+            if world.now >= pending.deadline {
+                world.coverage.count_state("controller: command unconfirmed");
+            } else if self.continue_command(&mut pending, world) {
+                self.commands.push(pending);
             }
-            finish_command(command, world);
         }
-        Ok(())
     }
 
-    /// Acquires the volume, fences the replicas that it can reach, and releases the volume.
-    pub fn fence_owner(&self, world: &mut World) {
-        world.record_line(format_args!("takeover, are_nodes_blocked={}", self.are_nodes_blocked));
+    /// Returns whether the command is still running.
+    fn continue_command(&self, pending: &mut PendingCommand, world: &mut World) -> bool {
+        let Some(record) = world.read_current_record() else { return false };
+        let is_confirmed = world.metadata.is_confirmed();
+        let changed = match record.apply_command(&pending.command, is_confirmed) {
+            Ok(changed) => changed,
+            Err(CommandError::Unconfirmed) => record.clone(),
+            Err(_) => return false,
+        };
+        if let Some(gateway) = record.needs_owner_probe(&changed) {
+            if pending.probed_gateway.replace(gateway.clone()).as_ref() != Some(gateway) {
+                return world.metadata.update_record(|record| {
+                    record.attachments.unconfirmed_gateways.insert(gateway.clone());
+                });
+            } else if record.attachments.unconfirmed_gateways.contains(gateway) {
+                return true;
+            }
+        }
+        if changed.has_list_change() {
+            pending.takeover_time = world.now + TAKEOVER_INTERVAL;
+            let is_kept = |id| is_confirmed && changed.attachments.find_by_id(id).is_some();
+            world.attached_ids.retain(|&id| is_kept(id));
+            self.take_over_volume(changed, world);
+        } else if changed != record {
+            world.metadata.update_record(|record| *record = changed);
+        } else if is_confirmed && self.is_list_stored(&record, world) {
+            finish_command(pending, world);
+            return false;
+        } else if world.now >= pending.takeover_time {
+            pending.takeover_time = world.now + TAKEOVER_INTERVAL;
+            self.take_over_volume(record, world);
+        }
+        true
+    }
+
+    fn is_list_stored(&self, record: &VolumeRecord, world: &World) -> bool {
+        let replicas = world.replicas[&record.volume.id].0.iter().zip(self.blocked_replicas);
+        record.is_list_stored(replicas.filter(|(_, is_blocked)| !is_blocked).map(|entry| entry.0))
+    }
+
+    /// Acquires the volume with `record`, fences the replicas that it can reach, and releases it.
+    pub fn take_over_volume(&self, record: VolumeRecord, world: &mut World) {
+        let (kind, name) = (OwnerKind::Controller, create_name("controller".into()));
+        let id = OwnerId(world.generate_id());
+        let record =
+            build_acquired_record(record, Owner { kind, name, incarnation: Incarnation(1), id });
+        world.record_line(format_args!(
+            "controller: epoch {}, blocked_replicas={:?}, {:?}",
+            record.epoch, self.blocked_replicas, record.attachments
+        ));
+        let version = record.version - 1;
+        if !world.metadata.update_record(|it| *it = VolumeRecord { version, ..record.clone() }) {
+            return;
+        }
+        let mut reachable = (0..REPLICA_COUNT).filter(|&index| !self.blocked_replicas[index]);
+        let is_accepted = reachable.all(|index| world.open_session(index, &record));
+        let (term, has_all_answers) = (world.metadata.term, !self.blocked_replicas.contains(&true));
         world.metadata.update_record(|record| {
-            (record.epoch, record.owner, record.handover_request) =
-                (record.epoch.get_next(), None, None);
-            let availability = if self.are_nodes_blocked {
-                let nodes = record.assignments.iter().map(|assignment| assignment.node.clone());
-                Availability::Unavailable { waiting_for: nodes.collect() }
-            } else {
-                world.oracle.raise_fence(record.volume.id, record.epoch);
-                Availability::ReadOnly
-            };
-            if record.has_fenced_former_owners(&availability) {
-                record.attachments.confirm_revocations_before(record.epoch);
+            record.owner = None;
+            if !is_accepted {
+                mark_outdated(record);
+            } else if has_all_answers {
+                record.confirmed_term = term;
             }
         });
+        world.note_permits();
     }
-}
 
-fn finish_command(command: PendingCommand, world: &mut World) {
-    let record = world.metadata.get_record().expect("the volume exists");
-    if record.iter_pending_revocations(command.id).next().is_some() {
-        return world.coverage.count_state("controller: revocation unconfirmed");
-    }
-    world.record_line(format_args!("the command for {:?} succeeds", command.id));
-    match command.promise {
-        Promise::Detached(guests) => world.oracle.note_detach(&guests),
-        Promise::Unshared if !permits_several_writers(record) && !world.has_had_migration => {
-            world.is_sharing_in_effect = false;
-            world.oracle.forget_permits();
+    /// Deletes a volume without attachments, once no former owner can serve a client.
+    pub fn delete_volume(&mut self, world: &mut World) {
+        if let Some(record) = world.read_current_record()
+            && record.attachments.is_empty()
+            && world.metadata.is_confirmed()
+            && self.is_list_stored(&record, world)
+        {
+            world.oracle.note_detach(&world.oracle.list_served_guests());
+            self.commands.clear();
+            world.metadata.replace_record(None);
+            (world.metadata.backup, world.metadata.is_restored) = (None, false);
         }
-        Promise::Unshared | Promise::None => {}
     }
 }
 
-pub fn permits_several_writers(record: &VolumeRecord) -> bool {
-    record.attachments.is_shared() || !record.migration_gateways.is_empty()
+fn finish_command(pending: &PendingCommand, world: &mut World) {
+    world.record_line(format_args!("success: {:?}", pending.command));
+    world.oracle.note_detach(&pending.detached_guests);
+    match &pending.command {
+        Command::Attach { attachment, .. } => _ = world.attached_ids.insert(attachment.id),
+        Command::Share(false) if !world.has_had_migration => world.oracle.forget_permits(),
+        _ => {}
+    }
+}
+
+pub fn create_volume(world: &mut World) {
+    if world.metadata.get_record().is_none() {
+        let volume = VolumeDescriptor::new(VolumeId(world.generate_id()), 1 << 20, ChecksumKey(1));
+        let nodes = (0..REPLICA_COUNT).map(|index| create_name(format!("node{index}")));
+        let mut record = VolumeRecord::new(create_name("volume".into()), volume, 2, nodes);
+        record.confirmed_term = world.metadata.term;
+        world.replicas.insert(volume.id, Replicas::new(&record));
+        world.metadata.replace_record(Some(record));
+    }
+}
+
+/// `lost_index` is a replica that the operator gives up.
+pub fn rebuild_volume(world: &mut World, lost_index: Option<usize>) -> CheckResult {
+    let metadata = &mut world.metadata;
+    let Some(mut record) = metadata.get_record().cloned() else { return Ok(()) };
+    if !metadata.is_lost && !metadata.is_restored {
+        return Ok(());
+    }
+    let replicas = world.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
+    world.rebuild_count += 1;
+    record.epoch.0 = world.rebuild_count * REBUILD_EPOCH_STEP;
+    (record.owner, record.reserved_gateway, record.handover_request) = (None, None, None);
+    (record.confirmed_term, record.report) = (metadata.term, Default::default());
+    if let Some(index) = lost_index {
+        replicas.replace_disk(index, &record);
+        world.attached_ids.clear();
+    }
+    record.rebuild_attachments(&replicas.0, lost_index.is_some());
+    for &id in &world.attached_ids {
+        let is_kept = record.attachments.find_by_id(id).is_some();
+        ensure!(is_kept, Unavailable, "the rebuild has lost explicit attachment {id}");
+        world.coverage.count_state("controller: attachment rebuilt");
+    }
+    (metadata.is_lost, metadata.is_restored) = (false, false);
+    metadata.notified_gateways.extend(record.attachments.list_gateways().into_iter().cloned());
+    metadata.replace_record(Some(record));
+    Ok(())
 }

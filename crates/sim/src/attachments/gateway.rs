@@ -8,19 +8,17 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Access, Action, Attachment, AttachmentManager, CloseCause, ConnectionId, MetadataFailure,
-        Observation, ProcessIdentity, Refusal, RequestSink, RequestTable, SavedClients,
-        SocketState, StoredVolume, WriterChange, list_competitors,
+        Access, Action, AttachmentManager, Client, CloseCause, ConnectionId, MetadataFailure,
+        Observation, OpenRequest, Refusal, RequestSink, RequestTable, SocketState, list_competitors,
     },
     coordinator::IoReply,
-    id::{Incarnation, Name, OwnerId, VolumeId},
-    record::{Owner, OwnerKind, SwapOutcome, VolumeRecord},
+    id::{AttachmentId, Incarnation, Name, OwnerId},
+    record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 
 use super::{
     World,
-    guest::Socket,
-    is_attached,
+    guest::{Socket, SocketRole},
     owner::{ModelOwner, OwnerEvent},
 };
 use crate::{
@@ -33,23 +31,23 @@ const IO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request to the metadata store, or its answer in transit.
 enum Call {
     Read,
-    ReadAnswer(StoredVolume, Box<Observation>),
+    ReadAnswer(Option<Box<StoredRecord>>, Observation),
     Swap(i64, Box<VolumeRecord>),
     SwapAnswer(SwapOutcome),
 }
 
 pub struct Gateway {
     pub name: Name,
+    /// The index into `World::host_bindings`.
+    pub host: usize,
     pub is_paused: bool,
     pub is_metadata_blocked: bool,
     process: Option<GatewayProcess>,
-    /// The files on the gateway's host, while no process runs.
-    saved_writer_changes: Vec<WriterChange>,
-    saved_clients: SavedClients,
 }
 
 struct GatewayProcess {
     name: Name,
+    host: usize,
     incarnation: Incarnation,
     manager: AttachmentManager,
     requests: RequestTable<Rc<Socket>>,
@@ -58,21 +56,15 @@ struct GatewayProcess {
     owner: Option<ModelOwner>,
     call: Option<Call>,
     watched_revision: i64,
-    saved_clients: SavedClients,
-    saved_writer_changes: Vec<WriterChange>,
+    /// From the `Action::Bind` that precedes an `Action::Accept`.
+    last_bound_id: Option<AttachmentId>,
 }
 
 impl Gateway {
+    /// Two gateways share each host.
     pub fn new(index: usize) -> Self {
-        let name = create_name(format!("gateway{index}"));
-        Self {
-            name,
-            is_paused: false,
-            is_metadata_blocked: false,
-            process: None,
-            saved_writer_changes: Vec::new(),
-            saved_clients: SavedClients::default(),
-        }
+        let (name, host) = (create_name(format!("gateway{index}")), index / 2);
+        Self { name, host, is_paused: false, is_metadata_blocked: false, process: None }
     }
 
     pub fn has_sockets(&self) -> bool {
@@ -88,26 +80,20 @@ impl Gateway {
         self.process.get_or_insert_with(|| GatewayProcess {
             name: self.name.clone(),
             incarnation: Incarnation(world.generate_id()),
-            manager: AttachmentManager::new(
-                self.name.clone(),
-                self.saved_writer_changes.clone(),
-                self.saved_clients.clone(),
-            ),
-            saved_clients: self.saved_clients.clone(),
-            saved_writer_changes: self.saved_writer_changes.clone(),
+            host: self.host,
+            manager: AttachmentManager::new(self.name.clone()),
             requests: RequestTable::default(),
             backlog: VecDeque::new(),
             sockets: BTreeMap::new(),
             owner: None,
             call: None,
+            last_bound_id: None,
             watched_revision: world.metadata.revision,
         });
     }
 
     pub fn kill_process(&mut self, world: &mut World) {
         let Some(process) = self.process.take() else { return };
-        self.saved_writer_changes = process.saved_writer_changes;
-        self.saved_clients = process.saved_clients;
         let sockets = process.sockets.values().chain(&process.backlog);
         sockets.for_each(|socket| socket.close_socket(CloseCause::Gateway));
         if let Some(Call::Swap(revision, record)) = process.call {
@@ -134,7 +120,7 @@ impl Gateway {
                 let event = owner.contact_replicas(world)?;
                 process.handle_owner_event(event, world);
             }
-            _ if self.is_metadata_blocked => process.fail_call(world),
+            _ if self.is_metadata_blocked || world.metadata.is_lost => process.fail_call(world),
             (6, Some(owner)) => {
                 let event = owner.contact_metadata(world);
                 process.handle_owner_event(event, world);
@@ -160,16 +146,11 @@ impl GatewayProcess {
     fn serve_sockets(&mut self, world: &mut World) {
         if let Some(socket) = self.backlog.pop_front() {
             let (id, new_id) = (ConnectionId(world.generate_id()), world.generate_attachment_id());
-            self.manager.open_connection(
-                id,
-                socket.client.clone(),
-                socket.get_writer_scope(),
-                new_id,
-                None,
-                world.now,
-            );
+            let (client, expected_volume, certificate_serial) = (socket.client.clone(), None, None);
+            self.report_bindings(world);
+            let request = OpenRequest { client, new_id, expected_volume, certificate_serial };
+            self.manager.open_connection(id, request, world.now);
             self.sockets.insert(id, socket);
-            self.report_exits(world);
         }
         for id in self.manager.list_rivals().into_iter().filter(|id| self.sockets[id].is_held()) {
             self.manager.handle_probe_answer(id, world.now);
@@ -186,22 +167,16 @@ impl GatewayProcess {
                     table.submit_batch(id, batch.into_iter(), sink, world.now)
                 });
             } else if let Some(cause) =
-                socket.get_close_cause().or(is_abandoned.then_some(CloseCause::Timeout))
+                socket.get_close_cause().or(is_abandoned.then_some(CloseCause::Hangup))
             {
-                if (cause, socket.access.get())
-                    == (CloseCause::HangupWithoutWrites, Some(Access::ReadWrite))
-                {
-                    world.oracle.exports_with_hangup.insert((socket.guest, self.name.clone()));
-                }
                 self.manager.close_connection(id, cause, world.now);
                 self.remove_socket(id);
             }
         }
     }
 
-    fn report_exits(&mut self, world: &World) {
-        let exited_processes = select_exited(self.manager.list_unconnected_processes(), world);
-        self.manager.handle_process_exits(&exited_processes, world.now);
+    fn report_bindings(&mut self, world: &World) {
+        self.manager.handle_bindings(world.host_bindings[self.host].clone(), world.now);
     }
 
     fn remove_socket(&mut self, id: ConnectionId) {
@@ -262,10 +237,7 @@ impl GatewayProcess {
         match self.call.take() {
             None => {}
             Some(Call::Read) => {
-                self.call = Some(Call::ReadAnswer(
-                    metadata.volume.clone(),
-                    self.observe_volume(world).into(),
-                ));
+                self.call = Some(Call::ReadAnswer(metadata.read_record(), self.observe_volume(world)));
             }
             Some(Call::Swap(revision, record)) => {
                 self.call = Some(Call::SwapAnswer(metadata.swap_record(revision, *record)));
@@ -273,12 +245,13 @@ impl GatewayProcess {
             Some(Call::ReadAnswer(volume, observation)) => {
                 // A watch that starts now first delivers the present record.
                 self.watched_revision = 0;
-                self.manager.handle_read(Ok((volume, *observation)), now);
+                self.report_bindings(world);
+                self.manager.handle_read(Ok((volume, observation)), now);
             }
             Some(Call::SwapAnswer(outcome)) => self.manager.handle_swap_outcome(outcome, now),
         }
-        if self.call.is_none() {
-            self.report_exits(world);
+        if self.manager.needs_binding_poll() {
+            self.report_bindings(world);
         }
     }
 
@@ -287,35 +260,27 @@ impl GatewayProcess {
         let competitors = metadata.get_record().map(|record| list_competitors(record, &self.name));
         let find_registration =
             |name: &Name| Some((name.clone(), *metadata.registrations.get(name)?));
-        let iter_own = || metadata.get_attachments().iter_on_gateway(&self.name);
-        let mut processes = self.manager.list_known_processes();
-        processes.extend(iter_own().flat_map(Attachment::iter_processes).cloned());
-        let socket = SocketState::Listening { path: String::new() };
+        let explicit = metadata.iter_attachments().filter(|it| it.is_explicit() && it.gateway == self.name);
+        let socket = SocketState::Listening { address: String::new() };
         Observation {
-            rebuilt_at_ms: Some(0),
-            gap_id: 0,
-            pending_restoration: None,
-            has_complete_state: true,
-            has_lost_state: false,
-            rebuild_ticks: 0,
-            boot_id: String::new(),
             is_registered: true,
-            certificate_serials: Vec::new(),
-            write_evidence: self.requests.list_write_evidence(),
-            live_gateways: competitors
-                .into_iter()
-                .flatten()
-                .filter_map(find_registration)
-                .collect(),
-            exited_processes: select_exited(processes, world),
-            sockets: iter_own()
-                .filter(|it| it.is_explicit())
-                .map(|it| (it.id, socket.clone()))
-                .collect(),
+            is_confirmed: metadata.is_confirmed(),
+            live_gateways: competitors.into_iter().flatten().filter_map(find_registration).collect(),
+            sockets: explicit.map(|entry| (entry.id, socket.clone())).collect(),
         }
     }
 
     fn perform_actions(&mut self, world: &mut World) -> CheckResult {
+        // An exited process must not cause a read-only export for its successor on the same socket.
+        let has_exited = |socket: &Socket| {
+            matches!(socket.client, Client::ById { .. }) && world.oracle.exited_guests.contains(&socket.guest)
+        };
+        if self.sockets.values().any(|socket| socket.access.get().is_none()) {
+            for (id, _) in self.sockets.clone().into_iter().filter(|entry| has_exited(&entry.1)) {
+                self.manager.close_connection(id, CloseCause::Client, world.now);
+                self.remove_socket(id);
+            }
+        }
         self.requests.expire_requests(IO_TIMEOUT, world.now);
         self.manager
             .set_requests_waiting(self.requests.find_first_waiting_time().is_some(), world.now);
@@ -350,35 +315,16 @@ impl GatewayProcess {
                 self.requests.stop_forwarding();
                 self.owner.as_mut().expect("the volume is owned").is_releasing = true;
             }
-            Action::SaveWriterChanges(changes) => self.saved_writer_changes = changes,
-            Action::SaveClients(clients) => self.saved_clients = *clients,
+            Action::Bind(binding) => {
+                let bindings = &mut world.host_bindings[self.host];
+                bindings.retain(|other| other.process != binding.process);
+                let is_running = world.oracle.running_guests.contains(&binding.process.pid);
+                self.last_bound_id = Some(binding.id);
+                bindings.extend(is_running.then_some(binding));
+            }
+            Action::Unbind(binding) => world.host_bindings[self.host].retain(|it| *it != binding),
             Action::Accept { connection, access, .. } => {
-                let socket = self.sockets[&connection].clone();
-                world.record_line(format_args!("{name}: accept {} {access:?}", socket.guest));
-                world.oracle.check_export(socket.guest, &name, access)?;
-                if access == Access::ReadWrite {
-                    self.check_exclusive_writer(&socket, world)?;
-                }
-                socket.access.set(Some(access));
-                socket.was_opened_while_shared.set(self.is_cached_record_shared());
-                socket.admitting_record.set(self.get_cached_version());
-                if socket.is_duplicate {
-                    // With a writable export it took the guest's role, which the gateway cannot notice.
-                    let is_second = access == Access::ReadOnly
-                        && self
-                            .sockets
-                            .values()
-                            .any(|it| it.client == socket.client && it.is_writable());
-                    if is_second {
-                        world.coverage.count_state("guest: second TCP client");
-                    }
-                    socket.close_socket(if is_second {
-                        CloseCause::Client
-                    } else {
-                        CloseCause::Gateway
-                    });
-                }
-                self.edit_requests(|table, sink| table.add_connection(connection, socket, sink));
+                self.accept_connection(connection, access, world)?
             }
             Action::Close { connection, refusal } => {
                 self.check_closure(&self.sockets[&connection], &refusal, world)?;
@@ -388,10 +334,37 @@ impl GatewayProcess {
         Ok(())
     }
 
+    fn accept_connection(&mut self, id: ConnectionId, access: Access, world: &mut World) -> CheckResult {
+        let (socket, name) = (self.sockets[&id].clone(), &self.name);
+        let guest = socket.guest;
+        world.record_line(format_args!("{name}: accept {guest} {access:?}"));
+        ensure!(socket.role != SocketRole::Foreign, ForeignAccess, "{name} accepted {:?}", socket.client);
+        world.oracle.check_export(guest, name, access)?;
+        socket.attachment_id.set(match &socket.client {
+            Client::ByName(_) => self.last_bound_id.take(),
+            Client::ById { id, .. } => Some(*id),
+            Client::ByAlias { alias, .. } => {
+                let mut entries = self.manager.iter_attachments();
+                entries.find(|entry| entry.alias.as_ref() == Some(alias)).map(|entry| entry.id)
+            }
+        });
+        if access == Access::ReadWrite {
+            self.check_exclusive_writer(&socket, world)?;
+        }
+        socket.access.set(Some(access));
+        self.edit_requests(|table, sink| table.add_connection(id, socket.clone(), sink));
+        if socket.role == SocketRole::Duplicate {
+            world.coverage.count_state("guest: second client of an attachment");
+            self.manager.close_connection(id, CloseCause::Client, world.now);
+            self.remove_socket(id);
+        }
+        Ok(())
+    }
+
     fn check_exclusive_writer(&self, socket: &Socket, world: &World) -> CheckResult {
         // A duplicate shares its guest's permits to write beside other clients.
         let writers = (self.sockets.values().filter(|other| other.is_writable()))
-            .filter(|other| !socket.is_duplicate || other.client == socket.client)
+            .filter(|other| socket.role == SocketRole::Guest || (other.attachment_id == socket.attachment_id && !(self.is_cached_record_shared() && other.client != socket.client)))
             .map(|other| other.guest);
         let is_owner_fenced = self.owner.as_ref().is_some_and(|ModelOwner { record, .. }| {
             world.oracle.fence_epochs.get(&record.volume.id) > Some(&record.epoch)
@@ -404,10 +377,6 @@ impl GatewayProcess {
         self.manager.get_record().is_some_and(|record| record.attachments.is_shared())
     }
 
-    fn get_cached_version(&self) -> Option<(VolumeId, u64)> {
-        self.manager.get_record().map(|record| (record.volume.id, record.version))
-    }
-
     /// No fault of the metadata store or the controller may close an attached client's connection.
     fn check_closure(&self, socket: &Socket, refusal: &Refusal, world: &mut World) -> CheckResult {
         let (name, client) = (&self.name, &socket.client);
@@ -415,47 +384,9 @@ impl GatewayProcess {
         if *refusal == Refusal::Fenced {
             world.coverage.count_state("guest: fenced");
         }
-        let is_attached_in = |attachments| is_attached(attachments, name, client, socket.guest);
-        let is_accepted = socket.access.get().is_some();
-        // A refusal closes the read-only connections of a writing process too.
-        let mut writable_sockets = (self.sockets.values())
-            .filter(|it| it.guest == socket.guest && it.access.get() == Some(Access::ReadWrite));
-        let entry = world.metadata.get_attachments().find_by_client(name, client);
-        let is_unrecorded = entry.is_some_and(|entry| {
-            entry.is_explicit() && entry.iter_processes().all(|it| it.pid != socket.guest)
-        });
-        // `volume share --revoke` preempts a suspended writer whose return the record lacks.
-        let is_preempted = (entry.iter().flat_map(|entry| &entry.writers))
-            .any(|it| it.process.pid == socket.guest && it.has_lost_write_access());
-        // The gateway may see a fence after its end, or only that `volume unfence` removed a writer.
-        let was_revoked = socket.admitting_record.get().is_some_and(|first| {
-            let mut records = world.metadata.attachment_history.range(first..=(first.0, u64::MAX));
-            records.any(|(_, attachments)| !is_attached_in(attachments))
-        });
-        let is_explained = match refusal {
-            // The gateway fences a second writer of a socket itself if the record did not name it yet.
-            Refusal::Fenced => {
-                was_revoked
-                    || (is_unrecorded || is_preempted)
-                        && !self.is_cached_record_shared()
-                        && writable_sockets.any(|it| it.was_opened_while_shared.get())
-                        && world.oracle.has_other_writer(socket.guest, name)
-            }
-            Refusal::Detached => {
-                was_revoked && is_unrecorded && socket.access.get() == Some(Access::ReadWrite)
-            }
-            _ => false,
-        };
-        ensure!(
-            !(is_accepted && is_attached_in(world.metadata.get_attachments())) || is_explained,
-            Unavailable,
-            "{name} closed {client}: {refusal}"
-        );
+        let has_ended = |id| world.metadata.ended_attachments.contains(&(id, name.clone()));
+        let is_attached = socket.attachment_id.get().is_some_and(|id| !has_ended(id));
+        ensure!(!is_attached || !socket.is_held(), Unavailable, "{name} closed {client:?}: {refusal}");
         Ok(())
     }
-}
-
-fn select_exited(mut processes: Vec<ProcessIdentity>, world: &World) -> Vec<ProcessIdentity> {
-    processes.retain(|process| !world.oracle.running_guests.contains(&process.pid));
-    processes
 }

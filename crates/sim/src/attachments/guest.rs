@@ -1,4 +1,4 @@
-//! A guest's NBD client. Like QEMU, it connects by name only when it has a request, and then resends
+//! A guest's NBD client. Like QEMU, it connects only when it has a request, and then resends
 //! everything that has no reply.
 
 use std::{
@@ -10,10 +10,10 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Access, ClientConnection, ClientIdentity, CloseCause, ProcessIdentity, WriterScope,
+        Access, Attachment, Client, ClientConnection, CloseCause, Principal, ProcessIdentity, WriterScope,
     },
     coordinator::{IoError, IoReply, IoRequest},
-    id::VolumeId,
+    id::AttachmentId,
 };
 
 use super::{
@@ -25,10 +25,20 @@ use crate::violation::{CheckResult, ensure};
 
 const BLOCK_COUNT: u64 = 3;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum SocketRole {
+    Guest,
+    /// A second client of a guest's explicit attachment. It disconnects once it has an export.
+    Duplicate,
+    /// It has an attachment's id, but another certificate or gateway.
+    Foreign,
+}
+
 /// One connection. A request's tag is its block.
 pub struct Socket {
     pub guest: GuestId,
-    pub client: ClientIdentity,
+    pub client: Client,
+    pub role: SocketRole,
     pub unread_requests: RefCell<VecDeque<(u64, IoRequest)>>,
     replies: RefCell<Vec<(u64, Result<IoReply, IoError>)>>,
     /// `Some` once the gateway has accepted the connection.
@@ -36,41 +46,41 @@ pub struct Socket {
     pub close_cause: Cell<Option<CloseCause>>,
     pub is_abandoned: Cell<bool>,
     has_delivered_write: Cell<bool>,
-    /// The gateway knew the volume as shared when it accepted the connection.
-    pub was_opened_while_shared: Cell<bool>,
-    /// The volume and version of the gateway's cached record at that time.
-    pub admitting_record: Cell<Option<(VolumeId, u64)>>,
-    /// A second TCP client with the identity of a guest. It disconnects once it has an export.
-    pub is_duplicate: bool,
+    /// The attachment under which the gateway has accepted the connection.
+    pub attachment_id: Cell<Option<AttachmentId>>,
 }
 
 pub fn build_process(pid: GuestId) -> ProcessIdentity {
     ProcessIdentity { boot_id: String::new(), pid, start_ticks: 0 }
 }
 
+/// Returns how process `pid` connects under the explicit `attachment`.
+pub fn select_attachment(attachment: &Attachment, pid: GuestId) -> Client {
+    let Attachment { id, principal, alias, .. } = attachment.clone();
+    let scope = match principal {
+        Principal::Certificate { .. } => WriterScope::Connection,
+        _ => WriterScope::Process(build_process(pid)),
+    };
+    match alias {
+        Some(alias) => Client::ByAlias { alias, principal },
+        None => Client::ById { id, principal, scope },
+    }
+}
+
 impl Socket {
-    pub fn new(guest: GuestId, client: ClientIdentity, is_duplicate: bool) -> Self {
+    pub fn new(guest: GuestId, client: Client, role: SocketRole) -> Self {
         let (unread_requests, replies, access, close_cause, is_abandoned) = Default::default();
         Self {
             guest,
             client,
+            role,
             unread_requests,
             replies,
             access,
             close_cause,
             is_abandoned,
             has_delivered_write: Cell::new(false),
-            was_opened_while_shared: Cell::new(false),
-            admitting_record: Cell::new(None),
-            is_duplicate,
-        }
-    }
-
-    pub fn get_writer_scope(&self) -> WriterScope {
-        match self.client {
-            ClientIdentity::Explicit { .. } => WriterScope::Process(build_process(self.guest)),
-            ClientIdentity::Process(_) => WriterScope::Attachment,
-            ClientIdentity::Network { .. } => WriterScope::Connection,
+            attachment_id: Cell::new(None),
         }
     }
 
@@ -95,7 +105,6 @@ impl Socket {
         Some(match self.close_cause.get()? {
             cause if self.has_delivered_write.get() => cause,
             CloseCause::Client => CloseCause::ClientWithoutWrites,
-            CloseCause::Hangup => CloseCause::HangupWithoutWrites,
             cause => cause,
         })
     }
@@ -144,7 +153,9 @@ pub fn decode_request(request: &IoRequest) -> (GuestId, u64, Option<WriteId>) {
 
 pub struct Guest {
     pub id: GuestId,
-    pub identity: ClientIdentity,
+    /// `None` if it opens the volume by name.
+    pub attachment: Option<Attachment>,
+    pub client: Client,
     pub gateway_index: usize,
     pub is_idle: bool,
     pub last_reply_time: Duration,
@@ -159,14 +170,20 @@ pub struct Guest {
 impl Guest {
     pub fn new(
         id: GuestId,
-        identity: ClientIdentity,
+        attachment: Option<Attachment>,
         gateway_index: usize,
         world: &mut World,
     ) -> Self {
-        let can_lose_connection = matches!(identity, ClientIdentity::Network { .. });
+        let client = match &attachment {
+            Some(attachment) => select_attachment(attachment, id),
+            None => Client::ByName(build_process(id)),
+        };
+        let principal = attachment.as_ref().map(|attachment| &attachment.principal);
+        let can_lose_connection = matches!(principal, Some(Principal::Certificate { .. }));
         Self {
             id,
-            identity,
+            attachment,
+            client,
             gateway_index,
             is_idle: false,
             last_reply_time: Duration::ZERO,
@@ -215,7 +232,7 @@ impl Guest {
         }
         let needs_spare = self.sockets.len() < self.connection_count && world.rng.u8(..50) == 0;
         if self.sockets.is_empty() || needs_spare {
-            let socket = Socket::new(self.id, self.identity.clone(), false);
+            let socket = Socket::new(self.id, self.client.clone(), SocketRole::Guest);
             self.sockets.extend(gateway.connect_socket(socket));
         }
         let Some(socket) = self.sockets.front().cloned() else { return Ok(()) };

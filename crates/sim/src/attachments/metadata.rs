@@ -3,91 +3,83 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
-    attachment::{Attachments, StoredVolume},
-    block::ChecksumKey,
-    id::{Incarnation, Name, VolumeId},
+    attachment::Attachment,
+    continuity::{Term, needs_continuity},
+    id::{AttachmentId, Incarnation, Name},
     record::{StoredRecord, SwapOutcome, VolumeRecord},
-    replica::VolumeDescriptor,
 };
 
-use crate::naming::create_name;
-
+#[derive(Default)]
 pub struct Metadata {
-    pub volume: StoredVolume,
+    record: Option<VolumeRecord>,
     pub revision: i64,
+    /// The first term after the last restart of all members.
+    pub term: Term,
+    /// The store has lost its data, and answers no request before a rebuild.
+    pub is_lost: bool,
+    /// A backup has replaced the record since the last rebuild.
+    pub is_restored: bool,
+    pub backup: Option<VolumeRecord>,
     pub registrations: BTreeMap<Name, Incarnation>,
     /// The gateways that have yet to notice a write of their index key.
     pub notified_gateways: BTreeSet<Name>,
     /// Swaps whose callers have timed out or crashed, with their expected revisions.
     pub delayed_swaps: Vec<(i64, VolumeRecord)>,
-    /// The attachments of each stored record, by its volume and version.
-    pub attachment_history: BTreeMap<(VolumeId, u64), Attachments>,
-}
-
-impl Default for Metadata {
-    fn default() -> Self {
-        let (revision, registrations, notified_gateways, delayed_swaps, attachment_history) =
-            Default::default();
-        let volume = StoredVolume::Missing(Box::default());
-        Self {
-            volume,
-            revision,
-            registrations,
-            notified_gateways,
-            delayed_swaps,
-            attachment_history,
-        }
-    }
+    /// The attachments that a record has had on a gateway, and that its successor lacked there.
+    pub ended_attachments: BTreeSet<(AttachmentId, Name)>,
 }
 
 impl Metadata {
     pub fn get_record(&self) -> Option<&VolumeRecord> {
-        match &self.volume {
-            StoredVolume::Present(stored) => Some(&stored.record),
-            StoredVolume::Missing(_) => None,
-        }
+        self.record.as_ref()
     }
 
-    pub fn get_attachments(&self) -> &Attachments {
-        self.volume.get_attachments()
+    pub fn read_record(&self) -> Option<Box<StoredRecord>> {
+        Some(StoredRecord { revision: self.revision, record: self.record.clone()? }.into())
+    }
+
+    pub fn iter_attachments(&self) -> impl Iterator<Item = &Attachment> {
+        self.record.iter().flat_map(|record| record.attachments.iter_all())
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.record.as_ref().is_some_and(|record| record.confirmed_term == self.term)
+    }
+
+    pub fn restart_members(&mut self) {
+        self.term.raft_term += 1;
     }
 
     pub fn swap_record(&mut self, expected_revision: i64, record: VolumeRecord) -> SwapOutcome {
-        if expected_revision != self.revision {
-            return SwapOutcome::Conflict(None);
-        }
-        for entry in record.attachments.iter_all() {
-            if self.get_attachments().find_by_id(entry.id).is_none() {
-                self.notified_gateways.insert(entry.gateway.clone());
+        match &self.record {
+            _ if self.is_lost => SwapOutcome::Unknown,
+            Some(previous) if expected_revision == self.revision => {
+                if needs_continuity(previous, &record) && record.confirmed_term != self.term {
+                    return SwapOutcome::Unknown;
+                }
+                self.replace_record(Some(record));
+                SwapOutcome::Written { revision: self.revision }
             }
+            _ => SwapOutcome::Conflict(None),
         }
-        self.revision += 1;
-        self.attachment_history
-            .insert((record.volume.id, record.version), record.attachments.clone());
-        self.volume =
-            StoredVolume::Present(StoredRecord { revision: self.revision, record }.into());
-        SwapOutcome::Written { revision: self.revision }
     }
 
-    /// Returns `None` if the volume does not exist.
-    pub fn update_record<T>(&mut self, update: impl FnOnce(&mut VolumeRecord) -> T) -> Option<T> {
-        let mut record = self.get_record()?.clone();
-        let result = update(&mut record);
+    /// Returns whether the store has written the change.
+    pub fn update_record(&mut self, update: impl FnOnce(&mut VolumeRecord)) -> bool {
+        let Some(mut record) = self.record.clone() else { return false };
+        update(&mut record);
         record.version += 1;
-        self.swap_record(self.revision, record);
-        Some(result)
+        matches!(self.swap_record(self.revision, record), SwapOutcome::Written { .. })
     }
 
-    pub fn create_volume(&mut self, id: VolumeId) {
-        let StoredVolume::Missing(attachments) = self.volume.clone() else { return };
-        let volume = VolumeDescriptor::new(id, 1 << 20, ChecksumKey(1));
-        let nodes = (0..3).map(|index| create_name(format!("node{index}")));
-        let record = VolumeRecord::new(create_name("volume".into()), volume, 2, nodes);
-        self.swap_record(self.revision, VolumeRecord { attachments: *attachments, ..record });
-    }
-
-    pub fn delete_volume(&mut self) {
-        self.revision += 1;
-        self.volume = StoredVolume::Missing(self.get_attachments().build_inherited_fences().into());
+    pub fn replace_record(&mut self, record: Option<VolumeRecord>) {
+        let list_keys = |metadata: &Self| -> BTreeSet<_> {
+            metadata.iter_attachments().map(|entry| (entry.id, entry.gateway.clone())).collect()
+        };
+        let previous_keys = list_keys(self);
+        (self.record, self.revision) = (record, self.revision + 1);
+        let keys = list_keys(self);
+        self.notified_gateways.extend(keys.difference(&previous_keys).map(|key| key.1.clone()));
+        self.ended_attachments.extend(previous_keys.difference(&keys).cloned());
     }
 }

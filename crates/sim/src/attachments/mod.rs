@@ -11,24 +11,27 @@ mod guest;
 mod metadata;
 mod oracle;
 mod owner;
-#[cfg(test)]
-mod tests;
+mod replicas;
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use fastrand::Rng;
 use mirrorvol_core::{
-    attachment::{Access, Attachments, ClientIdentity},
-    id::{AttachmentId, Name},
-    record::VolumeRecord,
+    attachment::{AttachmentList, Binding, Command},
+    id::{AttachmentId, VolumeId},
+    record::{Availability, VolumeRecord},
 };
 
 use self::{
-    controller::{Controller, Promise},
+    controller::Controller,
     gateway::Gateway,
     guest::Guest,
     metadata::Metadata,
     oracle::{GuestId, Oracle},
+    replicas::Replicas,
 };
 use crate::{
     simulation::Coverage,
@@ -38,6 +41,8 @@ use crate::{
 };
 
 const GATEWAY_COUNT: usize = 3;
+const HOST_COUNT: usize = 2;
+const REPLICA_COUNT: usize = 3;
 const DISRUPTED_STEP_COUNT: usize = 3000;
 const MAX_RECOVERY_STEP_COUNT: usize = 30_000;
 
@@ -50,8 +55,11 @@ struct World {
     metadata: Metadata,
     oracle: Oracle,
     has_had_migration: bool,
-    /// From `volume share` until its revocation has taken effect.
-    is_sharing_in_effect: bool,
+    replicas: BTreeMap<VolumeId, Replicas>,
+    host_bindings: [Vec<Binding>; HOST_COUNT],
+    /// The explicit attachments that a command has confirmed, and that none has tried to end.
+    attached_ids: BTreeSet<AttachmentId>,
+    rebuild_count: u64,
     last_id: u64,
 }
 
@@ -65,6 +73,34 @@ impl World {
         AttachmentId(self.generate_id())
     }
 
+    /// Returns the record, unless it awaits a rebuild.
+    fn read_current_record(&self) -> Option<VolumeRecord> {
+        let record = self.metadata.get_record().filter(|_| !self.metadata.is_lost)?;
+        let is_marked = matches!(record.report.availability, Availability::MetadataOutdated { .. });
+        (!is_marked).then(|| record.clone())
+    }
+
+    /// Returns whether replica `index` accepts the owner of `record`.
+    fn open_session(&mut self, index: usize, record: &VolumeRecord) -> bool {
+        let replicas = self.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
+        let is_accepted = replicas.open_session(index, record);
+        self.oracle.raise_fence(record.volume.id, replicas.0[index].fence.epoch);
+        is_accepted
+    }
+
+    /// Sharing and a migration last from the command that starts them until a replica has their end.
+    fn note_permits(&mut self) {
+        let Some(record) = self.metadata.get_record() else { return };
+        let permits_several_writers = |list: &AttachmentList| {
+            list.is_shared || list.entries.iter().any(|it| it.gateway != list.entries[0].gateway)
+        };
+        let stored = self.replicas[&record.volume.id].find_newest_list();
+        let recorded = Some(record.attachments.build_list()).filter(|it| it.epoch > stored.epoch);
+        if recorded.iter().chain([stored]).any(permits_several_writers) {
+            self.oracle.permit_running_writers();
+        }
+    }
+
     fn record_line(&self, line: std::fmt::Arguments) {
         self.trace.record_line(self.now, line);
     }
@@ -75,8 +111,8 @@ struct Run {
     controller: Controller,
     gateways: Vec<Gateway>,
     guests: Vec<Guest>,
-    /// The attachment, its access and the promise of the last `volume detach`.
-    last_detach: Option<(Option<AttachmentId>, Option<Access>, Promise)>,
+    /// The last `volume detach`, and the guests that lose the volume by it.
+    last_detach: Option<(Command, Vec<GuestId>)>,
 }
 
 /// Runs `seed`, writing to `trace`. The result depends on nothing else.
@@ -99,7 +135,10 @@ impl Run {
             metadata: Metadata::default(),
             oracle: Oracle::default(),
             has_had_migration: false,
-            is_sharing_in_effect: false,
+            replicas: BTreeMap::new(),
+            host_bindings: Default::default(),
+            attached_ids: BTreeSet::new(),
+            rebuild_count: 0,
             last_id: 0,
         };
         let gateways = (0..GATEWAY_COUNT).map(Gateway::new).collect();
@@ -113,11 +152,11 @@ impl Run {
     }
 
     fn run_with_disruptions(&mut self) -> CheckResult {
-        self.heal_faults();
+        self.heal_faults()?;
         let disruption_interval = self.world.rng.u32(5..80);
         for _ in 0..DISRUPTED_STEP_COUNT {
             if self.world.rng.u32(..disruption_interval) == 0 {
-                self.inject_disruption();
+                self.inject_disruption()?;
             }
             self.run_step()?;
         }
@@ -126,7 +165,7 @@ impl Run {
 
     fn run_step(&mut self) -> CheckResult {
         let Self { world, controller, gateways, guests, .. } = self;
-        controller.run_step(world)?;
+        controller.run_step(world);
         world.now += Duration::from_millis(world.rng.u64(..20));
         if guests.is_empty() || world.rng.u8(..4) > 0 {
             let index = world.rng.usize(..GATEWAY_COUNT);
@@ -139,7 +178,7 @@ impl Run {
 
     /// Every guest that has not lost the volume is served again, and nothing outlasts the guests.
     fn check_recovery(&mut self) -> CheckResult {
-        self.heal_faults();
+        self.heal_faults()?;
         self.guests.iter_mut().for_each(|guest| guest.is_idle = false);
         let healing_time = self.world.now;
         self.run_until("every attached guest is served", |run| {
@@ -152,12 +191,10 @@ impl Run {
         self.run_until("all sockets are closed", |run| {
             !run.gateways.iter().any(Gateway::has_sockets)
         })?;
-        self.run_until("no exited process has an attachment or a fence", |run| {
-            let mut attachments = run.world.metadata.get_attachments().iter_all();
-            attachments.all(|entry| entry.iter_processes().next().is_none())
+        self.run_until("no exited process has an attachment", |run| {
+            run.world.metadata.iter_attachments().all(|entry| entry.is_explicit())
         })?;
-        self.detach_clients(None);
-        self.world.metadata.update_record(VolumeRecord::remove_client_fences);
+        self.run_command(Command::Detach(None));
         self.run_until("no gateway has a task", |run| run.gateways.iter().all(Gateway::is_idle))
     }
 
@@ -171,19 +208,14 @@ impl Run {
         Ok(())
     }
 
-    fn has_active_attachment(&self, guest: &Guest) -> bool {
-        let gateway = &self.gateways[guest.gateway_index].name;
-        is_attached(self.world.metadata.get_attachments(), gateway, &guest.identity, guest.id)
+    fn find_attachment_id(&self, guest: &Guest) -> Option<AttachmentId> {
+        let bindings = &self.world.host_bindings[self.gateways[guest.gateway_index].host];
+        let binding = bindings.iter().find(|binding| binding.process.pid == guest.id);
+        guest.attachment.as_ref().map(|it| it.id).or(binding.map(|binding| binding.id))
     }
-}
 
-fn is_attached(
-    attachments: &Attachments,
-    gateway: &Name,
-    client: &ClientIdentity,
-    guest: GuestId,
-) -> bool {
-    attachments.find_by_client(gateway, client).is_some_and(|entry| {
-        entry.is_active() && !entry.writers.iter().any(|it| it.is_fenced && it.process.pid == guest)
-    })
+    fn has_active_attachment(&self, guest: &Guest) -> bool {
+        let (id, gateway) = (self.find_attachment_id(guest), &self.gateways[guest.gateway_index].name);
+        self.world.metadata.iter_attachments().any(|it| Some(it.id) == id && it.gateway == *gateway)
+    }
 }

@@ -36,17 +36,11 @@ pub struct Oracle {
     writable_exports: BTreeSet<(GuestId, Name)>,
     /// In the order of their first writable exports.
     admitted_writers: Vec<GuestId>,
-    /// Those of `writable_exports` that last ended without `NBD_CMD_DISC` and without a write.
-    pub exports_with_hangup: BTreeSet<(GuestId, Name)>,
-    /// The guest that got each gateway's latest writable export, unless the end of a permit preempted it.
-    latest_writers: BTreeMap<Name, GuestId>,
     /// Those of `admitted_writers` after whom a later one has written without a permit.
     overwritten_guests: BTreeSet<GuestId>,
     /// Guests after whom another has written without a permit, or whom the operator has detached.
     displaced_guests: BTreeSet<GuestId>,
-    /// Guests for which the operator has run `volume unfence`, and so waived the checks.
-    unfenced_guests: BTreeSet<GuestId>,
-    /// The pairs of guests that `volume share` or a migration permit has allowed to write together.
+    /// The pairs of guests that `volume share` or a migration has allowed to write together.
     permitted_pairs: BTreeSet<(GuestId, GuestId)>,
     /// The pairs that `volume share --revoke` has removed from `permitted_pairs`.
     revoked_pairs: BTreeSet<(GuestId, GuestId)>,
@@ -74,13 +68,6 @@ impl Oracle {
         self.writers.clear();
     }
 
-    /// The end of sharing or of a migration permit preempts every suspended writer.
-    pub fn note_permit_end(&mut self) {
-        self.latest_writers.retain(|gateway, guest| {
-            !self.exports_with_hangup.contains(&(*guest, gateway.clone()))
-        });
-    }
-
     pub fn list_served_guests(&self) -> Vec<GuestId> {
         self.guest_volumes.keys().copied().collect()
     }
@@ -93,13 +80,8 @@ impl Oracle {
     /// `gateway` gives `guest` an export.
     pub fn check_export(&mut self, guest: GuestId, gateway: &Name, access: Access) -> CheckResult {
         if access == Access::ReadOnly {
-            let is_preemptible = self.exports_with_hangup.contains(&(guest, gateway.clone()))
-                && self.latest_writers.get(gateway) != Some(&guest)
-                && self.last_write_numbers.keys().all(|(writer, _)| *writer != guest);
             ensure!(
                 !self.writable_exports.contains(&(guest, gateway.clone()))
-                    || is_preemptible
-                    || self.unfenced_guests.contains(&guest)
                     || self.exited_guests.contains(&guest),
                 Unavailable,
                 "guest {guest} was a writer, and got a read-only export"
@@ -107,8 +89,6 @@ impl Oracle {
             return Ok(());
         }
         self.writable_exports.insert((guest, gateway.clone()));
-        self.exports_with_hangup.remove(&(guest, gateway.clone()));
-        self.latest_writers.insert(gateway.clone(), guest);
         if !self.admitted_writers.contains(&guest) {
             self.admitted_writers.push(guest);
         }
@@ -133,26 +113,11 @@ impl Oracle {
         Ok(())
     }
 
-    /// Returns whether `gateway` has given a writable export to a guest other than `guest`.
-    pub fn has_other_writer(&self, guest: GuestId, gateway: &Name) -> bool {
-        self.writable_exports.iter().any(|(other, name)| *other != guest && name == gateway)
-    }
-
-    pub fn note_unfence(&mut self) {
-        self.unfenced_guests.extend(&self.running_guests);
-    }
-
     pub fn check_access(&mut self, guest: GuestId, volume: VolumeId) -> CheckResult {
         let first_volume = *self.guest_volumes.entry(guest).or_insert(volume);
-        if !self.unfenced_guests.contains(&guest) {
-            ensure!(first_volume == volume, ForeignAccess, "guest {guest} reached a second volume");
-            let is_displaced = self.displaced_guests.contains(&guest);
-            ensure!(
-                !is_displaced,
-                ForeignAccess,
-                "guest {guest} reached a volume that it had lost"
-            );
-        }
+        ensure!(first_volume == volume, ForeignAccess, "guest {guest} reached a second volume");
+        let is_displaced = self.displaced_guests.contains(&guest);
+        ensure!(!is_displaced, ForeignAccess, "guest {guest} reached a volume that it had lost");
         Ok(())
     }
 
@@ -172,7 +137,7 @@ impl Oracle {
         let earlier = self.admitted_writers.iter().take_while(|&&other| other != guest);
         self.overwritten_guests.extend(earlier.filter(is_exclusive));
         ensure!(
-            !self.overwritten_guests.contains(&guest) || self.unfenced_guests.contains(&guest),
+            !self.overwritten_guests.contains(&guest),
             ForeignAccess,
             "guest {guest} wrote after its successor"
         );

@@ -5,14 +5,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use mirrorvol_core::{
     attachment::RequestSink,
+    continuity::is_record_rolled_back,
     coordinator::{CloseReason, IoRequest, RequestId},
     counter::Sequence,
-    id::{DiskId, Incarnation, InstanceId},
-    lineage::{ChangeReason, Generation, Member, Position},
-    record::{Assignment, Availability, Floor, Owner, SwapOutcome, VolumeRecord},
+    lineage::{ChangeReason, Generation},
+    record::{Availability, Owner, SwapOutcome, VolumeRecord},
 };
 
-use super::{World, guest::decode_request};
+use super::{REPLICA_COUNT, World, guest::decode_request, replicas::Replicas};
 use crate::violation::CheckResult;
 
 pub enum OwnerEvent {
@@ -28,35 +28,31 @@ pub struct ModelOwner {
     pub is_releasing: bool,
     /// The revision that the acquiring swap expects, until it has succeeded.
     pub expected_revision: Option<i64>,
-    has_fenced_replicas: bool,
+    /// A replica has refused this owner.
+    is_refused: bool,
     unsequenced: VecDeque<(RequestId, IoRequest)>,
     /// Requests that have taken effect, and have no reply yet.
     unacknowledged: VecDeque<RequestId>,
 }
 
-fn owns_head(record: &VolumeRecord) -> bool {
-    record.head.as_ref().is_some_and(|head| head.epoch == record.epoch)
-}
-
 fn commit_generation(record: &mut VolumeRecord) {
-    let build_member = |Assignment { node, .. }: &Assignment| Member {
-        node: node.clone(),
-        disk_id: DiskId(1),
-        incarnation: Incarnation(1),
-        instance: InstanceId(1),
-    };
-    let (parent, members) = (record.head.as_ref(), record.assignments.iter().map(build_member));
-    let reason = ChangeReason::Created;
-    record.head =
-        Some(Generation::new(parent, Sequence::ZERO, record.epoch, members.collect(), reason, 0));
+    let members = Replicas::new(record).0.into_iter().map(|replica| replica.member).collect();
+    let (parent, reason) = (record.head.as_ref(), ChangeReason::Created);
+    record.head = Some(Generation::new(parent, Sequence::ZERO, record.epoch, members, reason, 0));
 }
 
-fn release_record(record: &mut VolumeRecord) {
-    record.owner = None;
-    if owns_head(record) {
-        let position = Position { generation: record.get_head_id(), sequence: Sequence::ZERO };
-        record.floor = Floor { position, is_sealed: true };
-    }
+/// Returns what the first swap of a takeover writes.
+pub fn build_acquired_record(mut record: VolumeRecord, owner: Owner) -> VolumeRecord {
+    record.reserved_gateway.take_if(|gateway| *gateway == owner.name);
+    (record.version, record.epoch) = (record.version + 1, record.epoch.get_next());
+    (record.owner, record.handover_request) = (Some(owner), None);
+    record
+}
+
+/// A replica has refused the owner that `record` names.
+pub fn mark_outdated(record: &mut VolumeRecord) {
+    let node = record.assignments[0].node.clone();
+    (record.owner, record.report.availability) = (None, Availability::MetadataOutdated { node });
 }
 
 impl RequestSink for ModelOwner {
@@ -71,16 +67,13 @@ impl RequestSink for ModelOwner {
 }
 
 impl ModelOwner {
-    pub fn new(owner: Owner, expected_revision: i64, mut record: VolumeRecord) -> Self {
-        record.reserved_gateway.take_if(|gateway| *gateway == owner.name);
-        (record.version, record.epoch) = (record.version + 1, record.epoch.get_next());
-        (record.owner, record.handover_request) = (Some(owner), None);
+    pub fn new(owner: Owner, expected_revision: i64, record: VolumeRecord) -> Self {
         Self {
-            record,
+            record: build_acquired_record(record, owner),
             availability: Availability::Starting,
             is_releasing: false,
             expected_revision: Some(expected_revision),
-            has_fenced_replicas: false,
+            is_refused: false,
             unsequenced: VecDeque::new(),
             unacknowledged: VecDeque::new(),
         }
@@ -99,16 +92,29 @@ impl ModelOwner {
                 _ => OwnerEvent::Closed(CloseReason::Contended),
             };
         }
+        let (term, is_confirmed) = (metadata.term, metadata.is_confirmed());
+        let has_all_replicas = world.replicas[&self.record.volume.id].are_all_open(&self.record);
         match metadata.get_record().filter(|record| record.volume.id == self.record.volume.id) {
             None => OwnerEvent::Closed(CloseReason::Deleted),
+            // It keeps serving, until a rebuild or a takeover of the restored record has a later epoch.
+            Some(record) if is_record_rolled_back(&self.record, record) => OwnerEvent::Status,
             Some(record) if record.owner != self.record.owner => {
                 OwnerEvent::Closed(CloseReason::Fenced)
             }
+            Some(_) if self.is_refused => {
+                metadata.update_record(mark_outdated);
+                OwnerEvent::Closed(CloseReason::MetadataOutdated)
+            }
             Some(_) if self.is_releasing && !self.is_busy() => {
-                metadata.update_record(release_record);
+                metadata.update_record(|record| record.owner = None);
                 OwnerEvent::Closed(CloseReason::Released)
             }
-            Some(record) if self.has_fenced_replicas && !owns_head(record) => {
+            Some(_) if has_all_replicas && !is_confirmed => {
+                metadata.update_record(|record| record.confirmed_term = term);
+                self.record.clone_from(metadata.get_record().expect("it was just written"));
+                OwnerEvent::Status
+            }
+            Some(_) if has_all_replicas && self.availability != Availability::Writable => {
                 metadata.update_record(commit_generation);
                 self.record.clone_from(metadata.get_record().expect("it was just written"));
                 self.availability = Availability::Writable;
@@ -129,12 +135,18 @@ impl ModelOwner {
             self.availability = Availability::Unavailable { waiting_for: Vec::new() };
             return Ok(OwnerEvent::Status);
         }
-        world.oracle.raise_fence(volume, epoch);
-        if world.oracle.fence_epochs[&volume] > epoch {
-            return Ok(OwnerEvent::Closed(CloseReason::Fenced));
+        let is_serving = self.availability == Availability::Writable;
+        if !world.replicas[&volume].are_all_open(&self.record) {
+            if is_serving {
+                return Ok(OwnerEvent::Closed(CloseReason::Fenced));
+            }
+            // An interrupted takeover leaves its list on only some replicas.
+            let (first_index, count) = (world.rng.usize(..REPLICA_COUNT), world.rng.usize(1..6));
+            for index in (first_index..).take(count) {
+                self.is_refused |= !world.open_session(index % REPLICA_COUNT, &self.record);
+            }
         }
-        self.has_fenced_replicas = true;
-        if self.availability != Availability::Writable {
+        if !is_serving {
             return Ok(OwnerEvent::Status);
         }
         if world.rng.bool() {
