@@ -85,3 +85,57 @@ impl From<DecodedAttachments> for Attachments {
         Self { epoch, entries, is_shared, detached_ids, unconfirmed_gateways }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::attachment::AttachmentList;
+
+    fn decode_entry(client: Value, state: &str) -> Attachments {
+        let entry = json!({
+            "id": 7, "gateway": "local", "client": client, "access": "ReadWrite", "state": state,
+            "socket": {"Listening": {"path": "/7.sock"}}, "writers": [], "is_from_backup": true,
+        });
+        let attachments = json!({
+            "entries": [entry], "is_shared": false, "rebuild_epoch": null, "last_rebuild_epoch": 0,
+        });
+        serde_json::from_value(attachments).unwrap()
+    }
+
+    fn build_tcp_client(client_name: Option<&str>) -> Value {
+        json!({"Network": {"address": "10.0.0.1", "certificate": "host", "client_name": client_name}})
+    }
+
+    #[test]
+    fn explicit_attachments_and_named_tcp_clients_keep_their_export_names() {
+        let certificate = Principal::Certificate { name: Some("host".parse().unwrap()) };
+        let explicit = json!({"Explicit": {"id": 7, "owner_uid": 64055}});
+        for (client, principal, export_name) in [
+            (explicit, Principal::User { uid: Some(64055) }, "volume.0000000000000007"),
+            (build_tcp_client(Some("guest")), certificate, "volume/guest"),
+        ] {
+            let attachments = decode_entry(client, "Active");
+            let entry = attachments.find_by_id(AttachmentId(7)).unwrap();
+            assert_eq!((&entry.principal, entry.access), (&principal, Access::ReadWrite));
+            assert_eq!(entry.format_export_name(&"volume".parse().unwrap()), export_name);
+            assert!(attachments.build_list().can_follow(&AttachmentList::default()));
+            let text = serde_json::to_string(&attachments).unwrap();
+            assert_eq!(serde_json::from_str::<Attachments>(&text).unwrap(), attachments);
+        }
+    }
+
+    #[test]
+    fn processes_anonymous_clients_and_fences_are_dropped() {
+        for (client, state) in [
+            (json!({"Process": {"boot_id": "b", "pid": 1, "start_ticks": 1}}), "Active"),
+            (json!({"Network": {"address": "10.0.0.1", "certificate": null}}), "Active"),
+            (json!({"Explicit": {"id": 7, "owner_uid": null}}), "Suspended"),
+            (build_tcp_client(Some("guest")), "Suspended"),
+            (build_tcp_client(Some("guest")), "Fenced"),
+        ] {
+            assert_eq!(decode_entry(client.clone(), state).entries, [], "{client} {state}");
+        }
+    }
+}

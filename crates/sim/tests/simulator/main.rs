@@ -1,5 +1,9 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
+mod attachment_command_scenarios;
+mod attachment_fixture;
+mod attachment_name_scenarios;
+mod attachment_replica_scenarios;
 mod attachment_scenarios;
 mod bitmap_scenarios;
 mod blocked_request_scenarios;

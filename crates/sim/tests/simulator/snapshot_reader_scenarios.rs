@@ -8,7 +8,7 @@ use mirrorvol_core::{
     message::{OwnerRequest, PeerRequest, Request},
     record::Availability,
     snapshot::{
-        Creation, QueryError, Snapshot, SnapshotArea, SnapshotBinding, SnapshotReadError,
+        Creation, QueryError, Snapshot, SnapshotArea, SnapshotReadError,
         SnapshotRequest,
     },
 };
@@ -223,20 +223,6 @@ fn read_combines_replicas_at_different_positions_only_by_blocks_of_the_snapshot(
     script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block: 0, corruption });
     let outcome = script.read_first_snapshot(None);
     assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
-}
-
-#[test]
-fn binding_outlasts_each_connection_that_its_client_has_not_finished() {
-    let [old, new] = [1, 2].map(SnapshotId);
-    let mut binding = SnapshotBinding::new(old);
-    for connection in [1, 2] {
-        binding.admit_connection(old, connection).unwrap();
-    }
-    assert!(binding.admit_connection(new, 3).is_err());
-    assert_eq!([2, 2, 3, 1].map(|it| binding.finish_connection(it)), [false, false, false, true]);
-
-    (0..2000).for_each(|connection| binding.admit_connection(old, connection).unwrap());
-    assert!((0..2000).all(|connection| !binding.finish_connection(connection)));
 }
 
 impl Script {

@@ -1,0 +1,123 @@
+//! The list of attachments on production nodes: its storage, an outdated record, and a rebuild.
+
+use mirrorvol_core::{
+    attachment::{Access, Attachment, Command, Principal},
+    id::{AttachmentId, VolumeId},
+    lineage::WriteQuorum,
+    record::VolumeRecord,
+};
+use mirrorvol_policy::assessment::is_marked_outdated;
+use mirrorvol_sim::{cluster::Process, naming::NodeIndex, simulation::Fault};
+
+use crate::{
+    attachment_fixture::get_gateway_name,
+    script::{A, B, BLOCKS, C, SECOND, Script},
+};
+
+fn build_attach_command(id: u64, access: Access) -> Command {
+    let principal = Principal::User { uid: Some(id as u32) };
+    let attachment = Attachment::new(AttachmentId(id), get_gateway_name(0), principal, access);
+    Command::Attach { attachment, is_migration: false }
+}
+
+fn list_ids(record: &VolumeRecord) -> Vec<u64> {
+    record.attachments.iter_all().map(|entry| entry.id.0).collect()
+}
+
+impl Script {
+    /// Starts with the writer 1 and the reader 2.
+    fn start_with_attachments() -> Self {
+        let mut script = Script::start(1);
+        script.run_command(build_attach_command(1, Access::ReadWrite));
+        script.run_command(build_attach_command(2, Access::ReadOnly));
+        script.write_block(BLOCKS[0]);
+        script
+    }
+
+    fn run_command(&mut self, command: Command) {
+        self.crash_writer();
+        self.update_record(|record| *record = record.apply_command(&command, true).unwrap());
+        self.attach_writer();
+        self.run_for(3 * SECOND);
+    }
+
+    fn is_list_stored_on(&self, nodes: &[NodeIndex]) -> bool {
+        let get_node = |&node| self.simulation.cluster.get_node(node).unwrap();
+        let replicas = nodes.iter().map(|it| get_node(it).describe_replica(VolumeId(0)).unwrap());
+        self.get_record().is_list_stored(&Vec::from_iter(replicas))
+    }
+
+    /// Stores the end of the writer only on A.
+    fn detach_writer_on_one_replica(&mut self) {
+        self.cut_off_host(self.host + 1, &[Process::Node(B), Process::Node(C)]);
+        self.run_command(Command::Detach(Some(AttachmentId(1))));
+        self.crash_writer();
+        self.reconnect_host(self.host, &[Process::Node(B), Process::Node(C)]);
+    }
+}
+
+#[test]
+fn rebuild_finds_explicit_attachments_after_a_power_cut() {
+    let mut script = Script::start_with_attachments();
+    let expected = script.get_record().attachments.build_list().entries;
+    script.crash_writer();
+    script.cut_power(&[A, B, C]);
+    script.start_nodes(&[A, B, C]);
+    script.update_record(|record| record.attachments = Default::default());
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    assert_eq!(rebuilt.attachments.build_list().entries, expected);
+    assert_eq!(rebuilt.attachments.get_epoch(), rebuilt.epoch);
+}
+
+#[test]
+fn detach_below_min_write_replicas_outlasts_a_restore() {
+    let mut script = Script::start_with_attachments();
+    let backup = script.simulation.cluster.read_record(0);
+    script.detach_writer_on_one_replica();
+    assert!(script.is_list_stored_on(&[A]) && !script.is_list_stored_on(&[B, C]));
+    script.simulation.cluster.restore_record(0, backup);
+    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[]).unwrap()), [2]);
+}
+
+#[test]
+fn rebuild_that_gives_up_a_replica_keeps_no_attachment() {
+    let mut script = Script::start_with_attachments();
+    script.detach_writer_on_one_replica();
+    script.cut_power(&[A]);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A]);
+    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[A]).unwrap()), []);
+}
+
+/// Takeovers that reach no node raise the restored record's epoch above every fence.
+#[test]
+fn replica_with_a_later_list_marks_a_record_with_a_higher_epoch_as_outdated() {
+    let mut script = Script::start_with_attachments();
+    let mut backup = script.simulation.cluster.read_record(0);
+    script.detach_writer_on_one_replica();
+    backup.record.epoch = script.get_record().epoch + 5;
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert!(is_marked_outdated(script.get_record()));
+    assert_eq!(script.get_replica(A).label.attachments.entries.len(), 1);
+}
+
+#[test]
+fn list_is_stored_only_with_a_member_of_every_write_quorum() {
+    let mut script = Script::start_with_attachments();
+    assert!(script.is_list_stored_on(&[A]) && !script.is_list_stored_on(&[]));
+    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.wait_until("the head has a majority", |script| script.get_record().has_majority_head());
+    assert!(script.is_list_stored_on(&[A, C]) && !script.is_list_stored_on(&[A]));
+}
+
+#[test]
+fn later_list_does_not_confirm_the_list_of_a_restored_record() {
+    let mut script = Script::start(1);
+    let backup = script.simulation.cluster.read_record(0);
+    script.run_command(build_attach_command(1, Access::ReadWrite));
+    script.crash_writer();
+    script.simulation.cluster.restore_record(0, backup);
+    assert!(!script.is_list_stored_on(&[A, B, C]));
+}
