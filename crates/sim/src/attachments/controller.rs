@@ -50,7 +50,12 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub fn start_command(&mut self, command: Command, detached_guests: Vec<GuestId>, world: &World) {
+    pub fn start_command(
+        &mut self,
+        command: Command,
+        detached_guests: Vec<GuestId>,
+        world: &World,
+    ) {
         world.record_line(format_args!("{command:?}"));
         let (takeover_time, deadline) = (world.now, world.now + COMMAND_TIMEOUT);
         let probed_gateway = None;

@@ -1,6 +1,9 @@
 //! Faults, operator commands, and guests that start and stop.
 
-use mirrorvol_core::{attachment::{Access, Attachment, Client, Command, Principal, WriterScope}, record::VolumeRecord};
+use mirrorvol_core::{
+    attachment::{Access, Attachment, Client, Command, Principal, WriterScope},
+    record::VolumeRecord,
+};
 
 use super::{
     GATEWAY_COUNT, REPLICA_COUNT, Run,
@@ -148,11 +151,14 @@ impl Run {
             // the volume by name reaches only the gateways of its host.
             Disruption::MoveGuest => {
                 for guest in guests.iter_mut().filter(|guest| !guest.has_sockets()) {
-                    let is_local = gateways[guest.gateway_index].host == gateways[gateway_index].host;
+                    let is_local =
+                        gateways[guest.gateway_index].host == gateways[gateway_index].host;
                     if guest.attachment.is_none() && is_local {
                         guest.gateway_index = gateway_index;
-                    } else if let Client::ById { scope: WriterScope::Connection, .. } = guest.client {
-                        let socket = Socket::new(guest.id, guest.client.clone(), SocketRole::Foreign);
+                    } else if let Client::ById { scope: WriterScope::Connection, .. } = guest.client
+                    {
+                        let socket =
+                            Socket::new(guest.id, guest.client.clone(), SocketRole::Foreign);
                         if guest.gateway_index != gateway_index {
                             gateways[gateway_index].connect_socket(socket);
                         }
@@ -217,7 +223,8 @@ impl Run {
             Disruption::CreateVolume => create_volume(world),
             Disruption::RestartMetadata => world.metadata.restart_members(),
             Disruption::BackUpMetadata => {
-                world.metadata.backup = world.read_current_record().or(world.metadata.backup.take());
+                world.metadata.backup =
+                    world.read_current_record().or(world.metadata.backup.take());
             }
             Disruption::RestoreMetadata => {
                 if let Some(record) = world.metadata.backup.clone() {
@@ -285,8 +292,12 @@ impl Run {
         let served_guests = self.world.oracle.list_served_guests();
         let is_detached = |guest: &&Guest| match &command {
             Command::Detach(Some(id)) => self.find_attachment_id(guest) == Some(*id),
-            Command::Evacuate(name) => guest.attachment.as_ref().is_some_and(|it| it.gateway == *name),
-            Command::TakeOver(name) => guest.attachment.as_ref().is_some_and(|it| it.gateway != *name),
+            Command::Evacuate(name) => {
+                guest.attachment.as_ref().is_some_and(|it| it.gateway == *name)
+            }
+            Command::TakeOver(name) => {
+                guest.attachment.as_ref().is_some_and(|it| it.gateway != *name)
+            }
             _ => false,
         };
         let mut guests: Vec<_> = self.guests.iter().filter(is_detached).map(|it| it.id).collect();

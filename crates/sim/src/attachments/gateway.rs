@@ -9,7 +9,8 @@ use std::{
 use mirrorvol_core::{
     attachment::{
         Access, Action, AttachmentManager, Client, CloseCause, ConnectionId, MetadataFailure,
-        Observation, OpenRequest, Refusal, RequestSink, RequestTable, SocketState, list_competitors,
+        Observation, OpenRequest, Refusal, RequestSink, RequestTable, SocketState, WriterScope,
+        list_competitors,
     },
     coordinator::IoReply,
     id::{AttachmentId, Incarnation, Name, OwnerId},
@@ -237,7 +238,8 @@ impl GatewayProcess {
         match self.call.take() {
             None => {}
             Some(Call::Read) => {
-                self.call = Some(Call::ReadAnswer(metadata.read_record(), self.observe_volume(world)));
+                self.call =
+                    Some(Call::ReadAnswer(metadata.read_record(), self.observe_volume(world)));
             }
             Some(Call::Swap(revision, record)) => {
                 self.call = Some(Call::SwapAnswer(metadata.swap_record(revision, *record)));
@@ -260,27 +262,44 @@ impl GatewayProcess {
         let competitors = metadata.get_record().map(|record| list_competitors(record, &self.name));
         let find_registration =
             |name: &Name| Some((name.clone(), *metadata.registrations.get(name)?));
-        let explicit = metadata.iter_attachments().filter(|it| it.is_explicit() && it.gateway == self.name);
+        let explicit =
+            metadata.iter_attachments().filter(|it| it.is_explicit() && it.gateway == self.name);
         let socket = SocketState::Listening { address: String::new() };
         Observation {
             is_registered: true,
             is_confirmed: metadata.is_confirmed(),
-            live_gateways: competitors.into_iter().flatten().filter_map(find_registration).collect(),
+            live_gateways: competitors
+                .into_iter()
+                .flatten()
+                .filter_map(find_registration)
+                .collect(),
             sockets: explicit.map(|entry| (entry.id, socket.clone())).collect(),
         }
     }
 
-    fn perform_actions(&mut self, world: &mut World) -> CheckResult {
-        // An exited process must not cause a read-only export for its successor on the same socket.
-        let has_exited = |socket: &Socket| {
-            matches!(socket.client, Client::ById { .. }) && world.oracle.exited_guests.contains(&socket.guest)
+    /// A socket's writer is its first connected process. So the connections of an exited process end
+    /// before its successor's are decided, and a duplicate leaves while the guest is reconnecting.
+    fn remove_predecessors(&mut self, world: &World) {
+        let get_socket_id = |socket: &Socket| match socket.client {
+            Client::ById { id, scope: WriterScope::Process(_), .. } => Some(id),
+            _ => None,
         };
-        if self.sockets.values().any(|socket| socket.access.get().is_none()) {
-            for (id, _) in self.sockets.clone().into_iter().filter(|entry| has_exited(&entry.1)) {
+        let is_opening =
+            |it: &&Rc<Socket>| it.role == SocketRole::Guest && it.access.get().is_none();
+        let opening = self.sockets.values().filter(is_opening);
+        let socket_ids: Vec<_> = opening.filter_map(|socket| get_socket_id(socket)).collect();
+        for (id, socket) in self.sockets.clone() {
+            if get_socket_id(&socket).is_some_and(|it| socket_ids.contains(&it))
+                && !world.oracle.running_guests.contains(&socket.guest)
+            {
                 self.manager.close_connection(id, CloseCause::Client, world.now);
                 self.remove_socket(id);
             }
         }
+    }
+
+    fn perform_actions(&mut self, world: &mut World) -> CheckResult {
+        self.remove_predecessors(world);
         self.requests.expire_requests(IO_TIMEOUT, world.now);
         self.manager
             .set_requests_waiting(self.requests.find_first_waiting_time().is_some(), world.now);
@@ -334,11 +353,21 @@ impl GatewayProcess {
         Ok(())
     }
 
-    fn accept_connection(&mut self, id: ConnectionId, access: Access, world: &mut World) -> CheckResult {
+    fn accept_connection(
+        &mut self,
+        id: ConnectionId,
+        access: Access,
+        world: &mut World,
+    ) -> CheckResult {
         let (socket, name) = (self.sockets[&id].clone(), &self.name);
         let guest = socket.guest;
         world.record_line(format_args!("{name}: accept {guest} {access:?}"));
-        ensure!(socket.role != SocketRole::Foreign, ForeignAccess, "{name} accepted {:?}", socket.client);
+        ensure!(
+            socket.role != SocketRole::Foreign,
+            ForeignAccess,
+            "{name} accepted {:?}",
+            socket.client
+        );
         world.oracle.check_export(guest, name, access)?;
         socket.attachment_id.set(match &socket.client {
             Client::ByName(_) => self.last_bound_id.take(),
@@ -364,7 +393,11 @@ impl GatewayProcess {
     fn check_exclusive_writer(&self, socket: &Socket, world: &World) -> CheckResult {
         // A duplicate shares its guest's permits to write beside other clients.
         let writers = (self.sockets.values().filter(|other| other.is_writable()))
-            .filter(|other| socket.role == SocketRole::Guest || (other.attachment_id == socket.attachment_id && !(self.is_cached_record_shared() && other.client != socket.client)))
+            .filter(|other| {
+                socket.role == SocketRole::Guest
+                    || (other.attachment_id == socket.attachment_id
+                        && !(self.is_cached_record_shared() && other.client != socket.client))
+            })
             .map(|other| other.guest);
         let is_owner_fenced = self.owner.as_ref().is_some_and(|ModelOwner { record, .. }| {
             world.oracle.fence_epochs.get(&record.volume.id) > Some(&record.epoch)
@@ -386,7 +419,11 @@ impl GatewayProcess {
         }
         let has_ended = |id| world.metadata.ended_attachments.contains(&(id, name.clone()));
         let is_attached = socket.attachment_id.get().is_some_and(|id| !has_ended(id));
-        ensure!(!is_attached || !socket.is_held(), Unavailable, "{name} closed {client:?}: {refusal}");
+        ensure!(
+            !is_attached || !socket.is_held(),
+            Unavailable,
+            "{name} closed {client:?}: {refusal}"
+        );
         Ok(())
     }
 }

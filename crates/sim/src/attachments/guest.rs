@@ -10,7 +10,8 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        Access, Attachment, Client, ClientConnection, CloseCause, Principal, ProcessIdentity, WriterScope,
+        Access, Attachment, Client, ClientConnection, CloseCause, Principal, ProcessIdentity,
+        WriterScope,
     },
     coordinator::{IoError, IoReply, IoRequest},
     id::AttachmentId,

@@ -215,7 +215,8 @@ impl Run {
     }
 
     fn has_active_attachment(&self, guest: &Guest) -> bool {
-        let (id, gateway) = (self.find_attachment_id(guest), &self.gateways[guest.gateway_index].name);
+        let (id, gateway) =
+            (self.find_attachment_id(guest), &self.gateways[guest.gateway_index].name);
         self.world.metadata.iter_attachments().any(|it| Some(it.id) == id && it.gateway == *gateway)
     }
 }

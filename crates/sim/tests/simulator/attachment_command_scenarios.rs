@@ -222,7 +222,10 @@ fn repeated_command_changes_nothing_and_a_mistyped_id_is_refused() {
         assert_eq!(fixture.record.apply_command(&command, true).as_ref(), Ok(&fixture.record));
     }
     let id = AttachmentId(u64::MAX);
-    assert_eq!(fixture.run_command(Command::Detach(Some(id))), Err(CommandError::UnknownAttachment(id)));
+    assert_eq!(
+        fixture.run_command(Command::Detach(Some(id))),
+        Err(CommandError::UnknownAttachment(id))
+    );
 }
 
 #[test]
@@ -232,7 +235,10 @@ fn unconfirmed_record_can_only_lose_all_attachments() {
     let [first, _] = [(); 2].map(|()| fixture.attach_writer(0, SOCKET, false).unwrap());
     fixture.is_confirmed = false;
     assert_eq!(fixture.attach_writer(0, SOCKET, false), Err(CommandError::Unconfirmed));
-    assert_eq!(fixture.run_command(Command::Detach(Some(first.id))), Err(CommandError::Unconfirmed));
+    assert_eq!(
+        fixture.run_command(Command::Detach(Some(first.id))),
+        Err(CommandError::Unconfirmed)
+    );
     fixture.run_command(Command::Detach(None)).unwrap();
     assert!(fixture.record.attachments.is_empty() && !fixture.record.attachments.is_shared());
     assert_eq!(fixture.run_command(Command::Share(true)), Err(CommandError::Unconfirmed));

@@ -94,7 +94,8 @@ impl Fixture {
     /// Starts a connection, without waiting for its answer.
     pub fn start_connection(&mut self, gateway: GatewayIndex, client: Client) -> ConnectionId {
         let (id, new_id) = (ConnectionId(self.generate_id()), AttachmentId(self.generate_id()));
-        let request = OpenRequest { client, new_id, expected_volume: None, certificate_serial: None };
+        let request =
+            OpenRequest { client, new_id, expected_volume: None, certificate_serial: None };
         let manager = self.managers.get_mut(&gateway).unwrap();
         manager.handle_bindings(self.bindings.clone(), self.now);
         manager.open_connection(id, request, self.now);
@@ -128,12 +129,22 @@ impl Fixture {
 
     /// Requires that process `pid` gets `expected`.
     #[track_caller]
-    pub fn open_by_name(&mut self, gateway: GatewayIndex, pid: i32, expected: Answer) -> ConnectionId {
+    pub fn open_by_name(
+        &mut self,
+        gateway: GatewayIndex,
+        pid: i32,
+        expected: Answer,
+    ) -> ConnectionId {
         self.open_connection(gateway, Client::ByName(build_process(pid)), expected)
     }
 
     #[track_caller]
-    pub fn open_connection(&mut self, gateway: GatewayIndex, client: Client, expected: Answer) -> ConnectionId {
+    pub fn open_connection(
+        &mut self,
+        gateway: GatewayIndex,
+        client: Client,
+        expected: Answer,
+    ) -> ConnectionId {
         let id = self.start_connection(gateway, client);
         assert_eq!(self.wait_for_answer(id), expected);
         id
@@ -160,8 +171,18 @@ impl Fixture {
         self.run_managers();
     }
 
-    pub fn build_attachment(&mut self, gateway: GatewayIndex, principal: Principal, access: Access) -> Attachment {
-        Attachment::new(AttachmentId(self.generate_id()), get_gateway_name(gateway), principal, access)
+    pub fn build_attachment(
+        &mut self,
+        gateway: GatewayIndex,
+        principal: Principal,
+        access: Access,
+    ) -> Attachment {
+        Attachment::new(
+            AttachmentId(self.generate_id()),
+            get_gateway_name(gateway),
+            principal,
+            access,
+        )
     }
 
     /// Adds an explicit writer.
@@ -190,7 +211,9 @@ impl Fixture {
     pub fn fence_owner(&mut self) {
         let Some(owner) = self.record.owner.take() else { return };
         let mut managers = self.managers.iter_mut();
-        if let Some((_, manager)) = managers.find(|(index, _)| get_gateway_name(**index) == owner.name) {
+        if let Some((_, manager)) =
+            managers.find(|(index, _)| get_gateway_name(**index) == owner.name)
+        {
             manager.handle_owner_close(CloseReason::Fenced, false, self.now);
         }
     }

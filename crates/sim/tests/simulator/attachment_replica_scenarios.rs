@@ -86,7 +86,7 @@ fn rebuild_that_gives_up_a_replica_keeps_no_attachment() {
     script.cut_power(&[A]);
     script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
-    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[A]).unwrap()), []);
+    assert!(script.simulation.cluster.derive_record(&[A]).unwrap().attachments.is_empty());
 }
 
 /// Takeovers that reach no node raise the restored record's epoch above every fence.

@@ -23,8 +23,7 @@ fn create_session(number: u64) -> SessionId {
 
 /// Returns the knowledge of an owner that has sent `Open` to A, B and C in session 2.
 fn open_sessions(record: &VolumeRecord) -> OwnerKnowledge {
-    let label =
-        VolumeLabel::new(record.name.clone(), record.min_write_replicas);
+    let label = VolumeLabel::new(record.name.clone(), record.min_write_replicas);
     let request = OwnerRequest::Open {
         volume: record.volume,
         label,

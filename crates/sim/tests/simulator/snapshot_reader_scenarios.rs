@@ -3,14 +3,10 @@
 
 use mirrorvol_core::{
     block::{Extent, MAX_MESSAGE_BLOCKS},
-    id::SnapshotId,
     lineage::WriteQuorum,
     message::{OwnerRequest, PeerRequest, Request},
     record::Availability,
-    snapshot::{
-        Creation, QueryError, Snapshot, SnapshotArea, SnapshotReadError,
-        SnapshotRequest,
-    },
+    snapshot::{Creation, QueryError, Snapshot, SnapshotArea, SnapshotReadError, SnapshotRequest},
 };
 use mirrorvol_sim::{
     cluster::Message,

@@ -97,6 +97,8 @@ impl AttachmentManager {
     }
 
     pub fn close_connection(&mut self, connection: ConnectionId, cause: CloseCause, now: Duration) {
+        self.actions
+            .retain(|it| !matches!(it, Action::Close { connection: id, .. } if *id == connection));
         let binding = self.connections.remove_connection(connection, cause);
         self.actions.extend(binding.map(Action::Unbind));
         self.schedule_read(now);
