@@ -101,7 +101,6 @@ fn describe_client(client: &Client) -> String {
             format!("process {} of attachment {id}", process.pid)
         }
         Client::ById { id, .. } => format!("attachment {id}"),
-        Client::ByAlias { alias, .. } => format!("client {alias}"),
     }
 }
 

@@ -250,14 +250,11 @@ impl Run {
         let world = &mut self.world;
         let (id, gateway) = (world.generate_attachment_id(), &self.gateways[gateway_index].name);
         let access = if world.rng.u8(..4) == 0 { Access::ReadOnly } else { Access::ReadWrite };
-        let certificate = Principal::Certificate { name: Some(create_name("guests".into())) };
-        let (principal, alias) = match world.rng.u8(..6) {
-            0..3 => (Principal::User { uid: None }, None),
-            3..5 => (certificate, None),
-            _ => (certificate, Some(create_name(format!("guest-{id}")))),
+        let principal = match world.rng.bool() {
+            true => Principal::User { uid: None },
+            false => Principal::Certificate { name: Some(create_name("guests".into())) },
         };
-        let attachment =
-            Attachment { alias, ..Attachment::new(id, gateway.clone(), principal, access) };
+        let attachment = Attachment::new(id, gateway.clone(), principal, access);
         let command = Command::Attach { attachment: attachment.clone(), is_migration };
         world.has_had_migration |= is_migration;
         let is_possible = |it: &VolumeRecord| it.apply_command(&command, true).is_ok();

@@ -372,10 +372,6 @@ impl GatewayProcess {
         socket.attachment_id.set(match &socket.client {
             Client::ByName(_) => self.last_bound_id.take(),
             Client::ById { id, .. } => Some(*id),
-            Client::ByAlias { alias, .. } => {
-                let mut entries = self.manager.iter_attachments();
-                entries.find(|entry| entry.alias.as_ref() == Some(alias)).map(|entry| entry.id)
-            }
         });
         if access == Access::ReadWrite {
             self.check_exclusive_writer(&socket, world)?;

@@ -57,15 +57,12 @@ pub fn build_process(pid: GuestId) -> ProcessIdentity {
 
 /// Returns how process `pid` connects under the explicit `attachment`.
 pub fn select_attachment(attachment: &Attachment, pid: GuestId) -> Client {
-    let Attachment { id, principal, alias, .. } = attachment.clone();
+    let Attachment { id, principal, .. } = attachment.clone();
     let scope = match principal {
         Principal::Certificate { .. } => WriterScope::Connection,
         _ => WriterScope::Process(build_process(pid)),
     };
-    match alias {
-        Some(alias) => Client::ByAlias { alias, principal },
-        None => Client::ById { id, principal, scope },
-    }
+    Client::ById { id, principal, scope }
 }
 
 impl Socket {

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use mirrorvol_core::{
-    attachment::{
-        Access, Attachment, Client, CloseCause, Command, CommandError, Principal, Refusal,
-    },
+    attachment::{Access, Attachment, CloseCause, Command, CommandError, Principal, Refusal},
     id::AttachmentId,
     record::Availability,
 };
@@ -47,24 +45,6 @@ fn attachment_admits_only_its_principal_on_its_gateway() {
         let client = select_attachment(&Attachment { principal, ..attachment.clone() }, 1);
         assert_eq!(fixture.connect_client(0, client), DETACHED);
     }
-}
-
-#[test]
-fn converted_tcp_client_keeps_its_name_until_it_is_detached() {
-    let mut fixture = Fixture::start();
-    let mut attachment = fixture.build_attachment(0, build_certificate("host"), Access::ReadWrite);
-    attachment.alias = Some("guest".parse().unwrap());
-    fixture.run_command(Command::Attach { attachment, is_migration: false }).unwrap();
-    let build_client = |alias: &str, certificate| Client::ByAlias {
-        alias: alias.parse().unwrap(),
-        principal: build_certificate(certificate),
-    };
-    assert_eq!(fixture.connect_client(0, build_client("other", "host")), DETACHED);
-    assert_eq!(fixture.connect_client(0, build_client("guest", "other")), DETACHED);
-    let connection = fixture.open_connection(0, build_client("guest", "host"), WRITABLE);
-    fixture.run_command(Command::Detach(None)).unwrap();
-    assert_eq!(fixture.wait_for_answer(connection), DETACHED);
-    assert_eq!(fixture.connect_client(0, build_client("guest", "host")), DETACHED);
 }
 
 #[test]

@@ -110,12 +110,8 @@ impl AcceptedConnection {
 impl Client {
     /// Returns whether `entry` is the explicit attachment that this client asks for, and may have.
     fn selects_entry(&self, entry: &Attachment) -> bool {
-        let (is_selected, principal) = match self {
-            Self::ByName(_) => return false,
-            Self::ById { id, principal, .. } => (entry.id == *id, principal),
-            Self::ByAlias { alias, principal } => (entry.alias.as_ref() == Some(alias), principal),
-        };
-        is_selected && entry.is_explicit() && entry.principal == *principal
+        let Self::ById { id, principal, .. } = self else { return false };
+        entry.id == *id && entry.is_explicit() && entry.principal == *principal
     }
 
     fn get_process(&self) -> Option<&ProcessIdentity> {
@@ -123,7 +119,7 @@ impl Client {
             Self::ByName(process) | Self::ById { scope: WriterScope::Process(process), .. } => {
                 Some(process)
             }
-            Self::ById { .. } | Self::ByAlias { .. } => None,
+            Self::ById { .. } => None,
         }
     }
 }

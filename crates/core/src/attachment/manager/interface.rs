@@ -45,16 +45,7 @@ pub enum WriterScope {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Client {
     ByName(ProcessIdentity),
-    ById {
-        id: AttachmentId,
-        principal: Principal,
-        scope: WriterScope,
-    },
-    /// See `Attachment::alias`. Its scope is `WriterScope::Connection`.
-    ByAlias {
-        alias: Name,
-        principal: Principal,
-    },
+    ById { id: AttachmentId, principal: Principal, scope: WriterScope },
 }
 
 #[derive(Clone, Debug)]
