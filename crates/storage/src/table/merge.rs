@@ -88,6 +88,8 @@ impl TableAccess {
 
 impl GroupReader<'_> {
     /// Returns the operations that store `pages`, one for each of `regions`. Zeros become holes.
+    ///
+    /// The checkpoint then overwrites the blocks from which a page was rebuilt, so such a page must be durable first.
     fn build_page_writes(&self, regions: &[u8], pages: &[LoadedPage]) -> Vec<Operation> {
         let file = FileId::Table(self.access.table.volume);
         let (mut zero_regions, mut segments) = (Vec::new(), Vec::new());
@@ -102,8 +104,7 @@ impl GroupReader<'_> {
         let punches =
             split_runs(&zero_regions).map(|run| self.access.build_punch(self.get_blocks(run)));
         let has_data = !segments.is_empty();
-        punches
-            .chain(has_data.then_some(Operation::Write { file, segments, is_durable: false }))
-            .collect()
+        let is_durable = pages.iter().any(|loaded| loaded.source == PageSource::Rebuilt);
+        punches.chain(has_data.then_some(Operation::Write { file, segments, is_durable })).collect()
     }
 }

@@ -192,6 +192,18 @@ fn crash_during_the_replacement_of_a_wrong_page_loses_no_checksum() {
 }
 
 #[test]
+fn crash_after_the_merge_of_a_wrong_page_loses_no_checksum() {
+    let (mut store, old_disk) = write_twice();
+    store.write_blocks(VOLUME, 5..6);
+    store.run_checkpoint();
+    store.config.table_backlog_bytes = 0;
+    let mut store = store.recover_copy();
+    store.disk.restore_range(&old_disk, TABLE, PAGE..2 * PAGE);
+    overwrite_block(&mut store);
+    crash_throughout_checkpoint(store);
+}
+
+#[test]
 fn crash_after_enospc_for_a_rebuilt_page_loses_no_checksum() {
     let (mut store, _) = write_twice();
     let punch = Operation::Zero { file: TABLE, range: PAGE..2 * PAGE, keep_allocated: false };
