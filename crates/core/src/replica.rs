@@ -184,6 +184,11 @@ impl ReplicaSummary {
         self.resync_epoch.is_none() && !self.is_quarantined
     }
 
+    fn mark_damaged(&mut self, fence_epoch: Epoch) {
+        self.is_damaged = true;
+        self.resync_epoch.get_or_insert(fence_epoch);
+    }
+
     /// Moves the prepared entry, which is known to be committed, into the lineage.
     pub fn activate_prepared(&mut self) {
         let Some(entry) = self.prepared.take() else { return };
@@ -253,7 +258,8 @@ pub enum ReplicaRecord {
     Quarantine,
     /// Makes the replica blank. Its blocks stay, so that the resync copies only differences.
     DiscardHistory,
-    /// Storage found a damaged, missing or outdated file.
+    /// `MarkFileDamaged` in a log of disk format 3 or earlier. The activation of a prepared promotion can
+    /// clear it, and the later records of such a log depend on that.
     MarkDamaged,
     /// Grows the replica to the end of the area. The new blocks are zero.
     AddSnapshotArea(SnapshotArea),
@@ -263,6 +269,8 @@ pub enum ReplicaRecord {
     /// A rebuild has changed the volume's name, which the next one must keep.
     Rename(Name),
     SetIntactSnapshotEpoch(Epoch),
+    /// Storage found a damaged, missing or outdated file.
+    MarkFileDamaged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -408,9 +416,15 @@ impl Replica {
                 self.stream_sequence = Sequence::ZERO;
                 self.release_writes(Sequence::MAX);
             }
-            ReplicaRecord::MarkDamaged => {
-                summary.is_damaged = true;
-                summary.resync_epoch.get_or_insert(self.fence.epoch);
+            ReplicaRecord::MarkDamaged => summary.mark_damaged(self.fence.epoch),
+            ReplicaRecord::MarkFileDamaged => {
+                // A promotion accepts the content as of its prepare, so it must not clear later damage.
+                if let Some(entry) = summary.prepared.as_ref().filter(|it| it.is_forced())
+                    && !summary.is_damaged
+                {
+                    summary.resync_epoch = summary.resync_epoch.map(|it| it.max(entry.epoch));
+                }
+                summary.mark_damaged(self.fence.epoch);
             }
         }
     }

@@ -38,7 +38,7 @@ pub enum StampPolicy {
     IfChanged,
     Always,
     /// Leaves them invalid, because they are the only durable evidence of a fault: the
-    /// `MarkDamaged` record comes after this checkpoint in the log.
+    /// `MarkFileDamaged` record comes after this checkpoint in the log.
     Defer,
 }
 

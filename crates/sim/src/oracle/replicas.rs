@@ -70,7 +70,7 @@ impl ReplicaSnapshot {
         self.matches(recovered)
             || (self.replica.summary.is_damaged && {
                 let mut marked = self.clone();
-                marked.replica.apply_record(&ReplicaRecord::MarkDamaged);
+                marked.replica.apply_record(&ReplicaRecord::MarkFileDamaged);
                 marked.matches(recovered)
             })
     }

@@ -172,7 +172,7 @@ impl Engine {
         }
 
         for volume in state.damaged_volumes {
-            engine.append_record(volume, ReplicaRecord::MarkDamaged);
+            engine.append_record(volume, ReplicaRecord::MarkFileDamaged);
         }
         for state in engine.replicas.states.values_mut() {
             state.stored.has_exact_digests |= state.stored.replica.summary.resync_epoch.is_none();

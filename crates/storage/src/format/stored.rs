@@ -64,6 +64,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     AddCopyTarget(target: StoredCopyTarget),
     Rename(name: Name),
     SetIntactSnapshotEpoch(epoch: u64),
+    MarkFileDamaged,
 });
 
 define_stored_struct!(StoredState for Replica {

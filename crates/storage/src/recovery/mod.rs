@@ -135,7 +135,7 @@ pub(crate) struct RecoveredState {
     pub next_checkpoint_number: u64,
     pub next_checkpoint_slot: u8,
     pub needs_checkpoint: bool,
-    /// These still need a `MarkDamaged` record in the log.
+    /// These still need a `MarkFileDamaged` record in the log.
     pub damaged_volumes: Vec<VolumeId>,
 }
 
@@ -475,7 +475,7 @@ impl<D: Disk> Recovery<'_, D> {
         state.damaged_volumes.clear();
         self.report.damaged_volumes = state.replicas.states.keys().copied().collect();
         for &volume in &self.report.damaged_volumes {
-            state.replicas.replay_entry(&LogEntry::Record(volume, ReplicaRecord::MarkDamaged));
+            state.replicas.replay_entry(&LogEntry::Record(volume, ReplicaRecord::MarkFileDamaged));
         }
         for replica in state.replicas.states.values_mut() {
             replica.stamp_policy = StampPolicy::Always;

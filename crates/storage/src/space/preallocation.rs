@@ -36,7 +36,7 @@ impl PreallocatedBlocks {
             }
             ReplicaRecord::Install { extents, blocks } => (extents, blocks),
             // The image may be missing, truncated or an old copy.
-            ReplicaRecord::MarkDamaged => return self.0.clear(),
+            ReplicaRecord::MarkDamaged | ReplicaRecord::MarkFileDamaged => return self.0.clear(),
             _ => return,
         };
         if self.0.is_empty() {
