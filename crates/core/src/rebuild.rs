@@ -125,7 +125,9 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         return Err(RebuildRefusal::UnfencedOwner { epoch });
     }
     let mut rebuilt = build_record(input, head);
-    let sequence = find_acked_sequence(input, head);
+    // A lost node does not show which other member was rolled back, so only a promotion gives up the floor.
+    let stored_sequence = rebuilt.get_head_floor().map(|floor| floor.position.sequence);
+    let sequence = find_acked_sequence(input, head).max(stored_sequence.unwrap_or_default());
     rebuilt.floor =
         Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
     let has_given_up_writes = may_give_up_writes(input, head);
@@ -237,8 +239,8 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     // Any generation before the retained history may have been forced.
     let truncated =
         history.and_then(|lineage| lineage.get_first()).filter(|first| first.number > 1);
-    let forced_epochs =
-        ancestors.filter(|entry| entry.is_forced()).chain(truncated).map(|entry| entry.epoch);
+    let promotions = Vec::from_iter(ancestors.filter(|entry| entry.is_forced()));
+    let forced_epochs = promotions.iter().chain(&truncated).map(|entry| entry.epoch);
     let quarantined = replicas.iter().filter(|details| details.summary.is_quarantined);
     let mut rebuilt = VolumeRecord {
         version: base.version + 1,
@@ -256,6 +258,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         owner: None,
         head: Some(head.clone()),
         last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),
+        last_forced_id: promotions.last().map(|entry| entry.id),
         confirmed_term: term,
         forks: Default::default(),
         removed_members: &members & input.lost_nodes,

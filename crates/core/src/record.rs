@@ -310,6 +310,9 @@ pub struct VolumeRecord {
     pub head: Option<Generation>,
     /// The epoch of the newest forced generation, or 0.
     pub last_forced_epoch: Epoch,
+    /// The id of that generation. `None` also if it precedes format 5, or the history that a rebuild found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_forced_id: Option<GenerationId>,
     pub floor: Floor,
     /// Positions that ended owners had acknowledged. Gateways add them, and an owner removes those
     /// that are `FloorVerdict::Obsolete`.
@@ -393,6 +396,7 @@ impl VolumeRecord {
             owner: None,
             head: None,
             last_forced_epoch: Epoch::ZERO,
+            last_forced_id: None,
             floor: Floor::default(),
             saved_floors: Vec::new(),
             final_floor_generation: None,

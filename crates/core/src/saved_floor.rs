@@ -23,6 +23,9 @@ pub struct SavedFloor {
     pub epoch: Epoch,
     /// `VolumeRecord::last_forced_epoch` in that generation.
     pub last_forced_epoch: Epoch,
+    /// `VolumeRecord::last_forced_id` in that generation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_forced_id: Option<GenerationId>,
 }
 
 impl SavedFloor {
@@ -78,9 +81,13 @@ pub fn classify_floor(
 
 impl VolumeRecord {
     /// Returns whether a promotion, or a rebuild that gives up writes, may have followed `floor`. After
-    /// a restore, that promotion can have any epoch.
+    /// a restore, that promotion can have any epoch, also that of the promotion before `floor`.
     pub fn may_have_given_up(&self, floor: SavedFloor) -> bool {
         ![Epoch::ZERO, floor.last_forced_epoch].contains(&self.last_forced_epoch)
+            || self
+                .last_forced_id
+                .zip(floor.last_forced_id)
+                .is_some_and(|(own, other)| own != other)
             || Some(floor.epoch) < self.get_min_floor_epoch()
     }
 

@@ -33,11 +33,13 @@ use twox_hash::XxHash3_128;
 const FILE_NAME: &str = "floors";
 const FILE_MODE: u32 = 0o600;
 /// Divides the sector size. An entry has the little-endian generation id (16 bytes), seven fields of
-/// 8 bytes, the zero-padded name, and the XXH3-128 digest of those. A free slot is all zeros.
+/// 8 bytes, the zero-padded name, `last_forced_id` or zeros (16 bytes), and the XXH3-128 digest of those.
+/// A free slot is all zeros.
 const ENTRY_BYTES: usize = 256;
 const NAME_OFFSET: usize = 72;
+const FORCED_ID_OFFSET: usize = 224;
 const DIGEST_OFFSET: usize = 240;
-const _: () = assert!(NAME_OFFSET + MAX_NAME_LENGTH <= DIGEST_OFFSET);
+const _: () = assert!(NAME_OFFSET + MAX_NAME_LENGTH <= FORCED_ID_OFFSET);
 /// Starts the first slot of the durable file. The file's id and its entry count follow, 8 bytes each.
 const HEADER_MAGIC: &[u8; 16] = b"mirrorvol floors";
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,7 +56,7 @@ struct Entry {
 
 fn encode_entry(entry: &Entry) -> [u8; ENTRY_BYTES] {
     let (mut bytes, name) = ([0; ENTRY_BYTES], entry.name.as_str().as_bytes());
-    let SavedFloor { generation, sequence, generation_number, epoch, last_forced_epoch } =
+    let SavedFloor { generation, sequence, generation_number, epoch, last_forced_epoch, .. } =
         entry.position;
     let fields = [
         entry.volume.0,
@@ -68,6 +70,8 @@ fn encode_entry(entry: &Entry) -> [u8; ENTRY_BYTES] {
     bytes[..16].copy_from_slice(&generation.0.to_le_bytes());
     bytes[16..NAME_OFFSET].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
     bytes[NAME_OFFSET..][..name.len()].copy_from_slice(name);
+    let forced_id = entry.position.last_forced_id.unwrap_or(GenerationId::NONE);
+    bytes[FORCED_ID_OFFSET..DIGEST_OFFSET].copy_from_slice(&forced_id.0.to_le_bytes());
     let digest = XxHash3_128::oneshot(&bytes[..DIGEST_OFFSET]);
     bytes[DIGEST_OFFSET..].copy_from_slice(&digest.to_le_bytes());
     bytes
@@ -77,7 +81,8 @@ fn decode_entry(bytes: &[u8]) -> Option<Entry> {
     let (generation, rest) = bytes.split_first_chunk()?;
     let [volume, version, is_recorded, sequence, generation_number, epoch, last_forced_epoch] =
         rest.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-    let name = str::from_utf8(bytes.get(NAME_OFFSET..DIGEST_OFFSET)?).ok()?;
+    let name = str::from_utf8(bytes.get(NAME_OFFSET..FORCED_ID_OFFSET)?).ok()?;
+    let forced_id = GenerationId(u128::from_le_bytes(*bytes[FORCED_ID_OFFSET..].first_chunk()?));
     let entry = Entry {
         volume: VolumeId(volume),
         name: name.trim_end_matches('\0').parse().ok()?,
@@ -87,6 +92,7 @@ fn decode_entry(bytes: &[u8]) -> Option<Entry> {
             generation_number,
             epoch: Epoch(epoch),
             last_forced_epoch: Epoch(last_forced_epoch),
+            last_forced_id: (forced_id != GenerationId::NONE).then_some(forced_id),
         },
         version,
         is_recorded: is_recorded != 0,
@@ -345,11 +351,22 @@ mod tests {
             generation_number: 4,
             epoch: Epoch(3),
             last_forced_epoch: Epoch(2),
+            last_forced_id: Some(GenerationId(5)),
         }
     }
 
     fn save_floor(floors: &SavedFloors, id: u64, position: SavedFloor) {
         floors.save_floor(VolumeId(id), "v".repeat(MAX_NAME_LENGTH).parse().unwrap(), position);
+    }
+
+    #[test]
+    fn entry_of_a_release_without_the_promotion_id_is_decoded() {
+        let fields = [7, 0, 1, 9, 0, 6, 4, 3, 2].map(u64::to_le_bytes);
+        let mut bytes = [fields.as_flattened(), b"vm-17"].concat();
+        bytes.resize(DIGEST_OFFSET, 0);
+        bytes.extend(XxHash3_128::oneshot(&bytes).to_le_bytes());
+        let expected = SavedFloor { last_forced_id: None, ..build_position(6) };
+        assert_eq!(decode_entry(&bytes).map(|entry| entry.position), Some(expected));
     }
 
     #[test]

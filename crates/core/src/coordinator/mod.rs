@@ -144,6 +144,7 @@ impl Coordinator {
             generation_number: head.number,
             epoch: head.epoch,
             last_forced_epoch: self.get_record().last_forced_epoch,
+            last_forced_id: self.get_record().last_forced_id,
         })
     }
 

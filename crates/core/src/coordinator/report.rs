@@ -55,6 +55,7 @@ impl Reporter<'_> {
             if let Some(entry) = entry {
                 if entry.is_forced() {
                     record.last_forced_epoch = entry.epoch;
+                    record.last_forced_id = Some(entry.id);
                     if record.volume.snapshot_area.is_some() {
                         record.snapshots.request_confirmation();
                         for open in entry.members.iter().filter_map(|it| self.volume.find_open(it))

@@ -301,7 +301,10 @@ impl Oracle {
             return;
         }
         let head = record.get_head_id();
-        let floor = record.get_head_floor().map(|floor| floor.position);
+        // A write that lowers the floor does not erase that trace.
+        let floor = (record.get_head_floor().map(|floor| floor.position.sequence))
+            .max(self.stored_floors.get(&head).copied())
+            .map(|sequence| Position { generation: head, sequence });
         let streamed = (knowledge.streams.values())
             .filter(|&&stream| !self.may_have_abandoned_stream(stream))
             .map(|stream| Position { generation: head, sequence: stream.acked_sequence })

@@ -176,6 +176,7 @@ impl Run {
         for volume in volumes {
             let stored = self.simulation.cluster.read_record(volume);
             self.simulation.cluster.restore_record(volume, stored);
+            self.simulation.cluster.get_oracle_mut(volume).record_metadata_loss();
         }
         self.simulation.cluster.is_marked_outdated = true;
         self.simulation.coverage.count_state("metadata: lost");

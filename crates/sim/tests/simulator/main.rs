@@ -23,6 +23,7 @@ mod oracle_checks;
 mod oracle_exemption_checks;
 mod oracle_session_checks;
 mod preallocation_scenarios;
+mod promotion_scenarios;
 mod protocol_scenarios;
 mod rebuild_scenarios;
 mod regression_scenarios;

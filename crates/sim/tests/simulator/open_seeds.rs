@@ -16,32 +16,14 @@ fn check_seed(seed: u64, focus: Focus, has_snapshots: bool) {
 
 #[test]
 #[should_panic(expected = "ContentMismatch")]
-fn members_are_identical_after_misdirected_writes() {
-    check_seed(94_972_848, Focus::DiskFaults, false);
-}
-
-#[test]
-#[should_panic(expected = "ContentMismatch")]
 fn members_are_identical_after_a_power_loss_at_the_end_of_a_resync() {
     check_seed(94_824_112, Focus::General, false);
-}
-
-#[test]
-#[should_panic(expected = "ContentMismatch")]
-fn member_has_the_content_of_its_position() {
-    check_seed(95_830_876, Focus::General, false);
 }
 
 #[test]
 #[should_panic(expected = "LostWrite")]
 fn majority_generation_starts_with_every_acknowledged_write() {
     check_seed(96_004_267, Focus::Restores, false);
-}
-
-#[test]
-#[should_panic(expected = "LostWrite")]
-fn majority_generation_with_snapshots_starts_with_every_acknowledged_write() {
-    check_seed(97_155_093, Focus::Restores, true);
 }
 
 #[test]

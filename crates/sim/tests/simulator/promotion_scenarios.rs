@@ -1,0 +1,117 @@
+//! What a forced promotion gives up, and what it does not.
+
+use mirrorvol_core::{
+    counter::Sequence,
+    id::VolumeId,
+    message::{OwnerRequest, Request},
+    replica::ReplicaRecord,
+};
+use mirrorvol_sim::{
+    cluster::Message,
+    content::Stamp,
+    simulation::{Fault, switch_quorum},
+};
+use mirrorvol_storage::FileId;
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request};
+
+/// Returns a script in which the partly resynced C is promoted, and has only prepared that generation.
+fn start_with_inactive_promotion() -> Script {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[1]);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.write_block(BLOCKS[0]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Activate(_)))
+            || matches!(message, Message::Request(Request::Peer { .. }))
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the resync of C", |script| script.get_summary(C).resync_epoch.is_some());
+    script.run_for(SECOND / 10);
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.force_promote(C);
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+    assert!(script.get_summary(C).prepared.is_some());
+    script
+}
+
+#[test]
+fn activation_of_a_promotion_keeps_the_damage_that_followed_its_prepare() {
+    let mut script = start_with_inactive_promotion();
+    script.inject_fault(Fault::RemoveFile(C, FileId::Table(VolumeId(0))));
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.assert_unavailable();
+    assert!(script.get_summary(C).is_damaged);
+
+    script.force_promote(C);
+    script.wait_until_in_sync(&[C]);
+}
+
+/// An earlier release has accepted writes after that activation, which its log must still replay.
+#[test]
+fn activation_of_a_promotion_clears_the_damage_record_of_disk_format_3() {
+    let mut replica = start_with_inactive_promotion().get_replica(C).clone();
+    replica.apply_record(&ReplicaRecord::MarkDamaged);
+    replica.apply_record(&ReplicaRecord::Activate);
+    assert!(replica.summary.is_intact());
+}
+
+/// A restore erases the promotion of A, whose gateway has saved a floor. B is then promoted in the same epoch.
+#[test]
+fn floor_of_an_erased_promotion_does_not_apply_to_another_with_its_epoch() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[B, C]);
+    script.force_promote(A);
+    let erased_epoch = script.get_record().last_forced_epoch;
+    script.wait_until_in_sync(&[A]);
+    script.attach_writer();
+    (0..3).for_each(|_| _ = script.write_block(BLOCKS[0]));
+    script.crash_writer();
+    script.cut_power(&[A]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.start_nodes(&[B]);
+    script.force_promote(B);
+    assert_eq!(script.get_record().last_forced_epoch, erased_epoch);
+    let stamp = script.write_block(BLOCKS[0]);
+    expect_no_violation(script.simulation.publish_saved_floors(0));
+    assert!(script.get_record().saved_floors.iter().any(|it| it.sequence == Sequence(4)));
+    script.run_for(SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// Of the two members with a write, B is wiped and A is rolled back. Only the record's floor shows that write.
+#[test]
+fn floor_outlasts_a_rebuild_with_a_lost_node_until_a_promotion() {
+    let mut script = Script::start(1);
+    script.update_record(switch_quorum);
+    script.wait_until("the majority", |script| script.get_record().has_majority_head());
+    script.run_for(SECOND / 10);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    // Stands for the owner's periodic update, which precedes the ejection of C.
+    script.update_record(|record| {
+        record.floor.position.generation = record.get_head_id();
+        record.floor.position.sequence = Sequence(1);
+    });
+    script.restart_from_backup(A);
+    script.inject_fault(Fault::WipeDisk(B));
+    script.start_nodes(&[B]);
+
+    let rebuilt = script.simulation.cluster.derive_record(&[B]).unwrap();
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+    script.force_promote(A);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
