@@ -76,7 +76,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "2 volume(s) have blocks that are corrupt on every replica."
+              summary: "2 volume(s) or their snapshots have lost blocks. Run `mirrorvol volume status NAME`."
   - interval: 1m
     input_series:
       - series: mirrorvol_volumes_with_discarded_writes

@@ -35,7 +35,7 @@ groups:
         expr: max(mirrorvol_volumes_with_lost_blocks) > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} volume(s) have blocks that are corrupt on every replica."
+          summary: "{{ $value }} volume(s) or their snapshots have lost blocks. Run `mirrorvol volume status NAME`."
       - alert: MirrorvolWritesDiscarded
         expr: max(mirrorvol_volumes_with_discarded_writes) > 0
         labels: { severity: critical }

@@ -87,10 +87,19 @@ pub struct VolumeStatus {
     pub is_importing: bool,
     pub is_scrub_pending: bool,
     pub last_scrub: Option<ScrubStatus>,
-    /// The 4 KiB blocks that have no valid copy on a replica in sync. Reads of them fail.
+    /// The volume's own 4 KiB blocks that have no valid copy on a replica in sync. Reads of them fail.
     pub lost_block_count: u64,
-    /// At most 32 ranges that cover the lost blocks. They may cover intact blocks too.
+    /// The first 256 runs of those blocks. They include no intact block.
     pub lost_ranges: Vec<ByteRange>,
+    /// The lost blocks of the snapshots' storage. No write to the volume repairs them.
+    #[serde(default)]
+    pub lost_snapshot_block_count: u64,
+    /// The snapshots that are damaged or incomplete.
+    #[serde(default)]
+    pub unreadable_snapshots: Vec<UnreadableSnapshot>,
+    /// The volume's owner has yet to update the lost ranges of the volume or its snapshots.
+    #[serde(default)]
+    pub is_loss_check_pending: bool,
     /// The newest 16 files of writes that the volume has dropped, and that the guest may have
     /// flushed. The volume needs attention until they are acknowledged.
     pub discarded_writes: Vec<DiscardedWrites>,
@@ -116,6 +125,14 @@ pub struct AcknowledgeWrites {
 pub struct ByteRange {
     pub offset_bytes: u64,
     pub length_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UnreadableSnapshot {
+    #[schema(value_type = String)]
+    pub name: Name,
+    /// Ranges of the snapshot, not of the volume. They cover its lost blocks, and maybe intact ones.
+    pub lost_ranges: Vec<ByteRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -160,7 +177,7 @@ pub struct ScrubStatus {
     #[schema(value_type = Vec<String>)]
     pub unread_nodes: Vec<Name>,
     pub repaired_block_count: u64,
-    /// Blocks without a valid copy. They were not repaired.
+    /// Blocks of the volume and its snapshots without a valid copy. They were not repaired.
     pub lost_block_count: u64,
 }
 

@@ -65,6 +65,11 @@ interface ReplicaStatus {
   is_quarantined: boolean;
 }
 
+interface ByteRange {
+  offset_bytes: number;
+  length_bytes: number;
+}
+
 interface VolumeStatus {
   name: string;
   size_bytes: number;
@@ -77,7 +82,8 @@ interface VolumeStatus {
   used_bytes: number;
   lost_block_count: number;
   discarded_writes: { node: string; path: string }[];
-  lost_ranges: { offset_bytes: number; length_bytes: number }[];
+  lost_ranges: ByteRange[];
+  unreadable_snapshots: { name: string; lost_ranges: ByteRange[] }[];
   attachments: AttachmentStatus[];
   fenced_clients: AttachmentStatus[];
 }
@@ -96,7 +102,7 @@ interface SnapshotStatus {
   creation: "complete" | "pending" | "unconfirmed";
   is_damaged: boolean;
   attachments: AttachmentStatus[];
-  lost_ranges: { offset_bytes: number; length_bytes: number }[];
+  lost_ranges: ByteRange[];
 }
 
 interface VolumePage {

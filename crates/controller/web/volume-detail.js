@@ -47,6 +47,11 @@ function listAttachmentRows(attachments) {
   ]);
 }
 
+/** @param {ByteRange} range */
+function formatRange(range) {
+  return [String(range.offset_bytes), formatBytes(range.length_bytes)];
+}
+
 /** @param {string} name */
 export async function loadVolumeStatus(name) {
   const path = buildVolumePath(name);
@@ -89,12 +94,16 @@ export async function loadVolumeStatus(name) {
     volume.options.length > 0 &&
       createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
     ...createTitledTable(
-      "Lost ranges",
+      "Lost ranges of the volume",
       ["Offset in bytes", "Length"],
-      volume.lost_ranges.map((range) => [
-        String(range.offset_bytes),
-        formatBytes(range.length_bytes),
-      ]),
+      volume.lost_ranges.map(formatRange),
+    ),
+    ...createTitledTable(
+      "Lost ranges of snapshots",
+      ["Snapshot", "Offset in bytes", "Length"],
+      volume.unreadable_snapshots.flatMap(({ name, lost_ranges }) =>
+        lost_ranges.map((range) => [name, ...formatRange(range)]),
+      ),
     ),
     ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
     snapshotResult instanceof Error && createMessage("p", {}, snapshotResult.message),

@@ -72,11 +72,14 @@ export function renderVolumeTable({ volumes, totalCount }) {
 export function createVolumeBadges(volume) {
   const isQuarantined = volume.replicas.some((replica) => replica.is_quarantined);
   const lostCount = volume.lost_block_count;
+  const snapshotCount = volume.unreadable_snapshots.length;
   return createElement(
     "div",
     { class: "badges" },
     (volume.state !== "healthy" || lostCount === 0) && createBadge(volume.state),
     lostCount > 0 && createBadge("lost_blocks", formatCount(lostCount, "lost block")),
+    snapshotCount > 0 &&
+      createBadge("lost_blocks", formatCount(snapshotCount, "unreadable snapshot")),
     volume.discarded_writes.length > 0 && createBadge("discarded_writes"),
     isQuarantined && createBadge("quarantined"),
   );

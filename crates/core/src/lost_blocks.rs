@@ -18,6 +18,8 @@ use crate::{
 
 /// Bounds the size of the volume record.
 pub const MAX_LOST_EXTENT_COUNT: usize = 32;
+/// Bounds `LostBlocks::client_runs`.
+pub const MAX_CLIENT_RUN_COUNT: usize = 256;
 /// Bounds the encoding of `LostBlocks::exact_conflicts`.
 pub const MAX_EXACT_CONFLICT_BYTES: usize = 100_000;
 /// Bounds `LostBlocks::conflict_fingerprints` to about 40 kB.
@@ -27,6 +29,12 @@ pub const MAX_EXACT_CONFLICT_COUNT: usize = 2048;
 pub struct LostBlocks {
     /// The blocks that no member could read, or on which the members' valid copies disagree.
     pub block_count: u64,
+    /// Those of `block_count` that are in the snapshot area.
+    #[serde(default)]
+    pub area_block_count: u64,
+    /// The first runs of the others. They include no intact block, since operators overwrite them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub client_runs: Vec<Extent>,
     /// Ascending and disjoint. They cover those blocks, and the blocks that a resync found corrupt
     /// until those are verified or rewritten. They may cover intact blocks too.
     pub extents: Vec<Extent>,
@@ -48,6 +56,15 @@ pub struct LostBlocks {
 impl LostBlocks {
     pub fn contains_block(&self, block: u64) -> bool {
         self.extents.iter().any(|extent| extent.to_range().contains(&block))
+    }
+
+    /// Counts the lost blocks among the first `client_block_count`. Format 4 had no
+    /// `area_block_count`, so `extents` bound the result.
+    pub fn count_client_blocks(&self, client_block_count: u64) -> u64 {
+        let count_covered =
+            |it: &Extent| it.get_end().min(client_block_count).saturating_sub(it.first_block);
+        let covered_count = self.extents.iter().map(count_covered).sum();
+        self.block_count.saturating_sub(self.area_block_count).min(covered_count)
     }
 
     pub fn has_conflicts(&self) -> bool {

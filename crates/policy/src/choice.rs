@@ -196,6 +196,15 @@ pub fn evaluate_choice(
     Ok(Choice { preview, discards, lossless_discards, is_current })
 }
 
+/// The file is named after `position`, because one node can hold several histories in turn.
+pub(crate) fn format_export_command(volume: &Name, node: &Name, position: Position) -> String {
+    let (generation, sequence) = (position.generation.to_string(), position.sequence);
+    format!(
+        "`mirrorvol replica export {volume} --node {node} --output \
+         {volume}-{node}-{generation:.8}-{sequence}.img`"
+    )
+}
+
 /// Names one replica of each discarded branch, unless a single export saves them all.
 fn describe_separate_histories(survey: &Survey, discarded: &[DiscardedHistory]) -> Option<String> {
     let contains = |first: &ReplicaDetails, second: &ReplicaDetails| {
@@ -210,9 +219,8 @@ fn describe_separate_histories(survey: &Survey, discarded: &[DiscardedHistory]) 
         }
     }
     let volume = &survey.record.name;
-    let commands = branch_ends.iter().map(|it| &it.member.node).map(|node| {
-        format!("`mirrorvol replica export {volume} --node {node} --output {volume}-{node}.img`")
-    });
+    let commands = (branch_ends.iter())
+        .map(|end| format_export_command(volume, &end.member.node, end.summary.get_position()));
     (branch_ends.len() > 1).then(|| {
         format!(
             "The discarded replicas hold different histories. Save each first, with {}.",

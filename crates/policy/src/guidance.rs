@@ -7,7 +7,7 @@ use mirrorvol_core::{
     attachment::Attachment,
     counter::Sequence,
     id::{Name, join_names},
-    lineage::{Generation, GenerationId},
+    lineage::{Generation, GenerationId, Position},
     record::{
         ABSENT_QUARANTINE_REASON, Branch, REPLICA_COUNT, ReplicaState as ReportedState,
         VolumeRecord,
@@ -19,7 +19,9 @@ use super::assessment::{
     Assessment, find_current_report, find_report, is_discarded, is_head_member, is_quarantined,
 };
 use crate::{
+    choice::format_export_command,
     lineage::MIXED_IMAGE_DESCRIPTION,
+    losses::explain_losses,
     space::{get_volume_bytes, is_node_full, lacks_space},
     view::{DiskState, View},
 };
@@ -76,17 +78,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if !status.discarded_writes.is_empty() {
         explain_discarded_writes(status);
     }
-    if assessment.has_lost_blocks() {
-        explain_lost_blocks(assessment, status);
-    }
-    explain_unreadable_snapshots(assessment, status);
-    explain_waiting_writes(assessment, status);
-    if record.snapshots.is_pool_unreadable {
-        explain_unreadable_pool(status);
-    }
-    if let Some(node) = &record.snapshots.read_error_node {
-        explain_read_errors(node, status);
-    }
+    explain_losses(assessment, status);
     status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.assignments.len() < REPLICA_COUNT
         || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
@@ -211,6 +203,13 @@ fn select_current_replica(assessment: &Assessment) -> Result<Name, Vec<Name>> {
     in_sync.into_iter().chain(restarted).chain(latest_unproven).next().ok_or(offline)
 }
 
+/// Returns the last position that `record` knows of the quarantined or current replica on `node`.
+fn find_position(record: &VolumeRecord, node: &Name) -> Position {
+    let branch = record.quarantined.iter().find(|branch| branch.node == *node);
+    let sequence = record.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
+    branch.map_or(Position { generation: record.get_head_id(), sequence }, |branch| branch.position)
+}
+
 fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) -> Vec<String> {
     let volume = &assessment.record.name;
     let member = select_current_replica(assessment);
@@ -235,8 +234,8 @@ fn list_resolution_steps(assessment: &Assessment, quarantined_nodes: &[Name]) ->
                 join_names(nodes)
             )),
             (Ok(kept), Ok(erased)) => steps.push(format!(
-                "To keep the {side} history, save the other with `mirrorvol replica export \
-                 {volume} --node {erased} --output {volume}-{erased}.img`. Then {}",
+                "To keep the {side} history, save the other with {}. Then {}",
+                format_export_command(volume, erased, find_position(assessment.record, erased)),
                 describe_resolution(kept)
             )),
             (Ok(kept), Err(_)) => steps.push(format!(
@@ -268,74 +267,6 @@ fn describe_other_branches(
     })
 }
 
-fn explain_unreadable_snapshots(assessment: &Assessment, status: &mut VolumeStatus) {
-    let names = join_names(assessment.record.iter_unreadable_snapshots().map(|it| &it.name));
-    if names.is_empty() {
-        return;
-    }
-    let (volume, reason) = (&status.name, status.reason.take().unwrap_or_default());
-    status.reason = Some(format!("{reason}; these snapshots are damaged or incomplete: {names}"));
-    status.options.push(format!(
-        "`mirrorvol snapshot list {volume}` shows the unreadable ranges of {names}. A replica that is \
-         not in sync may hold them, so none is deleted until they are recovered, or you run \
-         `mirrorvol snapshot delete {volume}@SNAPSHOT`."
-    ));
-}
-
-fn explain_waiting_writes(assessment: &Assessment, status: &mut VolumeStatus) {
-    let list = &assessment.record.snapshots;
-    let snapshots = list.published.iter().filter(|it| list.blocking_snapshots.contains(&it.id));
-    let commands = Vec::from_iter(
-        snapshots.map(|it| format!("`mirrorvol snapshot delete {}@{}`", status.name, it.name)),
-    );
-    let has_replaced_disk = |node: &Name, _| {
-        assessment.record.find_assignment(node).is_some_and(|it| it.has_replaced_disk)
-    };
-    let nodes = join_names(&list_nodes(assessment, |node, state| {
-        has_replaced_disk(node, state)
-            || !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
-    }));
-    if commands.is_empty() || nodes.is_empty() {
-        return;
-    }
-    let reason = status.reason.take().unwrap_or_default();
-    status.reason = Some(format!("{reason}; writes to a snapshot's lost blocks wait for {nodes}"));
-    status.options.push(format!(
-        "Those writes would replace what may be the last copy. They continue once each replica on \
-         {nodes} is in sync or removed, or after {}.",
-        commands.join(" and ")
-    ));
-    status.options.extend(list_nodes(assessment, has_replaced_disk).iter().map(|node| {
-        format!(
-            "For {node}, that means the replica on its former disk. Restart the node on that disk, \
-             or give it up with `mirrorvol node remove {node} --former-disk`."
-        )
-    }));
-}
-
-fn explain_read_errors(node: &Name, status: &mut VolumeStatus) {
-    let (reason, volume) = (status.reason.take().unwrap_or_default(), &status.name);
-    status.reason = Some(format!(
-        "{reason}; writes wait, because the disk of {node} fails to read a block that a snapshot needs"
-    ));
-    status.options.push(format!(
-        "No other member can read that block either, and those writes continue once one can. If \
-         the errors persist, give that copy up with `mirrorvol node remove {node}`, or run \
-         `mirrorvol snapshot delete {volume}@SNAPSHOT` for all snapshots concurrently."
-    ));
-}
-
-fn explain_unreadable_pool(status: &mut VolumeStatus) {
-    let (reason, volume) = (status.reason.take().unwrap_or_default(), &status.name);
-    status.reason =
-        Some(format!("{reason}; writes wait, because the snapshots' free blocks are unreadable"));
-    status.options.push(format!(
-        "Those writes cannot save their old blocks. Start the volume's absent nodes and run \
-         `mirrorvol volume scrub {volume}`, or remove every snapshot with `mirrorvol snapshot \
-         delete {volume}@SNAPSHOT`."
-    ));
-}
-
 fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
     is_node_full(view, node) || lacks_space(view, assessment.record, node)
 }
@@ -347,34 +278,14 @@ fn explain_discarded_writes(status: &mut VolumeStatus) {
     let files = status.discarded_writes.iter().map(|it| format!("{} on {}", it.path, it.node));
     status.options.push(format!(
         "Check the guest's data, and then run `mirrorvol volume acknowledge {}`. The discarded \
-         writes are saved in {} (runbook: \"Discarded writes\").",
+         writes are saved in {}. Do not replay them: they would replace later writes (runbook: \
+         \"Discarded writes\").",
         status.name,
         files.collect::<Vec<_>>().join(", ")
     ));
 }
 
-fn explain_lost_blocks(assessment: &Assessment, status: &mut VolumeStatus) {
-    let (volume, block_count) = (&status.name, status.lost_block_count);
-    let reason = status.reason.take().unwrap_or_default();
-    status.reason =
-        Some(format!("{reason}; {block_count} block(s) have no valid copy on a replica in sync"));
-    let absent = list_nodes(assessment, |_, state| {
-        !matches!(state, ReplicaState::InSync | ReplicaState::Quarantined)
-    });
-    if !absent.is_empty() {
-        status.options.push(format!(
-            "Start {} and wait for the resync. A lost block is recovered if one of them has it.",
-            join_names(&absent)
-        ));
-    }
-    status.options.push(format!(
-        "Restore the files in the lost ranges from a backup: a write or trim of a whole block makes \
-         it readable. Until then no replica is deleted, and `mirrorvol replica export {volume} \
-         --node NODE --output FILE --skip-corrupt-blocks` saves the other blocks."
-));
-}
-
-fn list_nodes(
+pub(crate) fn list_nodes(
     assessment: &Assessment,
     predicate: impl Fn(&Name, ReplicaState) -> bool,
 ) -> Vec<Name> {
@@ -688,7 +599,7 @@ mod tests {
         list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
         list.lost_ranges.insert(id, vec![Extent::from_block(1)]);
         let options = join_options(&fleet);
-        assert!(options.contains("of monday") && options.contains("snapshot delete"), "{options}");
+        assert!(options.contains("delete volume-0@monday`"), "{options}");
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod fixture;
 pub mod garbage;
 mod guidance;
 pub mod lineage;
+mod losses;
 pub mod maintenance;
 pub mod ownership;
 pub mod placement;

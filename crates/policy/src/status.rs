@@ -1,12 +1,11 @@
 //! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
-    AttachmentStatus, ByteRange, DiscardedWrites, ReplicaState, ReplicaStatus, ResyncProgress,
-    ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
+    AttachmentStatus, DiscardedWrites, ReplicaState, ReplicaStatus, ResyncProgress, ScrubStatus,
+    VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
     attachment::{Access, Attachment, AttachmentState, SocketState},
-    block::BLOCK_BYTES,
     id::{Name, join_names},
     record::{self, Assignment, VolumeRecord},
 };
@@ -22,6 +21,7 @@ use super::{
     },
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
+    losses,
     space::{get_volume_bytes, lacks_space},
 };
 use crate::view::{DiskState, View};
@@ -133,8 +133,11 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         is_shared: record.attachments.is_shared(),
         writer_permit_count: record.writer_permit_count,
         is_importing: record.is_importing,
-        lost_block_count: record.lost_blocks.block_count,
-        lost_ranges: list_lost_ranges(assessment),
+        lost_block_count: losses::count_volume_blocks(record),
+        lost_ranges: losses::list_volume_ranges(record),
+        lost_snapshot_block_count: losses::count_snapshot_blocks(record),
+        unreadable_snapshots: losses::list_unreadable_snapshots(record),
+        is_loss_check_pending: losses::is_check_pending(record),
         discarded_writes: (record.discarded_writes.get_files().iter())
             .map(|file| DiscardedWrites { node: file.node.clone(), path: file.path.clone() })
             .collect(),
@@ -205,18 +208,6 @@ pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> Attachment
         socket: socket.cloned(),
         export: socket.and(Some(export)),
     }
-}
-
-fn list_lost_ranges(assessment: &Assessment) -> Vec<ByteRange> {
-    let record = assessment.record;
-    let extents = record.lost_blocks.extents.iter().filter(|_| assessment.has_lost_blocks());
-    let ranges = extents.map(|extent| {
-        let [offset_bytes, end_bytes] = [extent.first_block, extent.get_end()]
-            .map(|block| record.volume.size_bytes.min(block.saturating_mul(BLOCK_BYTES as u64)));
-        ByteRange { offset_bytes, length_bytes: end_bytes - offset_bytes }
-    });
-    // Lost blocks of the snapshot area are outside the volume.
-    ranges.filter(|range| range.length_bytes > 0).collect()
 }
 
 fn describe_replica(

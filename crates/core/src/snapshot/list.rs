@@ -110,7 +110,7 @@ pub enum SnapshotError {
     VolumeTooLarge { size_bytes: u64, max_bytes: u64 },
     #[error(
         "snapshot {0} is damaged, because an incomplete replica was promoted or the snapshot \
-         directory was lost; delete it"
+         directory was lost; see `mirrorvol volume status` before you delete it"
     )]
     Damaged(Name),
     #[error(

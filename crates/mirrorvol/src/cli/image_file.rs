@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-use super::format::format_bytes;
+use super::{format::format_bytes, image_format::quote_unused_path};
 
 #[derive(Args)]
 pub struct OutputOptions {
@@ -61,7 +61,11 @@ impl OutputImage {
             ensure!(metadata.is_file(), "{path:?} is not a regular file: choose another --output");
             ensure!(
                 options.overwrite,
-                "{path:?} exists: choose another --output, or add --overwrite"
+                "{path:?} exists, and may be the only copy of other data: use --output {}",
+                quote_unused_path(
+                    path,
+                    &path.extension().unwrap_or("img".as_ref()).to_string_lossy()
+                )?
             );
         }
         let mut builder = tempfile::Builder::new();

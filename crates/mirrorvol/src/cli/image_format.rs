@@ -182,7 +182,7 @@ fn quote_path(path: &Path) -> Result<String> {
 }
 
 /// Selects a path that does not exist, so that the suggested command overwrites nothing.
-fn quote_unused_path(input_path: &Path, extension: &str) -> Result<String> {
+pub fn quote_unused_path(input_path: &Path, extension: &str) -> Result<String> {
     let numbered = (1..).map(|index: u32| format!("{index}.{extension}"));
     let extensions = std::iter::once(extension.to_owned()).chain(numbered);
     let mut paths = extensions.map(|extension| input_path.with_extension(extension));

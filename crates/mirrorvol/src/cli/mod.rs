@@ -15,6 +15,7 @@ mod image_file;
 mod image_format;
 mod interruption;
 mod lineage;
+mod losses;
 mod node;
 mod replica;
 pub mod revocation;

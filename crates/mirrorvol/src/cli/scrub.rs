@@ -8,16 +8,18 @@ use mirrorvol_core::{
     id::{Name, join_names},
     record::REPLICA_COUNT,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Context, POLL_INTERVAL,
     format::{format_count, format_state},
+    losses::{render_snapshot_losses, render_volume_losses},
     volume_view::render_scrub,
 };
 
 /// The time for an owner to reconnect to a node that has just started.
 const REJOIN_DELAY: Duration = Duration::from_secs(3);
+const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub async fn scrub_volume(context: &Context, name: &Name, should_wait: bool) -> Result<()> {
@@ -49,11 +51,33 @@ pub async fn scrub_volume(context: &Context, name: &Name, should_wait: bool) -> 
         eprintln!("warning: {name} has only {}", format_count(result.replica_count, "replica"));
     }
     if result.lost_block_count > 0 {
-        errors.push(format!(
-"{name} has {} without a valid copy: overwrite them, or restore the volume from a backup", format_count(result.lost_block_count, "block")));
+        errors.push(describe_losses(&fetch_checked_status(context, name).await?));
     }
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())
+}
+
+/// Returns the status once it has the snapshots' lost ranges, or else after `LOSS_CHECK_TIMEOUT`.
+async fn fetch_checked_status(context: &Context, name: &Name) -> Result<VolumeStatus> {
+    let deadline = Instant::now() + LOSS_CHECK_TIMEOUT;
+    loop {
+        let status: VolumeStatus = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
+        if !status.is_loss_check_pending || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe_losses(status: &VolumeStatus) -> String {
+    let name = &status.name;
+    let mut lines = vec![match render_volume_losses(status) {
+        Some(losses) => format!("{name} has lost {losses}"),
+        None => format!("no block of {name} itself is lost, so do not overwrite or restore it"),
+    }];
+    lines.extend(render_snapshot_losses(status).map(|it| format!("Lost in its snapshots: {it}")));
+    lines.push(format!("`mirrorvol volume status {name}` lists the remedies, the safest first."));
+    lines.join("\n")
 }
 
 /// Returns whether a replica that the scrub did not read is usable now, as after a node's restart.

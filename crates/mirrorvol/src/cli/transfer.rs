@@ -29,6 +29,7 @@ use super::{
     image_file::{InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges},
     image_format::ImageFormat,
     interruption::SignalHandlers,
+    losses::SkippableRanges,
     parse_size,
     snapshot::VolumeOrSnapshot,
 };
@@ -67,6 +68,9 @@ pub struct ExportOptions {
     name: VolumeOrSnapshot,
     #[command(flatten)]
     output: OutputOptions,
+    /// Write zeros in place of a snapshot's lost blocks, and list their offsets
+    #[arg(long)]
+    skip_corrupt_blocks: bool,
     #[command(flatten)]
     gateway: GatewayOptions,
 }
@@ -258,7 +262,8 @@ async fn upload_image(image: &InputImage, client: &Client) -> Result<u64> {
 }
 
 pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<()> {
-    let ExportOptions { name, output, gateway } = options;
+    let ExportOptions { name, output, skip_corrupt_blocks, gateway } = options;
+    let skipped = SkippableRanges::fetch_ranges(context, &name, skip_corrupt_blocks).await?;
     let connection = gateway.prepare_connection(context, &name.to_string())?;
     let signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
@@ -272,7 +277,7 @@ pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<
                     let status =
                         context.api.fetch_value(routes::GET_VOLUME, &[&name.volume]).await?;
                     let client = connection.open_volume(&status.id).await?;
-                    download_image(client, &mut image).await?;
+                    download_image(client, &mut image, &skipped).await?;
                     client.disconnect().await;
                     Ok(())
                 }
@@ -318,7 +323,7 @@ async fn download_volume(
              clients first, or export a snapshot"
         );
     }
-    download_image(client, image).await?;
+    download_image(client, image, &SkippableRanges::default()).await?;
     client.disconnect().await;
     let status = context.api.poll_value(routes::GET_VOLUME, &[name]).await?;
     ensure!(
@@ -351,15 +356,26 @@ async fn wait_until_detached(context: &Context, name: &Name) -> Result<VolumeSta
     }
 }
 
-async fn download_image(client: &Client, image: &mut OutputImage) -> Result<()> {
+async fn download_image(
+    client: &Client,
+    image: &mut OutputImage,
+    skipped: &SkippableRanges,
+) -> Result<()> {
     let size_bytes = client.get_size_bytes();
     image.set_size(size_bytes)?;
     let bar = start_transfer_bar(size_bytes);
-    let queries = stream::iter(split_range(0..size_bytes, ALLOCATION_QUERY_BYTES))
-        .map(|range| list_data_chunks(client, range));
+    let queries =
+        stream::iter(split_range(0..size_bytes, ALLOCATION_QUERY_BYTES)).map(async |range| {
+            match list_data_chunks(client, range.clone()).await {
+                Err(error) if skipped.explains_error(&error, &range) => {
+                    Ok(split_range(range, CHUNK_BYTES.into()).collect())
+                }
+                result => result,
+            }
+        });
     let chunks = queries.buffered(QUERIES_IN_FLIGHT).map_ok(|chunks| stream::iter(chunks).map(Ok));
     let reads = chunks.try_flatten().map_ok(async |chunk: Range<u64>| {
-        Ok((chunk.start, client.read(chunk.start, (chunk.end - chunk.start) as u32).await?))
+        Ok((chunk.start, skipped.read_chunk(client, chunk).await?))
     });
     let mut reads = pin!(reads.try_buffered(CHUNKS_IN_FLIGHT).map_err(describe_io_failure));
     while let Some((start, data)) = reads.try_next().await? {

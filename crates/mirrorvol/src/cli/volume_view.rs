@@ -7,6 +7,7 @@ use super::format::{
     build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
     format_percent, format_state, render_table,
 };
+use super::losses::{render_snapshot_losses, render_volume_losses};
 
 pub fn render_list(volumes: &[VolumeStatus]) -> String {
     let rows = volumes.iter().map(|volume| {
@@ -37,7 +38,8 @@ pub fn render_status(volume: &VolumeStatus) -> String {
     let optional_fields = [
         ("Reason:", volume.reason.clone()),
         ("Waiting for:", Some(format_list(&volume.waiting_for))),
-        ("Lost blocks:", (volume.lost_block_count > 0).then(|| render_lost_blocks(volume))),
+        ("Lost blocks:", render_volume_losses(volume)),
+        ("Lost in snapshots:", render_snapshot_losses(volume)),
         ("Size:", Some(size)),
         ("Used:", Some(format_bytes(volume.used_bytes))),
         ("Owner:", Some(format_optional(volume.owner.as_ref()))),
@@ -79,14 +81,6 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         sections.push(format!("Options, the safest first:{}", lines.collect::<String>()));
     }
     sections.join("\n\n")
-}
-
-fn render_lost_blocks(volume: &VolumeStatus) -> String {
-    let ranges = volume
-        .lost_ranges
-        .iter()
-        .map(|range| format!("\n{} bytes at offset {}", range.length_bytes, range.offset_bytes));
-    format!("{}, within{}", volume.lost_block_count, ranges.collect::<String>())
 }
 
 fn describe_replica(replica: &ReplicaStatus) -> String {

@@ -156,13 +156,9 @@ fn scattered_lost_blocks_are_counted_exactly_in_bounded_ranges_and_block_a_drain
     }
     cluster.assert_refused(&["volume", "scrub", VOLUME, "--wait"], "2000 blocks");
     let ranges = wait_for_lost_blocks(&cluster, 2000, &NODES).lost_ranges;
-    assert_eq!(ranges.len(), 32);
-    for offset_bytes in blocks.clone().map(|block| block * BLOCK_BYTES) {
-        let is_covering = |it: &ByteRange| {
-            (it.offset_bytes..it.offset_bytes + it.length_bytes).contains(&offset_bytes)
-        };
-        assert!(ranges.iter().any(is_covering), "offset_bytes={offset_bytes}");
-    }
+    let to_range =
+        |block| ByteRange { offset_bytes: block * BLOCK_BYTES, length_bytes: BLOCK_BYTES };
+    assert_eq!(ranges, Vec::from_iter(blocks.take(256).map(to_range)));
     cluster.start_processes(&[NODE_D]);
     cluster.assert_refused(&["node", "drain", NODE_A, "--wait"], "has lost blocks");
     disk.write(0..VOLUME_BYTES);

@@ -2,6 +2,7 @@
 
 mod access;
 mod advice;
+mod advice_data;
 mod attachments;
 mod attachments_detach;
 mod attachments_explicit;

@@ -33,7 +33,7 @@ pub fn start_with_snapshot() -> TestCluster {
 }
 
 /// A clean stop puts every block in the images.
-fn lose_blocks(cluster: &TestCluster, blocks: &[u64]) {
+pub fn lose_blocks(cluster: &TestCluster, blocks: &[u64]) {
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let paths = NODES.map(|node| cluster.get_image_path(VOLUME, node));
     cluster.stop(&["node"]);

@@ -150,7 +150,7 @@ fn refused_and_interrupted_transfers_lose_nothing_and_leave_nothing() {
         (&["import", "new", "--input", &directory], "neither a regular file"),
         (&["import", "new", "--input", &qcow2], "qemu-img convert"),
         (&["import", "new", "--input", &input, "--size=512"], "raise or omit --size"),
-        (&["export", "vm", "--output", &input], "--overwrite"),
+        (&["export", "vm", "--output", &input], "exists, and may be the only copy"),
         (&["export", "vm", "--output", &output], "disconnect its clients"),
         (&["export", "new", "--output", &output], "no volume new"),
     ];

@@ -74,7 +74,8 @@ pub enum OpenError {
     #[error(
         "cannot read {0}: input/output error. It may hold the last copy of acknowledged writes, so \
          nothing was discarded. Fix the disk and start the node again. If the file has bad sectors, \
-         replace the disk, or replace the file with a copy from `dd bs=4096 conv=noerror,sync,sparse`"
+         replace the disk, or replace the file with a copy from `dd bs=4096 conv=noerror,sync,sparse`; \
+         keep the original until the node's volumes are healthy"
     )]
     UnreadableFile(FileId),
     #[error(
@@ -105,7 +106,8 @@ pub enum Fault {
     )]
     TruncatedLog { end_position: u64, durable_position: u64 },
     #[error(
-        "{0} belongs to no known replica and was renamed to {0}.orphaned; delete it to free its space"
+        "{0} belongs to no known replica and was renamed to {0}.orphaned; it may be the last \
+         copy of its volume, so delete it only once that volume is healthy or was deleted"
     )]
     OrphanedFile(FileId),
     #[error(

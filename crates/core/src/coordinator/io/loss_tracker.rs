@@ -14,7 +14,8 @@ use crate::{
     block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
     lineage::GenerationId,
     lost_blocks::{
-        Conflicts, LostBlocks, MAX_EXACT_CONFLICT_BYTES, MAX_EXACT_CONFLICT_COUNT, cover_runs,
+        Conflicts, LostBlocks, MAX_CLIENT_RUN_COUNT, MAX_EXACT_CONFLICT_BYTES,
+        MAX_EXACT_CONFLICT_COUNT, cover_runs,
     },
     record::{REPLICA_COUNT, VolumeRecord},
 };
@@ -22,6 +23,15 @@ use crate::{
 /// Lost blocks are read again, because a disk's read errors may be transient. The interval doubles.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
+
+/// The previous owner's findings. They apply until this owner's first check ends.
+#[derive(Clone, Default, Hash)]
+struct InheritedLosses {
+    client_block_count: u64,
+    area_block_count: u64,
+    /// Those of `LostBlocks::client_runs` that have not been written or verified since.
+    listed_blocks: BlockSet,
+}
 
 #[derive(Clone, Default, Hash)]
 pub struct LossTracker {
@@ -36,8 +46,9 @@ pub struct LossTracker {
     unchecked_blocks: BlockSet,
     /// The head of the present or last check. `None` until the record's extents are loaded.
     checked_head: Option<GenerationId>,
-    /// The previous owner's count. It applies until this owner's first check ends.
-    inherited_count: u64,
+    inherited: InheritedLosses,
+    /// Later blocks belong to the snapshots.
+    client_block_count: u64,
     is_check_pending: bool,
     retry_interval: Duration,
     last_check_time: Duration,
@@ -46,12 +57,17 @@ pub struct LossTracker {
 impl LossTracker {
     /// Loads the record's extents once, and starts a check whenever the members have changed.
     pub fn follow_record(&mut self, record: &VolumeRecord) {
+        self.client_block_count = record.volume.get_client_block_count();
         if self.checked_head.is_none() {
             record.lost_blocks.extents.iter().for_each(|&extent| self.mark_suspect(extent));
             self.conflicts = record.lost_blocks.collect_conflicts();
             self.fingerprints.clone_from(&record.lost_blocks.conflict_fingerprints);
             self.suspect_blocks.insert_all(&self.conflicts.possible);
-            self.inherited_count = record.lost_blocks.block_count;
+            let (losses, inherited) = (&record.lost_blocks, &mut self.inherited);
+            inherited.client_block_count = losses.count_client_blocks(self.client_block_count);
+            inherited.area_block_count = losses.block_count - inherited.client_block_count;
+            let runs = losses.client_runs.iter();
+            runs.for_each(|run| inherited.listed_blocks.insert_range(run.to_range()));
         }
         if self.checked_head.replace(record.get_head_id()) != self.checked_head {
             self.unchecked_blocks.clone_from(&self.suspect_blocks);
@@ -65,7 +81,16 @@ impl LossTracker {
         let is_check_due = self.checked_head? != head_id && !self.suspect_blocks.is_empty();
         let cover_blocks =
             |blocks: &BlockSet| cover_runs(&blocks.iterate_ranges(0..u64::MAX).collect::<Vec<_>>());
-        let inherited_count = self.inherited_count.min(self.suspect_blocks.get_count());
+        let count_blocks = |blocks: Range<u64>, inherited_count: u64| {
+            let inherited_count =
+                inherited_count.min(self.suspect_blocks.count_in_range(blocks.clone()));
+            self.lost_blocks.count_in_range(blocks).max(inherited_count)
+        };
+        let client_end = self.client_block_count;
+        let area_block_count = count_blocks(client_end..u64::MAX, self.inherited.area_block_count);
+        let mut listed_blocks = self.inherited.listed_blocks.clone();
+        listed_blocks.insert_all(&self.lost_blocks);
+        let client_runs = listed_blocks.iterate_ranges(0..client_end).take(MAX_CLIENT_RUN_COUNT);
         let mut exact_conflicts = self.conflicts.exact.clone();
         while !exact_conflicts.compress_to(MAX_EXACT_CONFLICT_BYTES) {
             let runs = Vec::from_iter(exact_conflicts.iterate_ranges(0..u64::MAX));
@@ -74,7 +99,10 @@ impl LossTracker {
         let mut other_conflicts = self.conflicts.possible.clone();
         other_conflicts.remove_all(&exact_conflicts);
         Some(LostBlocks {
-            block_count: self.count_lost_blocks().max(inherited_count),
+            block_count: count_blocks(0..client_end, self.inherited.client_block_count)
+                + area_block_count,
+            area_block_count,
+            client_runs: client_runs.map(Extent::from_range).collect(),
             extents: cover_blocks(&self.suspect_blocks),
             exact_conflicts,
             conflicting_extents: cover_blocks(&other_conflicts),
@@ -153,6 +181,7 @@ impl LossTracker {
             self.mark_lost(Extent::from_block(block));
         } else if !self.conflicts.possible.contains(block) {
             self.lost_blocks.remove_range(block..block + 1);
+            self.inherited.listed_blocks.remove_range(block..block + 1);
         }
     }
 
@@ -174,6 +203,7 @@ impl LossTracker {
         let is_suspect = self.has_suspect_block(extent.to_range());
         if is_suspect {
             self.fingerprints.retain(|block, _| !extent.to_range().contains(block));
+            self.inherited.listed_blocks.remove_range(extent.to_range());
             let Self { suspect_blocks, lost_blocks, conflicts, unchecked_blocks, .. } = self;
             let Conflicts { exact, possible } = conflicts;
             for blocks in [suspect_blocks, lost_blocks, exact, possible, unchecked_blocks] {
@@ -215,7 +245,7 @@ impl LossTracker {
     pub fn finish_check(&mut self) -> bool {
         let is_finished = self.is_check_pending && self.unchecked_blocks.is_empty();
         if is_finished {
-            (self.is_check_pending, self.inherited_count) = (false, 0);
+            (self.is_check_pending, self.inherited) = (false, InheritedLosses::default());
         }
         is_finished
     }
