@@ -16,6 +16,8 @@ pub enum ErrorCode {
     NotFound,
     /// 409: the cluster's present state does not permit the request.
     Conflict,
+    /// 412: `If-Match` does not name the id of the volume in the path. Nothing was changed.
+    PreconditionFailed,
     /// 413: the body exceeds `MAX_BODY_BYTES`.
     TooLarge,
     /// 503: etcd or a node did not answer, or the controller is overloaded. A change may have
@@ -39,6 +41,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::Conflict => 409,
+            Self::PreconditionFailed => 412,
             Self::TooLarge => 413,
             Self::Unavailable => 503,
         }

@@ -10,7 +10,7 @@ use crate::*;
 
 /// Every response has this header, whose value is the controller's release.
 pub const VERSION_HEADER: &str = "mirrorvol-version";
-/// In a response about one volume, its id. A request that has it fails on any other volume.
+/// In a response about one volume, its id. A request with that id in `If-Match` fails on any other.
 pub const VOLUME_ID_HEADER: &str = "mirrorvol-volume-id";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 2 << 20;

@@ -2,10 +2,10 @@
 
 use mirrorvol_api::{ApiError, ErrorCode};
 use utoipa::{
-    OpenApi,
+    OpenApi, PartialSchema,
     openapi::{
-        self, Content, Ref, RefOr, ResponseBuilder,
-        path::Operation,
+        self, Content, Ref, RefOr, Required, ResponseBuilder,
+        path::{Operation, Parameter, ParameterBuilder, ParameterIn},
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
@@ -26,8 +26,23 @@ pub fn complete_description(description: &mut openapi::OpenApi) {
     description.info.license = None;
     for (path, item) in &mut description.paths.paths {
         let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
-        operations.into_iter().flatten().for_each(|operation| add_responses(path, operation));
+        for operation in operations.into_iter().flatten() {
+            if path.contains("{volume}") {
+                operation.parameters.get_or_insert_default().push(RefOr::T(describe_if_match()));
+            }
+            add_responses(path, operation);
+        }
     }
+}
+
+fn describe_if_match() -> Parameter {
+    ParameterBuilder::new()
+        .name("If-Match")
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some("The volume's id in double quotes. No other volume is read or changed."))
+        .schema(Some(String::schema()))
+        .build()
 }
 
 fn add_responses(path: &str, operation: &mut Operation) {
@@ -47,6 +62,11 @@ fn add_responses(path: &str, operation: &mut Operation) {
             "The request names something that does not exist.",
         ),
         (ErrorCode::Conflict, has_input, "The cluster's state does not permit the request."),
+        (
+            ErrorCode::PreconditionFailed,
+            path.contains("{volume}"),
+            "The volume's id is not the one in If-Match.",
+        ),
         (ErrorCode::TooLarge, has_body, "The body is too large."),
         (
             ErrorCode::Unavailable,

@@ -108,7 +108,7 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
     let (api, description) = build_api();
     let access_state = (context.clone(), Arc::new(verifier));
     // A request passes the last layer first.
-    api.route_layer(middleware::from_fn(volume_pin::pin_volume))
+    api.route_layer(middleware::from_fn_with_state(context.clone(), volume_pin::pin_volume))
         .route_layer(middleware::from_fn_with_state(
             context.clone(),
             access::store_provisional_event,

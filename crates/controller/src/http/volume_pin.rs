@@ -1,39 +1,73 @@
-//! Resolves the volume name in a request's path to an id once.
+//! Resolves the volume name in a request's path to an id once, and evaluates `If-Match`.
 //!
-//! The id is that of the request's `VOLUME_ID_HEADER`, or else that of the first record that the
-//! request reads. `Context` refuses every later read or change of a record with another id.
+//! The id is that of the first record that the request reads. `Context` refuses every read or change
+//! of a record with another id, or with one that `If-Match` does not list.
 
 use std::sync::{Arc, OnceLock};
 
-use axum::{extract::Request, middleware::Next, response::Response};
+use axum::{
+    extract::{RawPathParams, Request, State},
+    http::{HeaderMap, header},
+    middleware::Next,
+    response::Response,
+};
 use mirrorvol_api::{ErrorCode, routes::VOLUME_ID_HEADER};
-use mirrorvol_core::{id::VolumeId, record::VolumeRecord};
+use mirrorvol_core::{
+    id::{Name, VolumeId},
+    record::VolumeRecord,
+};
 
-use crate::failure::Failure;
+use crate::{context::Context, failure::Failure};
+
+struct VolumePin {
+    /// The tags of `If-Match`, without their quotes. `None` accepts any volume.
+    expected_tags: Option<Vec<String>>,
+    id: OnceLock<VolumeId>,
+}
 
 tokio::task_local! {
     /// `None` or unset in a task that is not limited to one volume.
-    static PINNED_ID: Option<Arc<OnceLock<VolumeId>>>;
+    static PIN: Option<Arc<VolumePin>>;
 }
 
-fn get_pin() -> Option<Arc<OnceLock<VolumeId>>> {
-    PINNED_ID.try_with(Clone::clone).ok().flatten()
+fn get_pin() -> Option<Arc<VolumePin>> {
+    PIN.try_with(Clone::clone).ok().flatten()
 }
 
-pub async fn pin_volume(request: Request, next: Next) -> Result<Response, Failure> {
-    if !request.uri().path().starts_with("/v1/volumes/") {
-        return Ok(next.run(request).await);
+/// Returns `None` without the header, and for `*`.
+fn parse_if_match(headers: &HeaderMap) -> Option<Vec<String>> {
+    let mut tags = Vec::new();
+    for value in headers.get_all(header::IF_MATCH) {
+        let text = String::from_utf8_lossy(value.as_bytes());
+        tags.extend(text.split(',').map(|tag| tag.trim().trim_matches('"').to_owned()));
     }
-    let pin = Arc::new(OnceLock::new());
-    if let Some(value) = request.headers().get(VOLUME_ID_HEADER) {
-        let id = value.to_str().ok().and_then(|text| u64::from_str_radix(text, 16).ok());
-        let message =
-            || format!("{VOLUME_ID_HEADER} is {value:?}: use the volume's hexadecimal id");
-        let id = id.ok_or_else(|| Failure::new(ErrorCode::InvalidRequest, message()))?;
-        pin.get_or_init(|| VolumeId(id));
+    (!tags.is_empty() && tags != ["*"]).then_some(tags)
+}
+
+/// The view must show every write that preceded the request.
+pub async fn pin_volume(
+    State(context): State<Arc<Context>>,
+    parameters: RawPathParams,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let expected_tags = parse_if_match(request.headers());
+    let Some((_, name)) = parameters.iter().find(|(key, _)| *key == "volume") else {
+        if expected_tags.is_none() {
+            return Ok(next.run(request).await);
+        }
+        let message = "If-Match names a volume, and this route's path has none; omit the header";
+        return Err(Failure::new(ErrorCode::PreconditionFailed, message));
+    };
+    let pin = Arc::new(VolumePin { expected_tags, id: OnceLock::new() });
+    // A handler may answer, or change another table, before it reads the record.
+    if let Ok(name) = name.parse::<Name>()
+        && let Some(stored) = context.watcher.read_state().view.volumes.get(&name)
+    {
+        pin.check_record(&stored.record)?;
     }
-    let mut response = PINNED_ID.scope(Some(pin.clone()), next.run(request)).await;
-    if let Some(id) = pin.get() {
+    let mut response = PIN.scope(Some(pin.clone()), next.run(request)).await;
+    if let Some(id) = pin.id.get() {
         let value = id.to_string().try_into().expect("an id consists of hexadecimal digits");
         response.headers_mut().insert(VOLUME_ID_HEADER, value);
     }
@@ -42,18 +76,29 @@ pub async fn pin_volume(request: Request, next: Next) -> Result<Response, Failur
 
 /// Shares the present request's pin with `future`, which will run in another task.
 pub fn inherit_pin<F: Future>(future: F) -> impl Future<Output = F::Output> {
-    PINNED_ID.scope(get_pin(), future)
+    PIN.scope(get_pin(), future)
 }
 
 pub fn check_pinned_id(record: &VolumeRecord) -> Result<(), Failure> {
-    let (name, id) = (&record.name, record.volume.id);
-    let expected_id = get_pin().map_or(id, |pin| *pin.get_or_init(|| id));
-    if id == expected_id {
-        return Ok(());
+    get_pin().map_or(Ok(()), |pin| pin.check_record(record))
+}
+
+impl VolumePin {
+    fn check_record(&self, record: &VolumeRecord) -> Result<(), Failure> {
+        let (name, id) = (&record.name, record.volume.id);
+        let (code, expected_id) = match &self.expected_tags {
+            Some(tags) if !tags.iter().any(|tag| tag.eq_ignore_ascii_case(&id.to_string())) => {
+                (ErrorCode::PreconditionFailed, tags.join(" or "))
+            }
+            _ => match *self.id.get_or_init(|| id) {
+                pinned_id if pinned_id == id => return Ok(()),
+                pinned_id => (ErrorCode::NotFound, pinned_id.to_string()),
+            },
+        };
+        let message = format!(
+            "volume {name} with id {expected_id} no longer exists. The present volume of that name \
+             has id {id}, and was not changed"
+        );
+        Err(Failure::new(code, message))
     }
-    let message = format!(
-        "volume {name} with id {expected_id} no longer exists. The present volume of that name has \
-         id {id}, and was not changed"
-    );
-    Err(Failure::new(ErrorCode::NotFound, message))
 }

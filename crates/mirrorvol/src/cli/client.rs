@@ -20,7 +20,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::{Credentials, credentials::ApiToken};
-use reqwest::{RequestBuilder, Response, Url, redirect::Policy};
+use reqwest::{RequestBuilder, Response, Url, header::IF_MATCH, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::cluster_file::ClusterFile;
@@ -93,7 +93,7 @@ impl ApiClient {
     ) -> reqwest::Result<Response> {
         let Some(volume) = volume else { return request.send().await };
         if let Some(id) = self.lock_volume_ids().get(volume) {
-            request = request.header(VOLUME_ID_HEADER, id);
+            request = request.header(IF_MATCH, format!("\"{id}\""));
         }
         let response = request.send().await?;
         if let Some(Ok(id)) = response.headers().get(VOLUME_ID_HEADER).map(|id| id.to_str()) {

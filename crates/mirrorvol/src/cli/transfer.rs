@@ -222,9 +222,9 @@ async fn delete_incomplete_volume(context: &Context, name: &Name) -> String {
     match context.api.call_route(routes::DELETE_VOLUME, &[name], &DeleteVolume::default()).await {
         Ok(_) => format!("The incomplete volume {name} was deleted."),
         Err(error) => match error.downcast_ref() {
-            Some(ApiError { code: ErrorCode::NotFound, .. }) => {
-                "The volume that this import created no longer exists.".into()
-            }
+            Some(ApiError {
+                code: ErrorCode::NotFound | ErrorCode::PreconditionFailed, ..
+            }) => "The volume that this import created no longer exists.".into(),
             _ => format!(
                 "The incomplete volume stays unavailable: see `mirrorvol volume status {name}`."
             ),

@@ -48,6 +48,7 @@ mod migration;
 mod monitoring;
 mod moves;
 mod old_disks;
+mod preconditions;
 mod raw_nbd;
 mod readiness;
 mod rebuild;
