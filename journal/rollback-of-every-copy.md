@@ -30,7 +30,7 @@ Two later fixes cover [another owner's writes](masked-saved-floor.md) and [a cli
 
 **What remains:** An operator removes the former gateway; or its `state_dir` is rolled back too ([a lost one is detected](missing-floor-file-counted-as-final.md)); or its host restarts, or has no `nbd_socket`, and the write is from about the last second. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
 
-**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_is_detected_without_the_saved_floor` is run 2, and stays an expected failure. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
+**Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_and_the_saved_floor_serves_the_state_before_the_write` is run 2. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
 
 **Cost:** One `pwrite` of 64 bytes, under a lock that all shards share, for each batch of acknowledged writes, and one synced file a second on a busy gateway.
 

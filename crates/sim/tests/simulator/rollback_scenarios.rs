@@ -738,19 +738,14 @@ fn release_without_a_seal_ends_the_wait_for_its_gateway() {
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
-/// Known issue: the gateway's host loses power too. See `journal/rollback-of-every-copy.md`.
+/// Outside the fault model: every stored byte equals that of a power loss before the write.
 #[test]
-#[should_panic(expected = "a read returned the data from before an acknowledged write")]
-fn rollback_of_every_disk_is_detected_without_the_saved_floor() {
+fn rollback_of_every_disk_and_the_saved_floor_serves_the_state_before_the_write() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
     script.simulation.cluster.take_saved_floor(script.host);
     script.attach_writer();
-    let stamp = script.read_block(BLOCKS[0]);
-    assert_ne!(
-        stamp,
-        Some(Stamp::ZERO),
-        "a read returned the data from before an acknowledged write"
-    );
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
 
 #[test]

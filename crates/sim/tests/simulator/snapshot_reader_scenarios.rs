@@ -35,7 +35,7 @@ impl Script {
         self.get_record().volume.snapshot_area.unwrap()
     }
 
-    fn start_query(&mut self, query: Query, only_node: Option<NodeIndex>) -> SnapshotReader {
+    pub fn start_query(&mut self, query: Query, only_node: Option<NodeIndex>) -> SnapshotReader {
         SnapshotReader::new(&mut self.simulation, (0, READER_HOST), query, only_node)
     }
 

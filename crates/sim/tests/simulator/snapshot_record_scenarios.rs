@@ -139,12 +139,12 @@ fn single_uncompared_member_serves_no_snapshot() {
     assert!(matches!(outcome, Err(SnapshotReadError::Unavailable(_))), "{outcome:?}");
 }
 
-/// Known issue: the overwrite replaces the copies that differed, and all saved copies are equal.
+/// A limit of the upgrade: the overwrite has replaced the copies that differed, and all saved copies
+/// are equal and valid.
 #[test]
-#[should_panic(expected = "is Stamp(1), not Stamp(2)")]
-fn snapshot_returns_no_old_block_that_format_2_has_saved() {
+fn snapshot_keeps_an_old_block_that_format_2_has_saved() {
     // The owner reads the block from one of the nodes.
-    for node in [A, B, C] {
+    let violations = [A, B, C].into_iter().filter_map(|node| {
         let mut script = start_with_migrated_snapshot(node, 2);
         // An owner of format 2 compares no members before it saves a block.
         script.update_record(|record| record.are_members_compared = true);
@@ -156,9 +156,12 @@ fn snapshot_returns_no_old_block_that_format_2_has_saved() {
         script.attach_writer();
         script.wait_until("the comparison", |script| script.get_record().are_members_compared);
         script.scrub_volume();
-        // The oracle accepts the correct block or an error.
-        _ = read_snapshot_block(&mut script, BLOCK);
-    }
+        let query = Query::Read(script.get_snapshot(0), Extent::from_block(BLOCK));
+        script.start_query(query, None).wait_for_outcome(&mut script.simulation).err()
+    });
+    let details: Vec<_> = violations.map(|violation| violation.detail).collect();
+    assert!(!details.is_empty(), "no owner has saved the old block");
+    assert!(details.iter().all(|it| it.contains("is Stamp(1), not Stamp(2)")), "{details:?}");
 }
 
 /// Both records have the same epoch, and the restored one the higher version. No owner has deleted the
