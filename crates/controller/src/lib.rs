@@ -115,6 +115,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(http::relay_pending_revocations(context.clone()));
     tasks.spawn(allocation::release_unused_locks(context.clone()));
+    tasks.spawn(member_lag::recheck_unconfirmed_members(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     tasks.spawn(context.metadata.clone().maintain_format());

@@ -1,82 +1,160 @@
 //! Finds members of a majority that lack writes although they are reported in sync.
 //!
 //! A majority acknowledges without etcd, so an owner that is cut off from etcd cannot report them.
+//! Status and the approval of a stop therefore ask the members, with one request for each node.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
     counter::Sequence,
     id::{Name, VolumeId},
-    record::ReplicaState,
+    message::{AdminReply, AdminRequest},
+    record::{ReplicaState, StoredRecord, VolumeRecord},
 };
-use parking_lot::Mutex;
+use mirrorvol_policy::assessment::find_report;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     context::Context,
-    replicas::{MAX_CONCURRENT_NODES, query_replica},
+    replicas::{MAX_CONCURRENT_NODES, call_node},
 };
 
 /// A member that follows its owner reaches another member's position within this time.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
+/// The longest delay of a status by a silent node.
+const STATUS_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the nodes with such a member, among the volumes of `nodes`, and those that do not answer
-/// within `query_timeout`.
+type Replica = (VolumeId, Name);
+
+/// Updates `View::unconfirmed_members` for the volumes that `is_selected` accepts.
+pub async fn survey_members(context: &Context, is_selected: impl Fn(&VolumeRecord) -> bool) {
+    let records = list_owned_majorities(context, is_selected);
+    let unconfirmed = list_unconfirmed_members(context, &records, STATUS_QUERY_TIMEOUT).await;
+    let surveyed: BTreeSet<_> = records.iter().map(|stored| stored.record.volume.id).collect();
+    let is_surveyed = |(volume, _): &&Replica| surveyed.contains(volume);
+    let is_unchanged = (context.watcher.read_state().view.unconfirmed_members.iter())
+        .filter(is_surveyed)
+        .eq(&unconfirmed);
+    if !is_unchanged {
+        context.watcher.edit_state(|state| {
+            state.view.unconfirmed_members.retain(|member| !is_surveyed(&member));
+            state.view.unconfirmed_members.extend(unconfirmed);
+        });
+    }
+}
+
+/// Removes each entry of `View::unconfirmed_members` once it is obsolete. It never returns.
+pub async fn recheck_unconfirmed_members(context: Arc<Context>) {
+    loop {
+        sleep(RECHECK_INTERVAL).await;
+        let members = context.watcher.read_state().view.unconfirmed_members.clone();
+        let mut volumes: BTreeSet<_> = members.into_iter().map(|(volume, _)| volume).collect();
+        if volumes.is_empty() {
+            continue;
+        }
+        survey_members(&context, |record| volumes.contains(&record.volume.id)).await;
+        for stored in list_owned_majorities(&context, |_| true) {
+            volumes.remove(&stored.record.volume.id);
+        }
+        context.watcher.edit_state(|state| {
+            state.view.unconfirmed_members.retain(|(volume, _)| !volumes.contains(volume));
+        });
+    }
+}
+
+/// Returns the nodes with an unconfirmed member, among the volumes of `nodes`.
 pub async fn list_lagging_nodes(
     context: &Context,
     nodes: &BTreeSet<Name>,
     query_timeout: Duration,
 ) -> BTreeSet<Name> {
-    let survey = &LagSurvey { context, query_timeout, lagging_nodes: Mutex::default() };
-    stream::iter(list_in_sync_members(context, nodes))
-        .for_each_concurrent(MAX_CONCURRENT_NODES, |(volume, members)| {
-            survey.compare_members(volume, members)
-        })
-        .await;
-    std::mem::take(&mut survey.lagging_nodes.lock())
+    let records = list_owned_majorities(context, |record| {
+        record.assignments.iter().any(|assignment| nodes.contains(&assignment.node))
+    });
+    let members = list_unconfirmed_members(context, &records, query_timeout).await;
+    members.into_iter().map(|(_, node)| node).collect()
 }
 
-fn list_in_sync_members(context: &Context, nodes: &BTreeSet<Name>) -> Vec<(VolumeId, Vec<Name>)> {
-    let view = &context.watcher.read_state().view;
-    (view.volumes.values().map(|stored| &stored.record))
-        .filter(|record| record.has_majority_head() && record.owner.is_some())
-        .filter(|record| record.assignments.iter().any(|it| nodes.contains(&it.node)))
-        .map(|record| {
-            let reports =
-                record.report.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
-            (record.volume.id, reports.map(|it| it.node.clone()).collect())
-        })
+fn list_owned_majorities(
+    context: &Context,
+    is_selected: impl Fn(&VolumeRecord) -> bool,
+) -> Vec<Arc<StoredRecord>> {
+    (context.watcher.read_state().view.volumes.values())
+        .filter(|stored| stored.record.has_majority_head() && stored.record.owner.is_some())
+        .filter(|stored| is_selected(&stored.record))
+        .cloned()
         .collect()
 }
 
-struct LagSurvey<'a> {
-    context: &'a Context,
-    query_timeout: Duration,
-    /// They are not queried again, so a hung node costs one `query_timeout` in all.
-    lagging_nodes: Mutex<BTreeSet<Name>>,
+fn iterate_members(record: &VolumeRecord) -> impl Iterator<Item = Replica> {
+    let members = record.head.iter().flat_map(|head| &head.members);
+    members.map(|member| (record.volume.id, member.node.clone()))
 }
 
-impl LagSurvey<'_> {
-    async fn compare_members(&self, volume: VolumeId, members: Vec<Name>) {
-        let sequences = join_all(members.iter().map(|it| self.query_sequence(it, volume))).await;
-        let max_sequence = sequences.iter().copied().max().flatten();
-        for (node, mut sequence) in members.into_iter().zip(sequences) {
-            if sequence.is_some() && sequence < max_sequence {
-                sleep(CATCH_UP_TIMEOUT).await;
-                sequence = self.query_sequence(&node, volume).await;
+/// Returns the members that are reported in sync, and do not show every write that was acknowledged
+/// before this call.
+async fn list_unconfirmed_members(
+    context: &Context,
+    records: &[Arc<StoredRecord>],
+    query_timeout: Duration,
+) -> BTreeSet<Replica> {
+    let members = records.iter().flat_map(|stored| iterate_members(&stored.record)).collect();
+    let sequences = query_sequences(context, members, query_timeout).await;
+    let mut unconfirmed = BTreeSet::new();
+    let mut required_sequences = HashMap::new();
+    for StoredRecord { record, .. } in records.iter().map(Arc::as_ref) {
+        let answers: Vec<_> = iterate_members(record).filter_map(|it| sequences.get(&it)).collect();
+        // With fewer answers, only silent members may have the last acknowledged write.
+        let has_quorum =
+            record.head.as_ref().is_some_and(|head| answers.len() >= head.count_takeover_quorum());
+        let max_sequence = answers.into_iter().max().filter(|_| has_quorum);
+        for member in iterate_members(record) {
+            if find_report(record, &member.1).is_none_or(|it| it.state != ReplicaState::InSync) {
+                continue;
             }
-            if sequence.is_none() || sequence < max_sequence {
-                self.lagging_nodes.lock().insert(node);
+            match sequences.get(&member).zip(max_sequence) {
+                Some((sequence, required)) if sequence >= required => {}
+                Some((_, &required)) => drop(required_sequences.insert(member, required)),
+                None => drop(unconfirmed.insert(member)),
             }
         }
     }
+    if !required_sequences.is_empty() {
+        sleep(CATCH_UP_TIMEOUT).await;
+        let members = required_sequences.keys().cloned().collect();
+        let sequences = query_sequences(context, members, query_timeout).await;
+        required_sequences.retain(|member, required| sequences.get(member) < Some(required));
+        unconfirmed.extend(required_sequences.into_keys());
+    }
+    unconfirmed
+}
 
-    async fn query_sequence(&self, node: &Name, volume: VolumeId) -> Option<Sequence> {
-        if self.lagging_nodes.lock().contains(node) {
-            return None;
+/// Omits the replicas whose nodes are down, or do not answer within `query_timeout`.
+async fn query_sequences(
+    context: &Context,
+    replicas: Vec<Replica>,
+    query_timeout: Duration,
+) -> HashMap<Replica, Sequence> {
+    let mut volumes_by_node: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (volume, node) in replicas {
+        if context.watcher.read_state().view.find_live_process(&node).is_some() {
+            volumes_by_node.entry(node).or_default().push(volume);
         }
-        let query = query_replica(self.context, node, volume);
-        Some(timeout(self.query_timeout, query).await.ok()?.get_details()?.summary.sequence)
     }
+    let query_node = |(node, volumes): (Name, Vec<VolumeId>)| async move {
+        let call = call_node(context, &node, AdminRequest::QuerySequences { volumes });
+        let sequences = match timeout(query_timeout, call).await {
+            Ok(Ok(AdminReply::Sequences(sequences))) => sequences,
+            _ => Vec::new(),
+        };
+        stream::iter(sequences).map(move |(volume, sequence)| ((volume, node.clone()), sequence))
+    };
+    let answers = stream::iter(volumes_by_node).map(query_node);
+    answers.buffer_unordered(MAX_CONCURRENT_NODES).flatten().collect().await
 }

@@ -366,6 +366,10 @@ pub enum AdminRequest {
     QueryReplica {
         volume: VolumeId,
     },
+    /// Asks for the last sequence of each of these replicas. The reply omits those that do not exist.
+    QuerySequences {
+        volumes: Vec<VolumeId>,
+    },
     /// Ends the session, and durably refuses every owner up to `epoch`.
     FenceReplica {
         volume: VolumeId,
@@ -416,6 +420,7 @@ pub enum AdminRequest {
 pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
+    Sequences(Vec<(VolumeId, Sequence)>),
     /// The volume and the path of each file, oldest first.
     SavedFiles(Vec<(VolumeId, String)>),
     Heartbeat(Option<OwnerId>),

@@ -36,6 +36,9 @@ impl<'a> Assessment<'a> {
                 ReplicaState::InSync if may_have_unreported_lag(view, record) => {
                     ReplicaState::Unproven
                 }
+                ReplicaState::InSync if view.is_member_unconfirmed(record, &assignment.node) => {
+                    ReplicaState::Unproven
+                }
                 state => state,
             }
         });

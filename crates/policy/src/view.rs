@@ -12,8 +12,8 @@ use std::{
 
 use mirrorvol_core::{
     continuity::Continuity,
-    id::{DiskId, FloorFileId, Incarnation, Name},
-    record::{Assignment, Owner, OwnerKind, StoredRecord},
+    id::{DiskId, FloorFileId, Incarnation, Name, VolumeId},
+    record::{Assignment, Owner, OwnerKind, StoredRecord, VolumeRecord},
     store::space::SpaceReport,
 };
 
@@ -104,9 +104,16 @@ pub struct View {
     pub continuity: Continuity,
     /// The metadata store takes no writes, but still renews leases.
     pub has_metadata_alarm: bool,
+    /// Members of a majority whose nodes have not shown every acknowledged write, when last asked.
+    pub unconfirmed_members: BTreeSet<(VolumeId, Name)>,
 }
 
 impl View {
+    pub fn is_member_unconfirmed(&self, record: &VolumeRecord, node: &Name) -> bool {
+        record.has_majority_head()
+            && self.unconfirmed_members.contains(&(record.volume.id, node.clone()))
+    }
+
     pub fn find_live_process(&self, node: &Name) -> Option<&NodeProcess> {
         self.nodes.get(node)?.get_live_process()
     }

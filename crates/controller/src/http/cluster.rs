@@ -46,6 +46,7 @@ pub fn build_routes() -> ApiRouter {
 /// Returns the cluster's summary.
 #[utoipa::path(get, path = GET_CLUSTER.path, responses((status = OK, body = ClusterStatus)))]
 async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus> {
+    crate::member_lag::survey_members(&context, |_| true).await;
     let elected_controller = context.leadership.get_leader();
     let state = context.watcher.read_state();
     let rates = state.resync_meter.get_rates(context.watcher.get_time());

@@ -32,7 +32,9 @@ use tokio::{sync::Semaphore, task::block_in_place};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply, attachments::wait_for_record};
-use crate::{context::Context, failure::Failure, replicas::survey_volume};
+use crate::{
+    context::Context, failure::Failure, member_lag::survey_members, replicas::survey_volume,
+};
 
 /// How long an owner gets to commit a generation with the write quorum `all`.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,6 +61,7 @@ async fn list_volumes(
     State(context): State<Arc<Context>>,
     Query(query): Query<VolumeQuery>,
 ) -> Result<Response, Failure> {
+    survey_members(&context, |_| true).await;
     let _permit = LIST_PERMITS.acquire().await;
     block_in_place(|| build_volume_list(&context, &query))
 }
@@ -92,6 +95,7 @@ async fn get_volume(
 }
 
 pub async fn read_status(context: &Context, name: &Name) -> Reply<VolumeStatus> {
+    survey_members(context, |record| record.name == *name).await;
     Ok(Json(context.describe_volume(&context.read_volume(name).await?.record)))
 }
 
@@ -101,6 +105,7 @@ async fn get_lineage(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
 ) -> Reply<VolumeLineage> {
+    survey_members(&context, |record| record.name == name).await;
     let (stored, answers) = survey_volume(&context, &name).await?;
     let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
     Ok(Json(describe_lineage(&Survey::new(&stored.record, answers), &assessment)))

@@ -72,6 +72,12 @@ impl<S: Store> Node<S> {
             AdminRequest::QueryReplica { volume } => {
                 AdminReply::Replica(Box::new(self.describe_replica(volume)?))
             }
+            AdminRequest::QuerySequences { volumes } => {
+                let replicas = volumes.iter().filter_map(|&id| self.context.get_replica(id).ok());
+                AdminReply::Sequences(
+                    replicas.map(|replica| (replica.volume.id, replica.summary.sequence)).collect(),
+                )
+            }
             AdminRequest::FenceReplica { volume, epoch } => {
                 self.fence_replica(volume, epoch)?;
                 AdminReply::Replica(Box::new(self.describe_replica(volume)?))

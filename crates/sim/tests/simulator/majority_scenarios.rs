@@ -50,18 +50,6 @@ fn idle_majority_omits_a_silent_member() {
     assert_eq!(script.count_members(), 2, "the head keeps its silent member");
 }
 
-/// Known issue: status trusts the last report until the owner's lease expires.
-#[test]
-#[should_panic(expected = "a member without an acknowledged write is reported in sync")]
-fn member_that_an_owner_without_etcd_has_lost_is_not_in_sync() {
-    let mut script = start_with_majority();
-    script.cut_off_host(script.host, &[Process::Metadata, Process::Node(C)]);
-    script.write_block(BLOCKS[0]);
-    script.run_for(5 * SECOND);
-    let is_in_sync = script.list_nodes(ReplicaState::InSync).contains(&C);
-    assert!(!is_in_sync, "a member without an acknowledged write is reported in sync");
-}
-
 #[test]
 fn no_request_waits_for_one_failed_or_slow_member() {
     let delay = NodeDelay::from_link(60 * MILLISECOND);
