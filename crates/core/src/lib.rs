@@ -20,6 +20,7 @@ pub mod index_set;
 pub mod lineage;
 pub mod lost_blocks;
 pub mod message;
+pub mod metadata_trust;
 pub mod node;
 pub mod proof;
 pub mod rebuild;

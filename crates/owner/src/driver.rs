@@ -13,11 +13,14 @@ use std::{
 };
 
 use mirrorvol_core::{
-    continuity::{is_record_rolled_back, needs_continuity},
     coordinator::{Action, CloseReason, Coordinator},
     counter::Epoch,
     id::{Name, OwnerId},
-    record::{Availability, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+    metadata_trust::{
+        AnswerRequirement, SwapPreparation, filter_watch_event, list_answer_requirements,
+        may_send_swap, select_swap_preparation, shows_rollback,
+    },
+    record::{OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
     saved_floor::SavedFloor,
 };
 use mirrorvol_metadata::Error as MetadataError;
@@ -124,10 +127,8 @@ impl Driver {
         let supply_changes = async {
             let mut watch = self.pool.process.metadata.watch_entry::<VolumeRecord>(&self.name);
             while let Some(entry) = watch.recv().await {
-                // Without a record the coordinator reads it, and `is_record_lost` checks the answer.
                 let known = self.status.borrow().record.clone();
-                let stored =
-                    entry.map(StoredRecord::from).filter(|it| !may_be_rebuilt(&known, &it.record));
+                let stored = filter_watch_event(&known, entry.map(StoredRecord::from));
                 self.apply_answer(|coordinator, now| coordinator.handle_record_change(stored, now));
             }
             std::future::pending().await
@@ -241,17 +242,18 @@ impl Driver {
     ) {
         let StoredRecord { revision, record: known } = known;
         let metadata = &self.pool.process.metadata;
-        let may_send = if record.confirmed_term != known.confirmed_term {
-            // A node may have marked the cluster while the owner waited for the absent ones.
-            metadata.check_cluster().await.map(|it| Some(it.gap_id) == gap_id)
-        } else if needs_continuity(&known, &record) {
-            metadata.refresh_continuity(&record).await.map(|()| true)
-        } else {
-            Ok(true)
+        let continuity = match select_swap_preparation(&known, &record) {
+            SwapPreparation::CheckCluster => metadata.check_cluster().await.map(Some),
+            SwapPreparation::RefreshContinuity => {
+                metadata.refresh_continuity(&record).await.map(|()| metadata.get_continuity())
+            }
+            SwapPreparation::None => Ok(None),
         };
-        let mut outcome = match may_send {
-            Ok(true) => metadata.replace_record(revision, &known, &record).await,
-            Ok(false) => SwapOutcome::Unknown,
+        let mut outcome = match continuity {
+            Ok(continuity) if may_send_swap(&known, &record, gap_id, continuity) => {
+                metadata.replace_record(revision, &known, &record).await
+            }
+            Ok(_) => SwapOutcome::Unknown,
             Err(error) => {
                 delay_if_outdated(&error).await;
                 SwapOutcome::Unknown
@@ -298,44 +300,40 @@ impl Driver {
         });
     }
 
-    /// A missing or rebuilt record ends the ownership only if etcd is trusted, since no successor can
-    /// start before that. Otherwise the volume keeps serving as during an outage of etcd, and this
-    /// delays the coordinator's next attempt.
+    /// Reports a rollback that `stored` shows, and checks its requirements. If they fail, this delays
+    /// the coordinator's next attempt.
     async fn is_record_lost(&self, known: &VolumeRecord, stored: Option<&StoredRecord>) -> bool {
         let stored = stored.map(|stored| &stored.record);
-        // A marked record blocks its own volume, and may be the placeholder of a finished rebuild.
-        if stored.is_some_and(|record| {
-            is_record_rolled_back(known, record)
-                && !matches!(record.report.availability, Availability::MetadataOutdated { .. })
-        }) {
+        if shows_rollback(known, stored) {
             self.rollback_report
                 .call_once(|| self.pool.process.metadata.report_rolled_back_record(known));
         }
-        let id = known.volume.id;
-        let metadata = &self.pool.process.metadata;
-        // This precedes `check_deletion`, which then finds the record of a rebuild that has just ended.
-        let is_cluster_outdated = stored
-            .is_none_or(|it| it.volume.id != id || may_be_rebuilt(known, it))
-            && metadata.check_cluster().await.is_err();
-        // The restored record of an earlier volume of this name keeps a rebuild from writing this one.
-        let is_awaiting_rebuild = match stored {
-            Some(record) => {
-                record.volume.id != id
-                    && matches!(record.report.availability, Availability::MetadataOutdated { .. })
-            }
-            None => is_cluster_outdated || metadata.check_deletion(&self.name, id).await.is_err(),
+        let is_lost = match list_answer_requirements(known, stored) {
+            Some(requirements) => self.check_requirements(known, requirements).await.is_err(),
+            None => true,
         };
-        let is_lost = is_cluster_outdated || is_awaiting_rebuild;
         if is_lost {
             sleep(LOST_RECORD_RETRY_DELAY).await;
         }
         is_lost
     }
-}
 
-/// A rebuild raises the epoch and names no owner, and so does a successor that has ended.
-fn may_be_rebuilt(known: &VolumeRecord, stored: &VolumeRecord) -> bool {
-    stored.epoch > known.epoch && stored.owner.is_none()
+    async fn check_requirements(
+        &self,
+        known: &VolumeRecord,
+        requirements: &[AnswerRequirement],
+    ) -> Result<(), MetadataError> {
+        let metadata = &self.pool.process.metadata;
+        for requirement in requirements {
+            match requirement {
+                AnswerRequirement::TrustedCluster => _ = metadata.check_cluster().await?,
+                AnswerRequirement::DeletedVolume => {
+                    metadata.check_deletion(&self.name, known.volume.id).await?
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The coordinator repeats its call until the cluster is rebuilt, which takes an operator.

@@ -14,6 +14,7 @@ use mirrorvol_core::{
     id::{Incarnation, OwnerId},
     lineage::Position,
     message::{OwnerRequest, Reply, Request},
+    metadata_trust::filter_watch_event,
     record::{Availability, Owner, OwnerKind, SwapOutcome},
     saved_floor::SavedFloor,
     store::Store,
@@ -300,10 +301,12 @@ impl<S: Store> Cluster<S> {
     pub(super) fn get_host_deadline(&self, host: HostIndex) -> Option<Duration> {
         let owner = self.hosts[host].owner.as_ref()?;
         let deadlines = owner.deferred_requests.values().filter_map(DeferredRequests::get_deadline);
+        let deadlines = deadlines.chain(self.get_audit_time(host));
         Some(deadlines.fold(owner.coordinator.get_deadline(), Duration::min))
     }
 
     pub(super) fn tick_host(&mut self, host: HostIndex) {
+        self.audit_watch(host);
         let Some(owner) = &mut self.hosts[host].owner else { return };
         owner.coordinator.handle_tick(self.now);
         owner.deferred_requests.retain(|&node, deferred| {
@@ -337,7 +340,8 @@ impl<S: Store> Cluster<S> {
                 coordinator.handle_link_failure(&get_node_name(connection.node), now);
             }
             (Channel::Watch(_), Message::Record(stored)) => {
-                coordinator.handle_record_change(stored.map(|stored| *stored), now);
+                let stored = filter_watch_event(coordinator.get_record(), stored.map(|it| *it));
+                coordinator.handle_record_change(stored, now);
             }
             (Channel::MetadataReply(call), message) => {
                 match (awaited_calls.remove(&call.number), message) {
@@ -347,6 +351,7 @@ impl<S: Store> Cluster<S> {
                     (Some(_), Message::Record(stored)) => {
                         coordinator.handle_record_read(Ok(stored.map(|stored| *stored)), now)
                     }
+                    (Some(_), Message::ReadFailed) => coordinator.handle_record_read(Err(()), now),
                     _ => {}
                 }
             }

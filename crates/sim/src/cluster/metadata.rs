@@ -1,8 +1,12 @@
 //! The metadata store: one linearizable register per volume, with compare-and-swap and watches.
 
 use mirrorvol_core::{
-    continuity::{Continuity, Term, TermRange, needs_continuity, needs_witnesses},
+    continuity::{Continuity, Term, TermRange, needs_witnesses},
     lineage::Generation,
+    metadata_trust::{
+        AnswerRequirement, DECISION_READ_PATH, list_answer_requirements, may_send_swap,
+        shows_rollback,
+    },
     record::{StoredRecord, SwapOutcome, VolumeRecord},
     store::Store,
 };
@@ -11,7 +15,7 @@ use super::{Call, Channel, Cluster, Message, Volume};
 use crate::{
     naming::{VolumeIndex, get_node_index},
     oracle::DataLoss,
-    violation::CheckResult,
+    violation::{CheckResult, ensure},
 };
 
 impl<S: Store> Cluster<S> {
@@ -137,7 +141,10 @@ impl<S: Store> Cluster<S> {
 
     fn notify_watchers(&mut self, volume: VolumeIndex) {
         for host in 0..self.hosts.len() {
-            if self.get_host_volume(host) == volume && self.get_coordinator(host).is_some() {
+            if self.get_host_volume(host) == volume
+                && self.record_watched_change(host)
+                && self.get_coordinator(host).is_some()
+            {
                 let stored = self.read_by_name(volume);
                 self.network.push_message(Channel::Watch(host), Message::Record(stored));
             }
@@ -161,18 +168,11 @@ impl<S: Store> Cluster<S> {
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
         self.update_node_checks();
         let volume = self.get_host_volume(call.host);
+        let owner = self.get_coordinator(call.host);
+        let gap_id = owner.map_or(Some(self.continuity.gap_id), |it| it.get_swap_gap_id());
         let reply = match message {
             Message::SwapRecord { expected, record }
-                if needs_continuity(&expected, &record)
-                    && !self.check_continuity().is_some_and(|it| it.covers_record(&record)) =>
-            {
-                Message::SwapOutcome(SwapOutcome::Unknown)
-            }
-            Message::SwapRecord { expected, record }
-                if record.confirmed_term != expected.confirmed_term
-                    && self.get_coordinator(call.host).is_some_and(|owner| {
-                        owner.get_swap_gap_id() != Some(self.continuity.gap_id)
-                    }) =>
+                if !may_send_swap(&expected, &record, gap_id, self.check_continuity()) =>
             {
                 Message::SwapOutcome(SwapOutcome::Unknown)
             }
@@ -189,14 +189,44 @@ impl<S: Store> Cluster<S> {
                     revision: self.volumes[volume].revision,
                 })
             }
+            _ if !self.is_call_awaited(call) => return Ok(()),
             Message::SwapRecord { .. } => {
-                Message::SwapOutcome(SwapOutcome::Conflict(self.read_by_name(volume)))
+                let stored = self.read_by_name(volume);
+                Message::SwapOutcome(match self.check_answer(call, stored.as_deref())? {
+                    true => SwapOutcome::Conflict(stored),
+                    false => SwapOutcome::Unknown,
+                })
             }
-            _ => Message::Record(self.read_by_name(volume)),
+            _ => {
+                let stored = self.read_on_path(call.host, DECISION_READ_PATH);
+                match self.check_answer(call, stored.as_deref())? {
+                    true => Message::Record(stored),
+                    false => Message::ReadFailed,
+                }
+            }
         };
         if self.is_call_awaited(call) {
             self.network.push_message(Channel::MetadataReply(call), reply);
         }
         Ok(())
+    }
+
+    /// Returns whether the caller's coordinator may be given `stored`. The report of a rollback can take
+    /// any time to reach the store, so the scheduler decides when that is marked.
+    fn check_answer(&self, call: Call, stored: Option<&StoredRecord>) -> CheckResult<bool> {
+        let volume = self.get_host_volume(call.host);
+        let known = self.get_coordinator(call.host).expect("the call is awaited").get_record();
+        let stored = stored.map(|stored| &stored.record);
+        ensure!(
+            !shows_rollback(known, stored) || self.get_oracle(volume).is_restored(),
+            UnexpectedError,
+            "host {} reports a rollback of a store that has lost no write",
+            call.host
+        );
+        let is_met = |requirement: &AnswerRequirement| match requirement {
+            AnswerRequirement::TrustedCluster => self.check_continuity().is_some(),
+            AnswerRequirement::DeletedVolume => self.is_deleted(volume),
+        };
+        Ok(list_answer_requirements(known, stored).is_some_and(|it| it.iter().all(is_met)))
     }
 }

@@ -5,11 +5,12 @@
 
 mod hosts;
 mod metadata;
+mod metadata_faults;
 mod network;
 mod nodes;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     hash::{Hash, Hasher},
     time::Duration,
 };
@@ -25,8 +26,11 @@ use mirrorvol_core::{
     store::Store,
 };
 
-pub use self::network::{Call, Channel, Connection, Message, Network, Process};
-use self::{hosts::Host, nodes::NodeProcess};
+use self::{hosts::Host, metadata_faults::FaultyMember, nodes::NodeProcess};
+pub use self::{
+    metadata_faults::MemberFault,
+    network::{Call, Channel, Connection, Message, Network, Process},
+};
 use crate::{
     content::Layout,
     naming::{HostIndex, NodeIndex, VolumeIndex, create_name, get_node_name},
@@ -106,6 +110,7 @@ pub struct Cluster<S: Store> {
     pub node_config: NodeConfig,
     volumes: Vec<Volume>,
     hosts: Vec<Host>,
+    faulty_members: BTreeMap<HostIndex, FaultyMember>,
     nodes: Vec<NodeProcess<S>>,
 }
 
@@ -141,6 +146,7 @@ impl<S: Store> Cluster<S> {
             node_config: node,
             volumes: volumes.into_iter().map(create_volume).collect(),
             hosts: hosts.into_iter().map(|(kind, volume)| Host::new(kind, volume)).collect(),
+            faulty_members: BTreeMap::new(),
             nodes: (0..node_count).map(|_| NodeProcess::default()).collect(),
         }
     }

@@ -87,6 +87,7 @@ pub enum Message {
     ReadRecord,
     SwapOutcome(SwapOutcome),
     Record(Option<Box<StoredRecord>>),
+    ReadFailed,
 }
 
 #[derive(Clone, Debug, Default, Hash)]

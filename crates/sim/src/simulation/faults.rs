@@ -5,7 +5,7 @@ use mirrorvol_storage::{FileId, SimulatedDisk, simulated::SilentFaults};
 
 use super::{Corruption, NodeDelay, Simulation};
 use crate::{
-    cluster::{Connection, Process},
+    cluster::{Connection, MemberFault, Process},
     naming::{HostIndex, NodeIndex, VolumeIndex},
     oracle::DataLoss,
     violation::CheckResult,
@@ -29,6 +29,7 @@ pub enum Fault {
     BlockLinks(Vec<(Process, Process)>),
     UnblockLinks(Vec<(Process, Process)>),
     BreakConnection(Connection),
+    SetMemberFault(HostIndex, Option<MemberFault>),
     SetNodeDelay(NodeIndex, NodeDelay),
     SetDiskHung(NodeIndex, bool),
     /// Another program takes all free space, and every byte that the node frees.
@@ -91,6 +92,7 @@ impl Simulation {
             Fault::BreakConnection(connection) => {
                 self.cluster.network.break_connection(connection, |count| self.rng.usize(..=count));
             }
+            Fault::SetMemberFault(host, fault) => self.cluster.set_member_fault(host, fault),
             Fault::SetNodeDelay(node, delay) => self.machines[node].delay = delay,
             Fault::SetDiskHung(node, is_hung) => self.machines[node].is_disk_hung = is_hung,
             Fault::SetDiskFull(node, is_full) => {
@@ -174,6 +176,7 @@ impl Simulation {
         self.trace.record_line(self.cluster.now, format_args!("ALL FAULTS END"));
         self.blocked_links.clear();
         self.paused_processes.clear();
+        self.cluster.end_member_faults();
         self.hold_messages(None);
         self.end_delays();
         for node in 0..self.machines.len() {

@@ -4,22 +4,25 @@ use mirrorvol_storage::FileId;
 
 use super::{Run, Timer};
 use crate::{
-    cluster::Process,
+    cluster::{MemberFault, Process},
     naming::{HostIndex, NodeIndex, VolumeIndex, get_node_index},
     simulation::{DISK_BYTES, Fault, NodeDelay, switch_quorum},
     violation::CheckResult,
 };
 
 macro_rules! define_disruptions {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
+    ($($(#[$doc:meta])* $name:ident,)* ; $($(#[$focused_doc:meta])* $focused:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq)]
-        pub enum Disruption { $($(#[$doc])* $name,)* }
+        pub enum Disruption { $($(#[$doc])* $name,)* $($(#[$focused_doc])* $focused,)* }
 
         impl Disruption {
             pub const ALL: &[Self] = &[$(Self::$name,)*];
 
             fn get_name(self) -> &'static str {
-                match self { $(Self::$name => concat!("injected: ", stringify!($name)),)* }
+                match self {
+                    $(Self::$name => concat!("injected: ", stringify!($name)),)*
+                    $(Self::$focused => concat!("injected: ", stringify!($focused)),)*
+                }
             }
         }
     };
@@ -79,6 +82,11 @@ define_disruptions! {
     Scrub,
     /// The second volume, if there is one. The first one may then have its name.
     DeleteVolume,
+    // Only a focus enables the following ones. An addition to `ALL` changes the run of every seed.
+    ;
+    /// Like `SplitOwners`, and the owner keeps a deposed leader of etcd.
+    DeposeMetadataLeader,
+    DropWatchEvents,
 }
 
 impl Disruption {
@@ -152,6 +160,21 @@ impl Run {
                     .filter(|&process| is_first_variant || process == Process::Host(owner))
                     .collect();
                 self.block_links(&hosts, &[Process::Metadata])
+            }
+            Disruption::DeposeMetadataLeader => {
+                self.inject_member_fault(owner, MemberFault::Deposed)?;
+                let nodes = (0..self.simulation.cluster.get_node_count()).filter(|&it| it != node);
+                self.block_links(
+                    &[Process::Host(owner)],
+                    &Vec::from_iter(nodes.map(Process::Node)),
+                )?;
+                let hosts = self.simulation.cluster.iterate_processes();
+                let hosts = hosts.filter(|&it| matches!(it, Process::Host(host) if host != owner));
+                self.block_links(&Vec::from_iter(hosts), &[Process::Node(node)])?;
+                self.take_over(volume)
+            }
+            Disruption::DropWatchEvents => {
+                self.inject_member_fault(owner, MemberFault::DroppedEvents)
             }
             Disruption::RestartMetadata => {
                 self.simulation.cluster.restart_metadata();
@@ -284,6 +307,11 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    fn inject_member_fault(&mut self, host: HostIndex, fault: MemberFault) -> CheckResult {
+        let [fault, end] = [Some(fault), None].map(|fault| Fault::SetMemberFault(host, fault));
+        self.inject_temporary_fault(fault, end)
     }
 
     fn pause_process(&mut self, process: Process) -> CheckResult {

@@ -25,6 +25,8 @@ pub enum Focus {
     Space,
     /// Corrupt, lost and reverted writes, and damaged files.
     DiskFaults,
+    /// Stale reads and lost watch events of etcd, during takeovers and changes of the record.
+    StaleMetadata,
 }
 
 impl Focus {
@@ -45,6 +47,10 @@ impl Focus {
             Self::DiskFaults => (
                 &[CorruptBlock, LoseWrites],
                 &[IsolateLastCopy, RevertBlocks, DamageFile, RestoreFiles, DrainNode, Scrub],
+            ),
+            Self::StaleMetadata => (
+                &[DeposeMetadataLeader, DropWatchEvents],
+                &[KillNode, Takeover, DrainNode, Resize, Scrub, DeleteVolume],
             ),
         }
     }

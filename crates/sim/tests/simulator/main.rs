@@ -46,4 +46,5 @@ mod snapshot_record_scenarios;
 mod snapshot_restoration_scenarios;
 mod snapshot_scenarios;
 mod space_scenarios;
+mod stale_metadata_scenarios;
 mod stall_scenarios;
