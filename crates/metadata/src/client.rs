@@ -289,7 +289,8 @@ impl Client {
         self.read_key(key).await?.0.as_ref().map(decode_value).transpose()
     }
 
-    /// Returns the keys under `prefix` in order, and the one revision at which they were read.
+    /// Returns the keys under `prefix` in order, and the one revision at which they were read. Only the
+    /// first request is in etcd's log, where a large range would delay the writes behind it.
     pub(crate) async fn list_prefix(
         &self,
         prefix: &str,
@@ -303,9 +304,9 @@ impl Client {
             keys_only,
         };
         let mut pairs = Vec::new();
+        self.get_revision().await?;
         loop {
-            let call = self.transport.call_linearizable(request.clone(), Priority::Background);
-            let page = call.await?.response;
+            let page = self.transport.read_monotonically(request.clone()).await?;
             if request.revision == 0 {
                 request.revision = page.header.revision;
             }

@@ -15,7 +15,9 @@ use crate::{
     cluster::CLUSTER_KEY,
     entry::{ETCD_FORMAT, convert_value, encode_value},
     etcd::{
-        messages::{Compare, KeyValue, RangeRequest, RequestOp, TxnRequest, get_prefix_end},
+        messages::{
+            Compare, KeyValue, RangeRequest, RangeResponse, RequestOp, TxnRequest, get_prefix_end,
+        },
         transport::Transport,
     },
     version::{REGISTRATION_PREFIX, Version, parse_daemon_name},
@@ -110,7 +112,7 @@ async fn check_registrations(transport: &Transport) -> Result<i64, Error> {
         ..RangeRequest::default()
     };
     loop {
-        let page = transport.call_unchecked(request.clone()).await?;
+        let page = read_range(transport, request.clone()).await?;
         if request.revision == 0 {
             request.revision = page.header.revision;
         }
@@ -133,5 +135,13 @@ async fn check_registrations(transport: &Transport) -> Result<i64, Error> {
 
 async fn read_key(transport: &Transport, key: &str) -> Result<Option<KeyValue>, Error> {
     let request = RangeRequest { key: key.into(), ..RangeRequest::default() };
-    Ok(transport.call_unchecked(request).await?.kvs.pop())
+    Ok(read_range(transport, request).await?.kvs.pop())
+}
+
+async fn read_range(transport: &Transport, range: RangeRequest) -> Result<RangeResponse, Error> {
+    let request = TxnRequest { success: vec![RequestOp::new_range(range)], ..Default::default() };
+    let response = transport.call_unchecked(request).await?.responses.pop();
+    response
+        .and_then(|it| it.range)
+        .ok_or_else(|| Error::Unavailable("a read has no result".into()))
 }

@@ -54,7 +54,7 @@ impl Client {
     pub(crate) async fn cancel_pending_commits(&self) -> Result<(), Error> {
         if self.read_key(GUARD_KEY).await?.0.is_some() {
             let deletion = DeleteRangeRequest { key: GUARD_KEY.into() };
-            self.transport.call_linearizable(deletion, self.priority).await?;
+            self.transport.call(deletion, self.priority).await?;
         }
         Ok(())
     }

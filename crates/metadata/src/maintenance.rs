@@ -13,6 +13,7 @@ use crate::{
     etcd::{
         messages::DeleteRangeRequest,
         probe::{MemberFault, find_member_faults},
+        release::find_fixed_release,
         survey::survey_members,
         transport::Priority,
         watch_stream::build_probe_read,
@@ -38,6 +39,8 @@ pub struct EtcdHealth {
     write_error: Option<String>,
     /// etcd takes no writes while it has an alarm.
     pub alarms: BTreeSet<String>,
+    /// The releases that the answering members run.
+    versions: BTreeSet<String>,
 }
 
 impl EtcdHealth {
@@ -94,6 +97,13 @@ impl EtcdHealth {
                 format!("The etcd member at {endpoint} does not answer. Start or reconnect it.")
             }
         };
+        let describe_version = |version: &String| {
+            Some(format!(
+                "etcd {version} can answer reads with old data. mirrorvol does not rely on those \
+                 reads, but etcdctl does; upgrade to etcd {} or later.",
+                find_fixed_release(version)?
+            ))
+        };
         self.alarms
             .iter()
             .map(describe_alarm)
@@ -103,6 +113,7 @@ impl EtcdHealth {
                     .iter()
                     .map(|it| format!("etcd is degraded: {it}. {}.", it.get_remedy())),
             )
+            .chain(self.versions.iter().filter_map(describe_version))
     }
 }
 
@@ -143,6 +154,7 @@ impl Client {
                 .filter_map(find_refusal)
                 .collect(),
             member_count,
+            versions: answers.iter().map(|answer| answer.status.version.clone()).collect(),
             unreachable_members: silent_members.map(|(_, endpoint)| endpoint.clone()).collect(),
             alarms: errors
                 .filter_map(|error| Some(error.split_once("alarm:")?.1.trim().into()))
@@ -164,7 +176,9 @@ impl Client {
     }
 
     async fn run_maintenance(&self, revisions: &mut VecDeque<i64>) -> Result<(), Error> {
-        revisions.push_back(self.get_revision().await?);
+        // The newest revision may be a deletion. Before 3.4.32 and 3.5.14, a member that crashes while
+        // it compacts such a revision restarts with a lower one.
+        revisions.push_back(self.get_revision().await? - 1);
         if revisions.len() > RETAINED_INTERVAL_COUNT
             && let Some(revision) = revisions.pop_front()
         {

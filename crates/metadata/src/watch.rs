@@ -1,6 +1,7 @@
 //! Watches that outlast member failures and compaction.
 //!
 //! Each watch reads its keys, follows the changes after that read, and starts again on any failure.
+//! A lost event is such a failure, so a consumer sees it as a delay.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,12 +11,8 @@ use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     Client, Entry, Error, Stored,
-    entry::{ENTRY_ROOT, KEY_ROOT, decode_value, format_entry_key, format_entry_prefix},
-    etcd::{
-        add_jitter,
-        messages::{WatchEvent, get_prefix_end},
-        transport::Priority,
-    },
+    entry::{ENTRY_ROOT, decode_value, format_entry_key, format_entry_prefix},
+    etcd::{add_jitter, messages::WatchEvent, subscribers::WatchedKeys, transport::Priority},
 };
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -48,7 +45,7 @@ pub struct StoreUpdate {
     /// `changes` holds all watched entries, and replaces everything before it. This is so for the
     /// first update and after each interruption.
     pub is_snapshot: bool,
-    /// The consumer has now received every watched change up to this revision.
+    /// The revision of the last change, or of the snapshot.
     pub revision: i64,
     pub changes: Vec<EncodedChange>,
 }
@@ -102,25 +99,27 @@ impl Client {
     pub(crate) fn watch_prefix(&self, prefix: String) -> mpsc::Receiver<StoreUpdate> {
         let client = self.clone();
         spawn_watch(move |sender| {
-            client.clone().follow_prefix(prefix.clone(), prefix.clone(), sender)
+            let (client, prefix) = (client.clone(), prefix.clone());
+            async move { client.follow_keys(WatchedKeys::Prefix(&prefix), sender).await }
         })
     }
 
-    /// Like `watch_prefix`, without the listing: each snapshot is empty.
+    /// Like `watch_prefix`, without the listing: each snapshot is empty, and a lost event is not detected.
     pub(crate) fn watch_changes(&self, prefix: String) -> mpsc::Receiver<StoreUpdate> {
-        // No name starts with a slash.
-        let (client, empty_prefix) = (self.clone(), format!("{prefix}/"));
+        let client = self.clone();
         spawn_watch(move |sender| {
-            client.clone().follow_prefix(empty_prefix.clone(), prefix.clone(), sender)
+            let (client, prefix) = (client.clone(), prefix.clone());
+            async move { client.follow_keys(WatchedKeys::Unlisted(&prefix), sender).await }
         })
     }
 
-    /// Watches the entries of all types, until the receiver is dropped. Every write of the cluster
-    /// causes an update, so the updates reach each revision that `get_revision` returns.
+    /// Watches the entries of all types, until the receiver is dropped. Every write to etcd causes
+    /// an update, so the updates reach each revision that `get_revision` returns, and skip none.
     pub fn watch_store(&self) -> mpsc::Receiver<StoreUpdate> {
         let client = self.clone();
         spawn_watch(move |sender| {
-            client.clone().follow_prefix(ENTRY_ROOT.into(), KEY_ROOT.into(), sender)
+            let (client, keys) = (client.clone(), WatchedKeys::All { listed_prefix: ENTRY_ROOT });
+            async move { client.follow_keys(keys, sender).await }
         })
     }
 
@@ -130,8 +129,8 @@ impl Client {
         sender: mpsc::Sender<Option<Stored<T>>>,
     ) -> Result<(), Error> {
         let (current, revision) = self.read_key(&key).await?;
-        let mut changes =
-            self.watch_stream.subscribe_to_range(key, String::new(), revision, self.priority);
+        let (keys, pairs) = (WatchedKeys::Key(&key), current.as_slice());
+        let mut changes = self.watch_stream.subscribe_to_keys(keys, pairs, revision, self.priority);
         let _ = sender.send(current.as_ref().map(decode_value).transpose()?).await;
         while let Some(events) = changes.recv().await {
             for WatchEvent { is_deletion, kv } in events {
@@ -142,20 +141,17 @@ impl Client {
         Ok(())
     }
 
-    async fn follow_prefix(
-        self,
-        listed_prefix: String,
-        watched_prefix: String,
+    async fn follow_keys(
+        &self,
+        keys: WatchedKeys<'_>,
         sender: mpsc::Sender<StoreUpdate>,
     ) -> Result<(), Error> {
-        let (pairs, revision) = self.list_prefix(&listed_prefix, false).await?;
-        let range_end = get_prefix_end(&watched_prefix);
-        let mut responses = self.watch_stream.subscribe_to_range(
-            watched_prefix,
-            range_end,
-            revision,
-            Priority::Urgent,
-        );
+        let (pairs, revision) = match keys.get_listed_prefix() {
+            Some(prefix) => self.list_prefix(prefix, false).await?,
+            None => (Vec::new(), self.get_revision().await?),
+        };
+        let mut responses =
+            self.watch_stream.subscribe_to_keys(keys, &pairs, revision, Priority::Urgent);
         let puts = pairs.into_iter().map(|kv| EncodedChange(WatchEvent { is_deletion: false, kv }));
         let _ =
             sender.send(StoreUpdate { is_snapshot: true, revision, changes: puts.collect() }).await;

@@ -23,6 +23,12 @@ async function runUnderLoad(action) {
   await load;
 }
 
+/** The warning of an old etcd release depends on the installed one. */
+function waitForNoFaultWarning() {
+  const warnings = page.locator("#warnings .notice", { hasNotText: "upgrade to etcd" });
+  return warnings.first().waitFor({ state: "detached" });
+}
+
 test("a dead etcd member and a dead gateway are named", async () => {
   await runLocalCommand("kill", "etcd-2");
   await waitForText("#warnings", /etcd member at https:.* does not answer/);
@@ -35,7 +41,7 @@ test("a dead etcd member and a dead gateway are named", async () => {
     await waitForText("#volume-status", /Attachments.*gateway-0process \d+read-write/);
   });
   await runLocalCommand("start", "gateway-0");
-  await waitForCount("#warnings .notice", 0);
+  await waitForNoFaultWarning();
 });
 
 test("attachments of a volume and of a snapshot are shown without a connection", async () => {
@@ -48,7 +54,7 @@ test("attachments of a volume and of a snapshot are shown without a connection",
   await runLocalCommand("kill", "gateway-0");
   await waitForText("#warnings", /that are down.*: gateway-0/);
   await runLocalCommand("start", "gateway-0");
-  await waitForCount("#warnings .notice", 0);
+  await waitForNoFaultWarning();
   await runCommand("volume", "attach", "vm-2", "--gateway=gateway-0");
   await waitForText(selectPanel("Volumes"), "2 attached, 0 served");
   await runCommand("volume", "detach", "vm-2");

@@ -2,7 +2,7 @@
 //!
 //! An operation is sent at once if no transaction is outstanding, so batches form only under load.
 //! A transaction starts after all of its operations were submitted, which keeps batched reads
-//! linearizable.
+//! linearizable. A batch of reads costs one entry of etcd's log.
 //!
 //! etcd's cost is mostly per transaction, so expedited operations are batched too. But they are first
 //! in the queue, and wait only for an outstanding transaction that has an expedited operation.
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    messages::{RequestOp, ResponseOp, TxnRequest},
+    messages::{RequestOp, ResponseOp, TxnRequest, UNWRITTEN_KEY},
     transport::{Priority, Transport},
 };
 use crate::Error;
@@ -35,13 +35,11 @@ const MAX_BATCHES_IN_FLIGHT: usize = 3;
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(700);
 /// etcd allows 128 operations by default, and counts those of one nested transaction too.
-const MAX_BATCH_OPERATIONS: usize = 120;
+pub const MAX_BATCH_OPERATIONS: usize = 120;
 /// Each batch scans this many. Later operations stay in the queue, in their order of arrival.
 const MAX_BACKLOG_OPERATIONS: usize = 8 * MAX_BATCH_OPERATIONS;
 /// etcd allows 1.5 MiB per request by default.
 const MAX_BATCH_BYTES: usize = 512 << 10;
-
-const UNWRITTEN_KEY: &str = "/mirrorvol/unwritten";
 
 pub struct OperationResult {
     pub response: ResponseOp,

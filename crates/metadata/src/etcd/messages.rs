@@ -5,6 +5,7 @@
 //! the same encoding.
 
 use bytes::Bytes;
+use mirrorvol_core::metadata_trust::ReadPath;
 use prost::Message;
 
 /// A request message with the gRPC method that accepts it.
@@ -39,6 +40,9 @@ define_calls! {
     LeaseTimeToLiveRequest => LeaseResponse, "/etcdserverpb.Lease/LeaseTimeToLive";
     StatusRequest => StatusResponse, "/etcdserverpb.Maintenance/Status";
 }
+
+/// Only branches that never run write this key.
+pub const UNWRITTEN_KEY: &str = "/mirrorvol/unwritten";
 
 pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
 pub const MEMBER_LIST_PATH: &str = "/etcdserverpb.Cluster/MemberList";
@@ -87,6 +91,12 @@ pub struct RangeRequest {
     pub revision: i64,
     #[prost(bool, tag = 8)]
     pub keys_only: bool,
+}
+
+impl RangeRequest {
+    pub fn contains_key(&self, key: &str) -> bool {
+        key == self.key || (self.key.as_str()..self.range_end.as_str()).contains(&key)
+    }
 }
 
 #[derive(Clone, Message)]
@@ -189,7 +199,10 @@ pub struct RequestOp {
 
 impl RequestOp {
     pub fn new_get(key: &str) -> Self {
-        let range = RangeRequest { key: key.into(), ..RangeRequest::default() };
+        Self::new_range(RangeRequest { key: key.into(), ..RangeRequest::default() })
+    }
+
+    pub fn new_range(range: RangeRequest) -> Self {
         Self { range: Some(range), ..Self::default() }
     }
 
@@ -242,6 +255,18 @@ pub struct TxnRequest {
     pub success: Vec<RequestOp>,
     #[prost(message, repeated, tag = 3)]
     pub failure: Vec<RequestOp>,
+}
+
+impl TxnRequest {
+    /// etcd appends a transaction to its log unless both branches have only ranges. A deletion of an
+    /// absent key adds no revision and does not count toward the quota, so a full etcd accepts it.
+    pub fn with_read_path(mut self, path: ReadPath) -> Self {
+        let is_read_only = self.success.iter().chain(&self.failure).all(|it| it.range.is_some());
+        if is_read_only && path == ReadPath::Log {
+            self.failure.push(RequestOp::new_delete(UNWRITTEN_KEY));
+        }
+        self
+    }
 }
 
 #[derive(Clone, Message)]
@@ -304,6 +329,8 @@ pub struct StatusRequest {}
 pub struct StatusResponse {
     #[prost(message, required, tag = 1)]
     pub header: ResponseHeader,
+    #[prost(string, tag = 2)]
+    pub version: String,
     #[prost(uint64, tag = 4)]
     pub leader_id: u64,
     /// The member's last committed log entry. etcd reads it after the header's revision.

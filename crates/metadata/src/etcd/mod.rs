@@ -8,6 +8,8 @@ pub mod messages;
 pub mod precondition;
 pub mod probe;
 pub mod regression;
+pub mod release;
+pub mod subscribers;
 pub mod survey;
 pub mod terms;
 pub mod transport;

@@ -1,4 +1,6 @@
 //! Detects a decrease of etcd's revision, which shows that it lost committed writes.
+//!
+//! Only an answer from etcd's log is evidence. Any other may come from a member that lags.
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -9,6 +11,12 @@ pub struct Baseline {
     /// etcd reports only committed revisions, so no later linearizable answer has a lower one.
     highest_revision: i64,
     regression_count: u64,
+}
+
+impl Baseline {
+    pub fn is_later_than(self, revision: i64) -> bool {
+        revision < self.highest_revision
+    }
 }
 
 #[derive(Default)]
@@ -39,7 +47,7 @@ impl RegressionDetector {
         if baseline.regression_count != start.regression_count {
             return;
         }
-        if is_linearizable && revision < start.highest_revision {
+        if is_linearizable && start.is_later_than(revision) {
             let text = format!("its revision fell from {} to {revision}", start.highest_revision);
             self.evidence.send_replace(Some(text));
             *baseline = Baseline {

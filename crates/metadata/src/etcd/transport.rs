@@ -4,6 +4,9 @@
 //! it forwarded to a dead leader. So a call that has no answer yet is repeated on the next member at
 //! intervals, while the earlier attempts stay open. The first answer wins, and its member is
 //! preferred from then on. Every request must be safe to execute more than once.
+//!
+//! etcd's own linearizable reads can return old data. So `call_linearizable` and its variants accept
+//! only transactions, and order each through etcd's log.
 
 use std::{
     error::Error as _,
@@ -23,6 +26,7 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use hyper_util::rt::TokioIo;
+use mirrorvol_core::metadata_trust::DECISION_READ_PATH;
 use mirrorvol_wire::credentials::{Credentials, Serial};
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -43,7 +47,10 @@ use super::{
     connections::ConnectionCounts,
     connector::{CONNECT_TIMEOUT, Connector},
     membership::Membership,
-    messages::{Call, MEMBER_LIST_PATH, MemberListRequest, MemberListResponse, StatusRequest},
+    messages::{
+        Call, MEMBER_LIST_PATH, MemberListRequest, MemberListResponse, RangeRequest, RangeResponse,
+        StatusRequest, TxnRequest, TxnResponse,
+    },
     precondition::Precondition,
     regression::RegressionDetector,
     terms::TermTracker,
@@ -53,6 +60,8 @@ use crate::Error;
 /// Starts the check of `Transport::precondition`, which may use only `call_unchecked`.
 pub type StartCheck = fn(&Transport) -> BoxFuture<'_, Result<(), Error>>;
 
+/// Nothing writes this key.
+pub const PROBE_KEY: &str = "/mirrorvol/probe";
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The mean delay before each attempt to connect to one member while the others work.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -115,7 +124,7 @@ impl Metrics {
             ("etcd_failed_calls", "Calls that no etcd member answered", &self.failed_calls),
             ("etcd_operations", "Reads and swaps sent in batches", &self.batched_operations),
             ("etcd_watch_events", "Changes received from watches", &self.watch_events),
-            ("etcd_watch_failures", "Watch streams that failed", &self.watch_failures),
+            ("etcd_watch_failures", "Watches that failed or lost an event", &self.watch_failures),
             ("etcd_expired_leases", "Leases of this process that expired", &self.expired_leases),
         ] {
             registry.register(name, help, counter.clone());
@@ -172,32 +181,47 @@ impl Transport {
         })
     }
 
-    /// Sends a request that etcd serves linearizably, and detects a rollback of its data.
-    pub async fn call_linearizable<C: Call>(
+    /// Executes `request` after every write that was acknowledged before this call, and detects a
+    /// rollback of etcd's data.
+    pub async fn call_linearizable(
         &self,
-        request: C,
+        request: TxnRequest,
         priority: Priority,
-    ) -> Result<Answer<C::Response>, Error> {
-        self.check_precondition().await?;
-        self.execute_call(request, priority, true, None).await
+    ) -> Result<Answer<TxnResponse>, Error> {
+        self.call_guarded(request, priority, None).await
     }
 
     /// Like `call_linearizable`. With a `guard`, which is a change count of `terms`, the request is
     /// sent only on the connections that existed at that count, and so never to a restored etcd.
-    pub async fn call_guarded<C: Call>(
+    pub async fn call_guarded(
         &self,
-        request: C,
+        request: TxnRequest,
         priority: Priority,
         guard: Option<u64>,
-    ) -> Result<Answer<C::Response>, Error> {
+    ) -> Result<Answer<TxnResponse>, Error> {
         self.check_precondition().await?;
-        self.execute_call(request, priority, true, guard).await
+        self.execute_transaction(request, priority, guard).await
+    }
+
+    /// Reads a range without a log entry, at a revision that is not lower than any that this process
+    /// saw before the call. After a linearizable call, the result is therefore as recent as that call.
+    pub async fn read_monotonically(&self, request: RangeRequest) -> Result<RangeResponse, Error> {
+        loop {
+            let baseline = self.regressions.get_baseline();
+            let response = self.call(request.clone(), Priority::Background).await?.response;
+            if !baseline.is_later_than(response.header.revision) {
+                return Ok(response);
+            }
+            // This reports a regression if etcd has lost writes, and otherwise selects a current member.
+            self.call_linearizable(TxnRequest::default(), Priority::Background).await?;
+        }
     }
 
     pub fn is_guard_expired(&self, guard: Option<u64>) -> bool {
         guard.is_some_and(|change_count| change_count != self.terms.get_change_count())
     }
 
+    /// A read that is sent in this way may return old data.
     pub async fn call<C: Call>(
         &self,
         request: C,
@@ -208,12 +232,21 @@ impl Transport {
     }
 
     /// Like `call_linearizable`, without the precondition.
-    pub async fn call_unchecked<C: Call>(&self, request: C) -> Result<C::Response, Error> {
-        Ok(self.execute_call(request, Priority::Background, true, None).await?.response)
+    pub async fn call_unchecked(&self, request: TxnRequest) -> Result<TxnResponse, Error> {
+        Ok(self.execute_transaction(request, Priority::Background, None).await?.response)
     }
 
     pub async fn check_precondition(&self) -> Result<(), Error> {
         self.precondition.check_once(|| (self.start_check)(self)).await
+    }
+
+    async fn execute_transaction(
+        &self,
+        request: TxnRequest,
+        priority: Priority,
+        guard: Option<u64>,
+    ) -> Result<Answer<TxnResponse>, Error> {
+        self.execute_call(request.with_read_path(DECISION_READ_PATH), priority, true, guard).await
     }
 
     async fn execute_call<C: Call>(

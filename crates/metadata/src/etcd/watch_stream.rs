@@ -1,10 +1,13 @@
 //! Multiplexes all of a process's watches on one stream.
 //!
 //! Nothing is resumed here. When the stream fails or stays silent, its start revision is compacted,
-//! or its consumer lags, a subscription simply ends; its consumer reads again and resubscribes.
+//! its consumer lags, or its audit finds a lost event, a subscription simply ends; its consumer reads
+//! again and resubscribes.
 
-use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use mirrorvol_core::metadata_trust::AUDIT_INTERVAL;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, sleep_until, timeout},
@@ -14,25 +17,16 @@ use tonic::{Status, codegen::http::uri::PathAndQuery};
 use tonic_prost::ProstCodec;
 
 use super::{
-    messages::{
-        RangeRequest, WATCH_PATH, WatchCancelRequest, WatchCreateRequest, WatchEvent, WatchRequest,
-        WatchResponse,
-    },
-    transport::{Priority, Transport, require_leader},
+    add_jitter,
+    messages::{KeyValue, RangeRequest, WATCH_PATH, WatchEvent, WatchResponse},
+    subscribers::{Subscribers, Subscription, WatchedKeys},
+    transport::{PROBE_KEY, Priority, Transport, require_leader},
 };
 
 /// A stream with an urgent subscription is probed after this much silence, and fails after as much
 /// again. Others rely on the connection's pings: probes from every node would double etcd's load.
 const PROBE_INTERVAL: Duration = Duration::from_millis(2500);
-/// Nothing writes this key.
-const PROBE_KEY: &str = "/mirrorvol/probe";
 const MAX_QUEUED_RESPONSES: usize = 4096;
-
-struct Subscription {
-    request: WatchCreateRequest,
-    sender: mpsc::Sender<Vec<WatchEvent>>,
-    priority: Priority,
-}
 
 pub struct WatchStream {
     /// Holds at most one entry per watch of this process.
@@ -53,74 +47,18 @@ impl WatchStream {
         Self { subscriptions }
     }
 
-    /// Returns the changes after `revision`, without gaps, until the receiver yields `None`.
-    pub fn subscribe_to_range(
+    /// Returns the changes after `revision`, at which the subscriber has read `pairs`, in the order of
+    /// their revisions. If etcd loses one, the receiver yields `None` within two `AUDIT_INTERVAL`s.
+    pub fn subscribe_to_keys(
         &self,
-        key: String,
-        range_end: String,
+        keys: WatchedKeys,
+        pairs: &[KeyValue],
         revision: i64,
         priority: Priority,
     ) -> mpsc::Receiver<Vec<WatchEvent>> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_RESPONSES);
-        let request =
-            WatchCreateRequest { key, range_end, start_revision: revision + 1, watch_id: 0 };
-        let _ = self.subscriptions.send(Subscription { request, sender, priority });
+        let _ = self.subscriptions.send(Subscription::new(keys, pairs, revision, priority, sender));
         receiver
-    }
-}
-
-/// The subscriptions of one stream, by watch id.
-struct Subscribers {
-    /// Holds at most two requests for each subscription and for one probe.
-    requests: mpsc::UnboundedSender<WatchRequest>,
-    senders: HashMap<i64, mpsc::Sender<Vec<WatchEvent>>>,
-    last_watch_id: i64,
-    is_probed: bool,
-}
-
-impl Subscribers {
-    fn send_request(&self, request: WatchRequest) {
-        // A closed stream is reported by its response side.
-        let _ = self.requests.send(request);
-    }
-
-    fn add_subscription(&mut self, Subscription { mut request, sender, priority }: Subscription) {
-        self.is_probed |= matches!(priority, Priority::Urgent);
-        let closed = self.senders.iter().filter(|(_, sender)| sender.is_closed());
-        for watch_id in closed.map(|(watch_id, _)| *watch_id).collect::<Vec<_>>() {
-            self.cancel_subscription(watch_id);
-        }
-        self.last_watch_id += 1;
-        request.watch_id = self.last_watch_id;
-        self.senders.insert(request.watch_id, sender);
-        self.send_request(WatchRequest { create: Some(request), ..WatchRequest::default() });
-    }
-
-    /// Creates and cancels a watch, which etcd always confirms. Its recent releases do not answer a
-    /// progress request while any watch of the stream starts after the present revision.
-    fn send_probe(&mut self) {
-        self.last_watch_id += 1;
-        let create = WatchCreateRequest {
-            key: PROBE_KEY.into(),
-            watch_id: self.last_watch_id,
-            ..Default::default()
-        };
-        self.send_request(WatchRequest { create: Some(create), ..WatchRequest::default() });
-        self.cancel_subscription(self.last_watch_id);
-    }
-
-    fn cancel_subscription(&mut self, watch_id: i64) {
-        self.senders.remove(&watch_id);
-        let cancel = Some(WatchCancelRequest { watch_id });
-        self.send_request(WatchRequest { cancel, ..WatchRequest::default() });
-    }
-
-    fn handle_response(&mut self, WatchResponse { watch_id, canceled, events }: WatchResponse) {
-        if let Some(sender) = self.senders.get(&watch_id)
-            && (canceled || (!events.is_empty() && sender.try_send(events).is_err()))
-        {
-            self.cancel_subscription(watch_id);
-        }
     }
 }
 
@@ -148,8 +86,7 @@ async fn run_stream(
     subscriptions: &mut mpsc::UnboundedReceiver<Subscription>,
 ) -> Result<(), Status> {
     let (requests, request_receiver) = mpsc::unbounded_channel();
-    let mut subscribers =
-        Subscribers { requests, senders: HashMap::new(), last_watch_id: 0, is_probed: false };
+    let mut subscribers = Subscribers::new(transport, requests);
     subscribers.add_subscription(first);
     let mut regressions = transport.regressions.subscribe_to_regressions();
     // The subscriber has just read from the preferred member.
@@ -164,11 +101,21 @@ async fn run_stream(
     let mut responses = timeout(PROBE_INTERVAL, open).await.map_err(|_| silent())??.into_inner();
     let mut deadline = Instant::now() + PROBE_INTERVAL;
     let mut is_probing = false;
+    // The first interval spreads the audits of processes that start together.
+    let mut audit_time = Instant::now() + add_jitter(AUDIT_INTERVAL / 2);
+    let mut audits = FuturesUnordered::new();
     loop {
         tokio::select! {
             biased;
             _ = regressions.changed() => return Err(Status::aborted("etcd was rolled back")),
             () = &mut member_stall => return Err(Status::unavailable("the member serves no read")),
+            () = sleep_until(audit_time), if audits.is_empty() => {
+                audits.push(subscribers.read_listings());
+            }
+            Some(listings) = audits.next() => {
+                subscribers.compare_listings(listings);
+                audit_time = Instant::now() + AUDIT_INTERVAL;
+            }
             subscription = subscriptions.recv() => match subscription {
                 Some(subscription) => subscribers.add_subscription(subscription),
                 None => return Ok(()),

@@ -79,7 +79,7 @@ pub async fn keep_lease_alive(transport: &Transport, state: &watch::Sender<Lease
                 let expiry = changes.wait_for(|state| state.id.is_none());
                 // A deposed leader whose disk hangs confirms keep-alives that its successor never
                 // sees. It answers no read, which makes the next keep-alive go to another member.
-                let read = transport.call_linearizable(build_probe_read(), Priority::Background);
+                let read = transport.read_monotonically(build_probe_read());
                 tokio::select! {
                     _ = timeout_at(start_time + interval, expiry) => {}
                     () = read.then(|_| pending()) => {}

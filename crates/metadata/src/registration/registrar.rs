@@ -17,6 +17,7 @@ use crate::{
     etcd::{
         add_jitter,
         messages::{Compare, LeaseTimeToLiveRequest},
+        subscribers::WatchedKeys,
         transport::Priority,
     },
 };
@@ -130,12 +131,9 @@ where
         self.set_registered(lease, holder_lease == lease);
         let mut needs_write = holder_lease != lease || holder.as_ref() != Some(&entry);
         let stream = &self.client.watch_stream;
-        let mut changes = stream.subscribe_to_range(
-            key.clone(),
-            String::new(),
-            read_revision,
-            Priority::Background,
-        );
+        let (keys, pairs) = (WatchedKeys::Key(&key), current.as_slice());
+        let mut changes =
+            stream.subscribe_to_keys(keys, pairs, read_revision, Priority::Background);
         let mut states = self.client.lease.subscribe();
         loop {
             if std::mem::take(&mut needs_write) {

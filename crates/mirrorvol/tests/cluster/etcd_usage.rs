@@ -17,15 +17,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     harness::{
-        Disk, MIB, TestCluster, Topology, VolumeState, etcd::EtcdProcess, run_program,
-        scenario::assert_contains, wait_until,
+        Disk, MIB, TestCluster, Topology, VolumeState,
+        etcd::{EtcdProcess, run_snapshot_restore},
+        scenario::assert_contains,
+        wait_until,
     },
     metadata_loss::REBUILD_RESTORED,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct TestEntry {
-    name: Name,
+pub struct TestEntry {
+    pub name: Name,
 }
 
 impl Entry for TestEntry {
@@ -232,8 +234,8 @@ fn restore_as_cluster(cluster: &TestCluster, snapshot: &str, members: &[&str]) {
             format!("--initial-cluster={}", peers.join(",")),
             format!("--initial-advertise-peer-urls={}", read_peer_url(member)),
         ];
-        let command = ["snapshot", "restore", snapshot, "--initial-cluster-token=restored"];
-        run_program("etcdctl", &[command, options.each_ref().map(String::as_str)].concat());
+        let arguments = [snapshot, "--initial-cluster-token=restored"];
+        run_snapshot_restore(&[&arguments[..], &options.each_ref().map(String::as_str)].concat());
     }
 }
 
@@ -249,7 +251,7 @@ fn members_that_were_restored_as_separate_clusters_are_refused() {
     for member in MEMBERS {
         cluster.wipe_data_dir(member);
         let option = format!("--data-dir={}", cluster.get_process(member).get_data_dir().display());
-        run_program("etcdctl", &["snapshot", "restore", &snapshot, &option]);
+        run_snapshot_restore(&[&snapshot, &option]);
     }
     let processes = command_lines.map(|it| EtcdProcess::start(&it, "--pre-vote"));
     let read_values =

@@ -13,8 +13,18 @@ use std::{
 
 use mirrorvol_metadata::Client;
 use mirrorvol_wire::Credentials;
+use rustix::process::Pid;
 
-use super::{Disk, TestCluster, wait_until};
+use super::{Disk, TestCluster, run_program, wait_until};
+
+/// Runs `snapshot restore` with `arguments`, and returns its standard output. etcd 3.4 has no
+/// `etcdutl`, and 3.6 has removed that command from `etcdctl`.
+#[track_caller]
+pub fn run_snapshot_restore(arguments: &[&str]) -> String {
+    let has_etcdutl = Command::new("etcdutl").arg("version").output().is_ok();
+    let program = if has_etcdutl { "etcdutl" } else { "etcdctl" };
+    run_program(program, &[&["snapshot", "restore"], arguments].concat())
+}
 
 /// An etcd member, or its tracer, that the test started itself. Dropping it kills the process.
 pub struct EtcdProcess(Child);
@@ -25,6 +35,10 @@ impl EtcdProcess {
         let mut arguments = command_line.split_terminator('\0');
         let mut command = Command::new(arguments.next().unwrap());
         Self(command.args(arguments).arg(extra_option).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.0)
     }
 }
 
@@ -126,7 +140,16 @@ impl TestCluster {
         &self,
         should_forward: impl Fn() -> bool + Send + Sync + 'static,
     ) -> String {
-        self.start_proxy("etcd-0", move |client, server| {
+        self.start_member_proxy("etcd-0", should_forward)
+    }
+
+    /// Like `start_etcd_proxy`, for `member`.
+    pub fn start_member_proxy(
+        &self,
+        member: &str,
+        should_forward: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> String {
+        self.start_proxy(member, move |client, server| {
             thread::scope(|scope| {
                 scope.spawn(|| forward_bytes(client, server, &|| true));
                 forward_bytes(server, client, &should_forward).ok();
@@ -159,9 +182,14 @@ impl TestCluster {
                 forward_bytes(server, client, &should_forward).ok();
             })
         });
+        self.advertise_node_address(node, &endpoint.replace("https://", ""));
+    }
+
+    /// Restarts `node`, so that the other processes connect to `address`.
+    pub fn advertise_node_address(&self, node: &str, address: &str) {
         self.stop(&[node]);
         self.edit_config(node, |config| {
-            config.insert("advertised_address".into(), endpoint.replace("https://", "").into());
+            config.insert("advertised_address".into(), address.into());
         });
         self.start_processes(&[node]);
     }

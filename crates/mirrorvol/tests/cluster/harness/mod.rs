@@ -8,6 +8,7 @@ pub mod data_directory;
 mod disk;
 pub mod etcd;
 mod guest;
+pub mod links;
 mod load;
 pub mod rollback;
 pub mod scenario;
