@@ -19,6 +19,7 @@ use crate::{
     harness::{
         Disk, MIB, TestCluster, Topology, VolumeState,
         etcd::{EtcdProcess, run_snapshot_restore},
+        run_program,
         scenario::assert_contains,
         wait_until,
     },

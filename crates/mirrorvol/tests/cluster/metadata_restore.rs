@@ -14,7 +14,8 @@ use mirrorvol_metadata::{Client, Error, Event, EventLevel};
 
 use crate::{
     harness::{
-        Disk, MIB, TestCluster, Topology, VolumeState, run_program,
+        Disk, MIB, TestCluster, Topology, VolumeState,
+        etcd::run_snapshot_restore,
         scenario::{
             NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_same_content, build_content,
             get_region,
@@ -183,19 +184,20 @@ fn restored_snapshot_is_detected_although_its_revision_is_higher() {
         format!("--initial-cluster=etcd-0={peer_url}"),
         format!("--initial-advertise-peer-urls={peer_url}"),
     ];
-    let command = ["snapshot", "restore", &snapshot, "--name=etcd-0"];
-    run_program("etcdctl", &[&command[..], &options.each_ref().map(String::as_str)].concat());
+    let mut arguments = vec![&snapshot, "--name=etcd-0"];
+    arguments.extend(options.iter().map(String::as_str));
+    let can_bump_revision = run_snapshot_restore(&["--help"]).contains("--bump-revision");
+    if can_bump_revision {
+        arguments.extend(["--bump-revision=1000000", "--mark-compacted"]);
+    }
+    run_snapshot_restore(&arguments);
     cluster.start_processes(&["etcd-0"]);
-    // These writes have the effect of `--bump-revision`, which etcd 3.4 lacks.
     let client = cluster.connect_etcd();
-    Disk::block_on(async {
-        let event = Event::new(EventLevel::Info, "test".parse().unwrap(), String::new());
-        while client.get_revision().await? <= lost_revision {
-            client.store_event(&event).await?;
-        }
-        Ok::<(), Error>(())
-    })
-    .unwrap();
+    let revision = Disk::block_on(client.get_revision()).unwrap();
+    assert_eq!(revision > lost_revision, can_bump_revision);
+    // These writes have the effect of `--bump-revision`, which older releases lack.
+    let event = Event::new(EventLevel::Info, "test".parse().unwrap(), String::new());
+    (revision..=lost_revision).for_each(|_| Disk::block_on(client.store_event(&event)).unwrap());
 
     cluster.resume(&["gateway"]);
     wait_until("the gateway reports the restore", || {
