@@ -2,6 +2,7 @@
 
 mod access;
 mod advice;
+mod advice_data;
 mod attachments;
 mod attachments_detach;
 mod attachments_explicit;
@@ -27,6 +28,7 @@ mod ended_owners;
 mod etcd_certificates;
 mod etcd_gaps;
 mod etcd_health;
+mod etcd_stale_answers;
 mod etcd_usage;
 mod field_scenarios;
 mod fleet;
@@ -46,6 +48,7 @@ mod migration;
 mod monitoring;
 mod moves;
 mod old_disks;
+mod preconditions;
 mod raw_nbd;
 mod readiness;
 mod rebuild;

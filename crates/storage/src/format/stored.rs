@@ -65,6 +65,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     AddCopyTarget(target: StoredCopyTarget),
     Rename(name: Name),
     SetIntactSnapshotEpoch(epoch: u64),
+    MarkFileDamaged,
     FenceWithList(fence: StoredFence, list: Box<StoredList>),
 });
 
