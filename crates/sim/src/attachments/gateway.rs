@@ -413,13 +413,11 @@ impl GatewayProcess {
         if *refusal == Refusal::Fenced {
             world.coverage.count_state("guest: fenced");
         }
-        let has_ended = |id| world.metadata.ended_attachments.contains(&(id, name.clone()));
+        let can_write = socket.access.get() == Some(Access::ReadWrite);
+        let has_ended =
+            |id| world.metadata.ended_attachments.contains(&(id, name.clone(), can_write));
         let is_attached = socket.attachment_id.get().is_some_and(|id| !has_ended(id));
-        ensure!(
-            !is_attached || !socket.is_held(),
-            Unavailable,
-            "{name} closed {client:?}: {refusal}"
-        );
+        ensure!(!is_attached, Unavailable, "{name} closed {client:?}: {refusal}");
         Ok(())
     }
 }

@@ -25,8 +25,9 @@ pub struct Metadata {
     pub notified_gateways: BTreeSet<Name>,
     /// Swaps whose callers have timed out or crashed, with their expected revisions.
     pub delayed_swaps: Vec<(i64, VolumeRecord)>,
-    /// The attachments that a record has had on a gateway, and that its successor lacked there.
-    pub ended_attachments: BTreeSet<(AttachmentId, Name)>,
+    /// The attachments that a record has had on a gateway, and that its successor lacked there. The
+    /// flag marks write access, which a restore can end by itself.
+    pub ended_attachments: BTreeSet<(AttachmentId, Name, bool)>,
 }
 
 impl Metadata {
@@ -74,7 +75,11 @@ impl Metadata {
 
     pub fn replace_record(&mut self, record: Option<VolumeRecord>) {
         let list_keys = |metadata: &Self| -> BTreeSet<_> {
-            metadata.iter_attachments().map(|entry| (entry.id, entry.gateway.clone())).collect()
+            let list_rights = |entry: &Attachment| {
+                [false, entry.is_writer()]
+                    .map(|can_write| (entry.id, entry.gateway.clone(), can_write))
+            };
+            metadata.iter_attachments().flat_map(list_rights).collect()
         };
         let previous_keys = list_keys(self);
         (self.record, self.revision) = (record, self.revision + 1);
