@@ -119,6 +119,7 @@ fn certificate_reaches_and_lists_only_its_own_attachments() {
             tree,
             "--nbd-client=first",
             "--nbd-client=second",
+            "--nbd-client=third",
         ]);
         let build_tls_uri = |certificate: &str, export: &str| {
             let address = cluster.get_tcp_address("gateway-0").to_string();
@@ -138,7 +139,7 @@ fn certificate_reaches_and_lists_only_its_own_attachments() {
         let owners = [
             ("nbd-client/first", first_exports),
             ("nbd-client/second", second_exports),
-            ("operator/admin", vec![]),
+            ("nbd-client/third", vec![]),
         ];
         for (certificate, mut own_exports) in owners {
             own_exports.sort();
@@ -385,7 +386,16 @@ fn interrupted_export_over_tcp_leaves_no_client() {
     cluster.run(&["volume", "limits", "vm", "--bandwidth=1KiB"]);
     let output = cluster.get_scratch_path("output.raw");
     let gateway_uri = format!("nbd://{}", cluster.get_tcp_address("gateway-0"));
-    let arguments = ["volume", "export", "vm", "--output", &output, "--gateway-uri", &gateway_uri];
+    let arguments = [
+        "volume",
+        "export",
+        "vm",
+        "--output",
+        &output,
+        "--gateway=gateway-0",
+        "--gateway-uri",
+        &gateway_uri,
+    ];
     let mut export = cluster.build_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the export has written data", || {
         let parent = std::path::Path::new(&output).parent().unwrap();

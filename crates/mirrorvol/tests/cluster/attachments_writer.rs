@@ -383,7 +383,11 @@ fn restarted_controller_completes_the_interrupted_detach_of_an_isolated_gateways
     cluster.kill(&["controller"]);
     cluster.interrupt_detach(Some(&writer_id));
     cluster.start_processes(&["controller"]);
-    cluster.wait_for_status("vm", "was taken over and released", |it| it.owner.is_none());
+    let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
+    wait_until("the controller has taken the volume over and released it", || {
+        let stored = Disk::block_on(etcd.read_record(&name)).unwrap().unwrap();
+        stored.record.owner.map_or(Ok(()), Err)
+    });
     assert_write_is_fenced(&cluster, &guest);
 }
 
