@@ -5,7 +5,7 @@
 
 use std::{sync::OnceLock, time::Duration};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use mirrorvol_api::{ApiError, AttachVolume, DetachVolume, ErrorCode, Protocol, routes};
 use mirrorvol_bench::client::{Address, Client, NbdUri};
@@ -20,13 +20,13 @@ const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct GatewayOptions {
-    /// A gateway of this cluster, such as nbds://HOST:PORT, which uses the operator's certificate
-    /// [default: a gateway of the local cluster]
-    #[arg(long, env = "MIRRORVOL_GATEWAY_URI", value_name = "URI")]
-    gateway_uri: Option<NbdUri>,
-    /// The name of the gateway at a TCP --gateway-uri
+    /// Transfer over TCP through this gateway, with the operator's certificate [default: the Unix
+    /// socket of a gateway of the local cluster]
     #[arg(long, env = "MIRRORVOL_GATEWAY")]
     gateway: Option<Name>,
+    /// Another address of --gateway, such as nbds://HOST:PORT, or any gateway's shared Unix socket
+    #[arg(long, env = "MIRRORVOL_GATEWAY_URI", value_name = "URI")]
+    gateway_uri: Option<NbdUri>,
 }
 
 impl GatewayOptions {
@@ -36,22 +36,23 @@ impl GatewayOptions {
         name: VolumeOrSnapshot,
     ) -> Result<GatewayConnection> {
         let sockets = context.cluster_file.list_gateway_sockets();
-        let mut addresses = match self.gateway_uri {
-            Some(uri) => vec![uri.address],
-            None => sockets.map(|socket| Address::Unix(socket.into())).collect(),
+        let addresses = match (self.gateway_uri, &self.gateway) {
+            (Some(uri), _) => vec![uri.address],
+            (None, Some(_)) => Vec::new(),
+            (None, None) => sockets.map(|socket| Address::Unix(socket.into())).collect(),
         };
-        ensure!(!addresses.is_empty(), "the cluster file lists no gateway: pass --gateway-uri");
-        let mut certificate = None;
-        if let Address::Tls { credentials_dir, .. } = &mut addresses[0] {
-            let directory =
-                credentials_dir.get_or_insert(context.cluster_file.credentials_dir.clone());
-            certificate = Some(Credentials::load(directory)?.get_identity().name.clone());
-        }
-        let attachment = match addresses[0] {
-            Address::Unix(_) => None,
-            Address::Tcp(_) | Address::Tls { .. } => Some(AttachVolume {
+        let credentials_dir = match addresses.first() {
+            Some(Address::Unix(_) | Address::Tcp(_)) => None,
+            Some(Address::Tls { credentials_dir: Some(directory), .. }) => Some(directory),
+            _ => Some(&context.cluster_file.credentials_dir),
+        };
+        let credentials = credentials_dir.map(|directory| Credentials::load(directory)).transpose()?;
+        let certificate = credentials.map(|it| it.get_identity().name.clone());
+        let attachment = match addresses.first() {
+            Some(Address::Unix(_)) => None,
+            _ => Some(AttachVolume {
                 gateway: self.gateway.context(
-                    "a TCP --gateway-uri needs an attachment: pass that gateway's name as --gateway",
+                    "a transfer over TCP needs an attachment: pass a gateway's name as --gateway",
                 )?,
                 protocol: Protocol::NbdTcp,
                 is_read_only: false,
@@ -68,7 +69,7 @@ impl GatewayOptions {
 /// Outlives an interrupted transfer, so that its attachment can be ended.
 pub struct GatewayConnection {
     name: VolumeOrSnapshot,
-    /// They are tried in order.
+    /// They are tried in order. Without any, the attachment's address applies.
     addresses: Vec<Address>,
     /// For TCP. Its id is chosen here, so an interrupted request leaves no unknown attachment.
     attachment: Option<AttachVolume>,
@@ -77,13 +78,18 @@ pub struct GatewayConnection {
 
 impl GatewayConnection {
     pub async fn open_volume(&self, context: &Context, volume_id: &str) -> Result<&Client> {
-        let export = match &self.attachment {
-            None => self.name.to_string(),
-            Some(request) => (create_attachment(context, &self.name, request).await?.export)
-                .context("the controller returned an attachment without an export")?,
-        };
+        let (mut addresses, mut export) = (self.addresses.clone(), self.name.to_string());
+        if let Some(request) = &self.attachment {
+            let uri = create_attachment(context, &self.name, request).await?.uri;
+            let uri: NbdUri = uri.context("the controller returned no URI")?.parse()?;
+            addresses.extend(addresses.is_empty().then_some(uri.address));
+            export = uri.export;
+        }
         let mut causes = String::new();
-        for address in self.addresses.clone() {
+        for mut address in addresses {
+            if let Address::Tls { credentials_dir, .. } = &mut address {
+                credentials_dir.get_or_insert(context.cluster_file.credentials_dir.clone());
+            }
             let uri = &NbdUri { address, export: format!("{volume_id}:{export}") };
             match timeout(CONNECT_TIMEOUT, Client::connect(uri, Duration::ZERO)).await {
                 Ok(Ok(client)) => return Ok(self.client.get_or_init(|| client)),
@@ -91,7 +97,7 @@ impl GatewayConnection {
                 Err(_) => causes += &format!("\n  {uri}: no answer within {CONNECT_TIMEOUT:?}"),
             }
         }
-        bail!("no gateway attached the volume:{causes}\nStart a gateway, or pass --gateway-uri.")
+        bail!("no gateway attached the volume:{causes}\nStart a gateway, or pass --gateway.")
     }
 
     /// Closes the connection, and ends the attachment of a TCP one.

@@ -78,7 +78,7 @@ impl Writer {
                 return result.err().map(drop).ok_or("a new client of its URI is served");
             }
             let logs = cluster.read_logs();
-            let mut refusals = logs.lines().filter(|line| line.contains("has ended"));
+            let mut refusals = logs.lines().filter(|line| line.contains("this client is fenced"));
             let is_refused = refusals.any(|line| line.contains(&guest.describe_client()));
             is_refused.then_some(()).ok_or("no log has a refusal")
         });
