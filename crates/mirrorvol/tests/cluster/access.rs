@@ -236,18 +236,12 @@ fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
         format!("driver=nbd,host=127.0.0.1,port={},export={export},tls-creds=tls", address.port());
     let file = format!("driver=file,filename={image}");
     run_program("qemu-img", &["compare", "--object", &object, "--image-opts", &export, &file]);
-    let gateway_uri = format!("--gateway-uri=nbds://{address}");
     cluster.run(&["volume", "detach", "vm"]);
-    cluster.run(&[
-        "volume",
-        "export",
-        "vm",
-        "--output",
-        &copy,
-        &gateway_uri,
-        "--gateway=gateway-0",
-    ]);
-    assert!(fs::read(image).unwrap() == fs::read(copy).unwrap());
+    let export = ["volume", "export", "vm", "--output", &copy, "--overwrite", "--gateway=gateway-0"];
+    for options in [&[][..], &["--gateway-uri", &format!("nbds://{address}")]] {
+        cluster.run(&[&export, options].concat());
+        assert!(fs::read(&image).unwrap() == fs::read(&copy).unwrap());
+    }
 }
 
 #[test]

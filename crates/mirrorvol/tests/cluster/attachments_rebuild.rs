@@ -362,3 +362,20 @@ fn restored_import_mark_does_not_end_the_attachment_of_a_guest() {
     cluster.run(&["volume", "confirm-import", VOLUME, "--yes"]);
     cluster.wait_for_refusal(&guest);
 }
+
+/// The lost nodes may have stored a later detach.
+#[test]
+fn lost_node_ends_the_attachments_of_a_volume_whose_writes_it_gives_up() {
+    let cluster = start_tcp_cluster();
+    let writer = Writer::start(&cluster, VOLUME, "gateway-0", ClientKind::Unix, &[]);
+    writer.guest.write_block(FIRST_BYTE);
+    cluster.stop(&["gateway-0"]);
+    cluster.stop(&[NODE_B, NODE_C]);
+    replace_etcd(&cluster, None);
+    wait_for_live_nodes(&cluster, &[NODE_A]);
+    cluster.assert_refused(&[&REBUILD[..], &["--lost-node=ndoe-a"]].concat(), "--lost-node ndoe-a");
+    let options = ["--lost-node", NODE_B, "--lost-node", NODE_C];
+    let report = cluster.run(&[&REBUILD[..], &options].concat());
+    assert!(report.contains("its attachments have ended"), "{report}");
+    assert_eq!(cluster.get_status(VOLUME).attachments, []);
+}

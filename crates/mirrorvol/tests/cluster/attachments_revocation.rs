@@ -5,9 +5,9 @@ use std::fs;
 use mirrorvol_bench::client::NbdUri;
 
 use crate::{
-    attachments_rebuild::{erase_gateway_state, start_tcp_cluster},
-    harness::{Guest, MIB, TestCluster, wait_until},
-    metadata_loss::{back_up_etcd, rebuild_metadata},
+    attachments_rebuild::{erase_gateway_state, get_state_directory, start_tcp_cluster},
+    harness::{Guest, MIB, NODES, TestCluster, wait_until},
+    metadata_loss::{DAEMONS, REBUILD_RESTORED, back_up_etcd, rebuild_metadata, replace_etcd},
 };
 
 pub const FIRST_BYTE: u8 = 1;
@@ -303,5 +303,50 @@ fn evacuation_ends_the_attachments_of_one_gateway_only() {
         assert!(Guest::try_start(&snapshot_uri, |it| it.arg("--read-only")).is_err());
         assert_eq!(cluster.get_status("vm").attachments.len(), 1);
         destination.guest.write_block(SUCCESSOR_BYTE);
+    }
+}
+
+#[test]
+fn detached_process_is_refused_by_another_gateway_of_its_host_after_a_loss_of_etcd() {
+    let cluster = start_tcp_cluster();
+    let disk = cluster.attach("vm");
+    disk.write(0..MIB);
+    cluster.run(&["volume", "detach", "vm"]);
+    cluster.stop(&["gateway-0"]);
+    fs::remove_dir_all(get_state_directory(&cluster, "gateway-0")).unwrap();
+    rebuild_metadata(&cluster, None);
+    wait_until("gateway-1 refuses the process", || match cluster.try_attach("gateway-1", "vm") {
+        Ok(_) => panic!("the detached process is served"),
+        Err(error) => error.to_string().contains("is fenced").then_some(()).ok_or(error),
+    });
+}
+
+/// No witness counter and no gateway's file shows the restore, and the record lists both guests.
+#[test]
+fn unreported_restore_does_not_admit_the_detached_guests_of_an_erased_gateway() {
+    let cluster = start_tcp_cluster();
+    let writers = [ClientKind::Unix, ClientKind::Tcp]
+        .map(|kind| Writer::start_with_volume(&cluster, &format!("{kind:?}"), kind));
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    writers.iter().for_each(|writer| writer.detach_guest(&cluster));
+    cluster.kill(&DAEMONS);
+    writers.iter().for_each(|writer| writer.guest.start_write(STALE_BYTE));
+    erase_gateway_state(&cluster, "gateway-0");
+    for node in NODES {
+        fs::remove_file(cluster.get_process(node).get_data_dir().join("etcd-witness.json")).ok();
+    }
+    replace_etcd(&cluster, Some(&backup));
+    cluster.start_processes(&["node", "gateway"]);
+    for Writer { uri, .. } in &writers {
+        wait_until("the replicas refuse the record", || match Guest::try_start(uri, |it| it) {
+            Ok(_) => panic!("the detached client of {uri} is served"),
+            Err(output) => output.contains("cluster rebuild").then_some(()).ok_or(output),
+        });
+    }
+    cluster.start_processes(&["controller"]);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD_RESTORED));
+    for writer in &writers {
+        writer.assert_locked_out(&cluster);
+        assert_first_block(&cluster, &writer.volume, FIRST_BYTE);
     }
 }
