@@ -46,7 +46,8 @@ impl GatewayOptions {
             Some(Address::Tls { credentials_dir: Some(directory), .. }) => Some(directory),
             _ => Some(&context.cluster_file.credentials_dir),
         };
-        let credentials = credentials_dir.map(|directory| Credentials::load(directory)).transpose()?;
+        let credentials =
+            credentials_dir.map(|directory| Credentials::load(directory)).transpose()?;
         let certificate = credentials.map(|it| it.get_identity().name.clone());
         let attachment = match addresses.first() {
             Some(Address::Unix(_)) => None,

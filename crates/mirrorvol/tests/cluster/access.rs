@@ -237,7 +237,8 @@ fn nbd_beyond_loopback_requires_starttls_with_a_client_certificate() {
     let file = format!("driver=file,filename={image}");
     run_program("qemu-img", &["compare", "--object", &object, "--image-opts", &export, &file]);
     cluster.run(&["volume", "detach", "vm"]);
-    let export = ["volume", "export", "vm", "--output", &copy, "--overwrite", "--gateway=gateway-0"];
+    let export =
+        ["volume", "export", "vm", "--output", &copy, "--overwrite", "--gateway=gateway-0"];
     for options in [&[][..], &["--gateway-uri", &format!("nbds://{address}")]] {
         cluster.run(&[&export, options].concat());
         assert!(fs::read(&image).unwrap() == fs::read(&copy).unwrap());

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState, wait_until};
+use crate::harness::{Disk, Guest, MIB, NODES, TestCluster, Topology, VolumeState, wait_until};
 
 const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
 
@@ -54,7 +54,8 @@ fn second_gateway_is_served_only_during_a_migration() {
     let source_id = &cluster.get_status("vm").attachments[0].id;
     cluster.run(&["volume", "detach", "vm", "--attachment", source_id]);
     assert_write_fails(&source);
-    assert_attach_refused(&cluster, GATEWAYS[0], "in use through gateway gateway-1");
+    assert_attach_refused(&cluster, GATEWAYS[0], "this client is fenced");
+    Guest::assert_refused(&cluster.get_uri(GATEWAYS[0], "vm"), "in use through gateway gateway-1");
     destination.verify_writes();
     cluster.assert_images_converge(&["vm"]);
 }
