@@ -264,7 +264,7 @@ pub async fn wait_for_record<T>(
     find_now()
 }
 
-pub async fn is_gateway_registered(context: &Context, gateway: &Name) -> Result<bool, Failure> {
+async fn is_gateway_registered(context: &Context, gateway: &Name) -> Result<bool, Failure> {
     Ok(context.metadata.get_entry::<GatewayRegistration>(gateway).await?.is_some())
 }
 

@@ -22,11 +22,9 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::{
-        SOCKET_TIMEOUT, build_attachment, check_socket, is_gateway_registered, parse_id,
-    },
+    attachments::{SOCKET_TIMEOUT, build_attachment, check_socket, parse_id},
 };
-use crate::{context::Context, failure::Failure};
+use crate::{context::Context, failure::Failure, watcher::WatchedState};
 
 /// Bounds a gateway's listening sockets. Concurrent requests may exceed it by their number.
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
@@ -126,10 +124,13 @@ pub async fn list_attachments(context: &Context) -> Result<Vec<SnapshotAttachmen
 /// it has read its entries again.
 pub async fn end_gateway_attachments(context: &Context, gateway: &Name) -> Result<usize, Failure> {
     let sockets = context.metadata.list_snapshot_sockets(Some(gateway)).await?;
-    if is_gateway_registered(context, gateway).await? {
-        end_attachments(context, &sockets).await?;
-    } else {
-        remove_attachments(context, |entry| entry.attachment.gateway == *gateway).await?;
+    let is_down = |state: &WatchedState| !state.view.gateways.contains_key(gateway);
+    tokio::select! {
+        biased;
+        true = context.watcher.wait_until(SOCKET_TIMEOUT, is_down) => {
+            remove_attachments(context, |entry| entry.attachment.gateway == *gateway).await?
+        }
+        result = end_attachments(context, &sockets) => result?,
     }
     Ok(sockets.len())
 }

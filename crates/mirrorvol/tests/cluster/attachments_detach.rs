@@ -1,4 +1,4 @@
-//! `volume detach` succeeds only once its clients have stopped, and disturbs no other client.
+//! `volume detach` succeeds only once its clients have stopped, and stops no other client.
 
 use std::{
     sync::{
@@ -15,6 +15,7 @@ use crate::{
 };
 
 const UNCONFIRMED: &str = "may still use";
+const UNCHANGED: &str = "are unchanged";
 const FORCED_DELETION: [&str; 5] = ["volume", "delete", "vm", "--yes", "--force"];
 
 /// Waits until `gateway-0` owns no volume, and checks that the request of `guest` gets no reply.
@@ -56,11 +57,11 @@ fn detach_fails_until_a_node_has_stored_it() {
 }
 
 #[test]
-fn readers_that_attach_and_detach_cause_no_takeover() {
+fn readers_that_attach_and_detach_fail_no_request_of_the_writer() {
     let cluster = TestCluster::start_for_guests();
     let disk = cluster.attach("vm");
     disk.write_blocks(0..1);
-    let (epoch, is_finished) = (cluster.get_status("vm").epoch, AtomicBool::new(false));
+    let is_finished = AtomicBool::new(false);
     let run_readers = || {
         for _ in 0..10 {
             let (id, uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
@@ -81,7 +82,7 @@ fn readers_that_attach_and_detach_cause_no_takeover() {
         is_finished.store(true, Ordering::SeqCst);
         results.into_iter().for_each(Result::unwrap);
     });
-    assert_eq!(cluster.get_status("vm").epoch, epoch);
+    disk.verify_writes();
 }
 
 #[test]
@@ -94,7 +95,7 @@ fn detach_of_a_reader_fails_rather_than_stop_a_writer_whose_gateway_cannot_reach
     let detach = ["volume", "detach", "vm", "--attachment", &id];
 
     is_reachable.store(false, Ordering::SeqCst);
-    cluster.assert_refused(&detach, UNCONFIRMED);
+    cluster.assert_refused(&detach, UNCHANGED);
     guest.write_block(2);
 }
 
@@ -120,21 +121,20 @@ fn detach_of_a_stopped_gateways_reader_does_not_stop_a_writer_whose_gateway_cann
 }
 
 #[test]
-fn repeated_detach_succeeds_after_the_gateway_has_confirmed_it_late() {
+fn repeated_detach_of_a_reader_succeeds_once_the_writers_gateway_reaches_etcd() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     let (id, uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
     let detach = ["volume", "detach", "vm", "--attachment", &id];
 
     is_reachable.store(false, Ordering::SeqCst);
-    cluster.assert_refused(&detach, UNCONFIRMED);
+    cluster.assert_refused(&detach, UNCHANGED);
     is_reachable.store(true, Ordering::SeqCst);
-    let socket = get_socket(&uri);
-    wait_until("the socket is removed", || (!socket.exists()).then_some(()).ok_or(socket));
-    // The first call may still precede the gateway's confirmation, and the second cannot.
     for _ in 0..2 {
         cluster.run(&detach);
     }
+    let socket = get_socket(&uri);
+    wait_until("the socket is removed", || (!socket.exists()).then_some(()).ok_or(socket));
     guest.write_block(1);
 }
 

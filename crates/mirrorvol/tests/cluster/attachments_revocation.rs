@@ -258,13 +258,18 @@ fn guests_of_deleted_volumes_do_not_reach_later_ones_after_a_loss_of_etcd() {
     cluster.kill(&["gateway-0"]);
     for Writer { guest, volume, .. } in &writers {
         let replicas = cluster.get_status(volume).replicas;
+        let wait_for_images = |should_exist| {
+            wait_until(&format!("the images exist: {should_exist}"), || {
+                let mut paths = replicas.iter().flat_map(|replica| &replica.image_path);
+                paths.find(|path| fs::exists(path).unwrap() != should_exist).map_or(Ok(()), Err)
+            })
+        };
         guest.start_write(STALE_BYTE);
+        // A rebuild would recreate the volume from a replica that is not deleted yet. An image is
+        // created after its replica, so only its removal shows the deletion.
+        wait_for_images(true);
         cluster.run(&["volume", "delete", volume, "--yes", "--force"]);
-        // A rebuild would recreate the volume from a replica that is not deleted yet.
-        wait_until("the images are deleted", || {
-            let mut paths = replicas.iter().flat_map(|replica| &replica.image_path);
-            paths.find(|path| fs::exists(path).unwrap()).map_or(Ok(()), Err)
-        });
+        wait_for_images(false);
     }
     rebuild_metadata(&cluster, None);
     writers.iter().for_each(|writer| cluster.create_volume(&writer.volume, MIB));

@@ -11,7 +11,7 @@ use mirrorvol_metadata::{NodeRecord, get_unix_time_ms};
 
 use crate::{
     harness::{
-        Disk, Guest, ReplicaState, TestCluster, Topology, VolumeState,
+        Disk, ReplicaState, TestCluster, Topology, VolumeState,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
         wait_until,
     },
@@ -109,8 +109,7 @@ fn record_of_an_unfinished_rebuild_does_not_stop_a_running_guest() {
     disk.write(get_region(0));
     let lost = lose_metadata(&cluster);
     let (epoch, report) = (lost.epoch.get_next(), OwnerReport::default());
-    let mut rebuilt = VolumeRecord { epoch, owner: None, report, ..lost };
-    rebuilt.attachments.note_rebuild(lost.epoch, epoch);
+    let rebuilt = VolumeRecord { epoch, owner: None, report, ..lost };
     Disk::block_on(cluster.connect_etcd().create_entry(&rebuilt)).unwrap();
     write_across_floor_update(&disk);
     cluster.run(&REBUILD);
