@@ -220,7 +220,8 @@ async fn delete_volume(
     context.metadata.check_cluster().await?;
     for _ in 0..MAX_ATTEMPTS {
         let stored = if request.force {
-            if !is_marked_outdated(&context.read_volume(&name).await?.record) {
+            let record = context.read_volume(&name).await?.record;
+            if !is_marked_outdated(&record) && !record.attachments.is_empty() {
                 write_command(&context, &name, &Command::Detach(None)).await?;
             }
             context.read_volume(&name).await?

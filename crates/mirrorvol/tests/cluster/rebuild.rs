@@ -11,7 +11,7 @@ use mirrorvol_metadata::{NodeRecord, get_unix_time_ms};
 
 use crate::{
     harness::{
-        Disk, ReplicaState, TestCluster, Topology, VolumeState,
+        Disk, Guest, ReplicaState, TestCluster, Topology, VolumeState,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
         wait_until,
     },
@@ -176,10 +176,11 @@ fn rebuild_supersedes_one_whose_clock_was_ahead() {
 }
 
 #[test]
-fn lost_node_option_keeps_the_connection_to_a_current_replica() {
+fn guest_of_a_current_replica_continues_after_the_lost_node_option_and_a_new_attach() {
     let cluster = TestCluster::start_with_volume(&[]);
-    let disk = cluster.attach(VOLUME);
-    disk.fill_range(get_region(0), 2);
+    let (id, uri) = cluster.create_attachment(VOLUME, "gateway-0", &[]);
+    let guest = Guest::start(&uri);
+    guest.write_block(2);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.kill(&["etcd-0"]);
     cluster.kill(&[NODE_B, NODE_C]);
@@ -188,7 +189,8 @@ fn lost_node_option_keeps_the_connection_to_a_current_replica() {
     let report =
         cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
     assert_contains(&report, "writes that only its lost nodes hold are given up");
-    assert_eq!(read_first_byte(&disk), Some(2));
+    cluster.create_attachment(VOLUME, "gateway-0", &["--id", &id]);
+    guest.verify_block(2);
 }
 
 #[test]
