@@ -115,7 +115,8 @@ impl Coordinator {
     }
 
     /// Makes the acquiring swap also write the changes of `record`, which derives from the stored
-    /// one. The takeover then ends as `Contended` if any other write comes first.
+    /// one. The takeover then ends as `Contended` if any other write comes first. After a gap it
+    /// omits a change that `needs_confirmed_record`.
     pub fn with_record_change(mut self, record: Box<VolumeRecord>) -> Self {
         self.volume.record.set_changed_record(record);
         self

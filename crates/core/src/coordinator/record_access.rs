@@ -568,7 +568,11 @@ impl RecordAccess {
         let mut record = self.stored.record.clone();
         match &self.phase {
             Phase::Acquiring => {
-                if let Some(changed) = &self.changed_record {
+                // After a gap no such swap is sent, and only a takeover gets the record confirmed.
+                let has_gap = self.continuity.is_some_and(|it| !it.covers_record(&record));
+                if let Some(changed) = &self.changed_record
+                    && !(has_gap && changed.needs_confirmed_record(&record))
+                {
                     record.clone_from(changed);
                 }
                 if record.owner.is_some() || !record.is_sealed() {

@@ -2,15 +2,17 @@
 
 use mirrorvol_core::{
     attachment::{Access, Attachment, Command, Principal},
-    id::{AttachmentId, VolumeId},
+    continuity::Continuity,
+    coordinator::{Action, Coordinator},
+    id::{AttachmentId, Incarnation, OwnerId, VolumeId},
     lineage::WriteQuorum,
-    record::VolumeRecord,
+    record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{cluster::Process, naming::NodeIndex, simulation::Fault};
 
 use crate::{
-    attachment_fixture::get_gateway_name,
+    attachment_fixture::{build_volume, get_gateway_name},
     script::{A, B, BLOCKS, C, SECOND, Script},
 };
 
@@ -120,4 +122,28 @@ fn later_list_does_not_confirm_the_list_of_a_restored_record() {
     script.crash_writer();
     script.simulation.cluster.restore_record(0, backup);
     assert!(!script.is_list_stored_on(&[A, B, C]));
+}
+
+/// The swap with the change could never be sent, and only a takeover confirms the record.
+#[test]
+fn takeover_continues_without_its_list_change_after_a_restart_of_etcd() {
+    let stored = StoredRecord { revision: 1, record: build_volume(1) };
+    let changed = stored.record.apply_command(&build_attach_command(1, Access::ReadWrite), true);
+    let (kind, name) = (OwnerKind::Gateway, get_gateway_name(0));
+    let owner = Owner { kind, name, incarnation: Incarnation(1), id: OwnerId(1) };
+    let mut coordinator = Coordinator::new(Default::default(), owner, stored, SECOND)
+        .with_record_change(changed.unwrap().into());
+    let mut continuity = Continuity::default();
+    for (now, expected_ids) in [(SECOND, vec![1]), (2 * SECOND, vec![])] {
+        coordinator.set_continuity(Some(continuity));
+        coordinator.handle_tick(now);
+        let written =
+            std::iter::from_fn(|| coordinator.poll_action()).find_map(|action| match action {
+                Action::SwapRecord { record, .. } => Some(record),
+                _ => None,
+            });
+        assert_eq!(list_ids(&written.unwrap()), expected_ids);
+        coordinator.handle_swap_outcome(SwapOutcome::Unknown, now);
+        (continuity.terms.first.raft_term, continuity.terms.last.raft_term) = (1, 1);
+    }
 }
