@@ -212,3 +212,68 @@ pub(super) fn is_handover_requested(record: &VolumeRecord, name: &Name) -> bool 
     let requester = record.handover_request.as_ref();
     requester.is_some_and(|other| other != name && record.attachments.has_gateway(other))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{block::ChecksumKey, id::OwnerId, record::OwnerKind, replica::VolumeDescriptor};
+
+    fn parse_name(text: &str) -> Name {
+        text.parse().unwrap()
+    }
+
+    fn build_record(owner: Option<(OwnerKind, &str, u64)>) -> VolumeRecord {
+        let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
+        let owner = owner.map(|(kind, name, incarnation)| Owner {
+            kind,
+            name: parse_name(name),
+            incarnation: Incarnation(incarnation),
+            id: OwnerId(1),
+        });
+        VolumeRecord { owner, ..VolumeRecord::new(parse_name("volume"), volume, 2, []) }
+    }
+
+    /// Every gateway but `dead` is registered with incarnation 1.
+    fn decide_for_local(record: &VolumeRecord) -> TakeoverDecision {
+        let name = parse_name("local");
+        let live = list_competitors(record, &name).into_iter().filter(|it| it.as_str() != "dead");
+        decide_takeover(record, &name, &Vec::from_iter(live.map(|it| (it.clone(), Incarnation(1)))))
+    }
+
+    #[test]
+    fn only_another_live_gateway_keeps_its_ownership() {
+        for (owner, expected) in [
+            (None, TakeoverDecision::Acquire),
+            (Some((OwnerKind::Controller, "other", 1)), TakeoverDecision::Acquire),
+            (Some((OwnerKind::Gateway, "local", 1)), TakeoverDecision::Acquire),
+            (Some((OwnerKind::Gateway, "dead", 1)), TakeoverDecision::Acquire),
+            (Some((OwnerKind::Gateway, "other", 0)), TakeoverDecision::Acquire),
+            (Some((OwnerKind::Gateway, "other", 1)), TakeoverDecision::OwnedBy(parse_name("other"))),
+        ] {
+            assert_eq!(decide_for_local(&build_record(owner)), expected, "{owner:?}");
+        }
+    }
+
+    #[test]
+    fn handover_needs_attachments_on_both_gateways() {
+        let mut record = build_record(Some((OwnerKind::Gateway, "other", 1)));
+        record.handover_request = Some(parse_name("local"));
+        let build_entry = |name| {
+            let principal = Principal::User { uid: None };
+            Attachment::new(AttachmentId(1), parse_name(name), principal, Access::ReadWrite)
+        };
+        for (gateways, is_shared, is_requested) in [
+            (["local", "other"], true, true),
+            (["local", "third"], false, true),
+            (["other", "third"], false, false),
+        ] {
+            record.attachments.entries = gateways.map(build_entry).into();
+            assert_eq!(decide_for_local(&record) == TakeoverDecision::Share, is_shared);
+            assert_eq!(is_handover_requested(&record, &parse_name("other")), is_requested);
+        }
+        record.owner = None;
+        assert_eq!(decide_for_local(&record), TakeoverDecision::Acquire);
+        record.handover_request = Some(parse_name("other"));
+        assert_eq!(decide_for_local(&record), TakeoverDecision::Yield);
+    }
+}

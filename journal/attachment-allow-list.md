@@ -1,0 +1,42 @@
+# Attachments are an allow list
+
+## Problem
+
+A fence was a deny list of identities that the gateway inferred from processes, addresses and disconnections. Each lost copy of that list admitted a writer, so the
+list was copied to `state_dir`, to a file beside the socket and to other gateways, and each copy needed rules for restoring it. About ten known issues had this cause, and three
+overwrote data. A model-labelled review counted 8,386 source lines of client handling.
+
+## Options
+
+| option | result |
+| --- | --- |
+| More cases in the deny list | Each earlier series added a state (suspended, preempted, superseded, from a backup) and new failing seeds |
+| The list in the generation | No generation commits below `min_write_replicas`, and `detach` must work there |
+| The list only in etcd | A restore brings a detached id back, and a loss ends every guest |
+| No process identity | A QEMU that reconnects by name must be admitted, with its old writes, or the name refused for good |
+| **The list in etcd and in each replica's label, and a volatile table of ids on each host** | Chosen. Missing state admits nobody |
+
+## Decisions
+
+- **Only a takeover's first swap changes the list.** So the list is constant during an ownership, and the replica stores it in the same log record as the fence. Raising
+  the epoch with a plain swap would leave an owner in the record that owns nothing. The cost is a takeover for each attach and detach, and a release before a new by-name writer.
+- **The record confirms nothing.** A command reads the replicas' labels. That removed the revocation entries, their relay through the nodes and the gateways' acknowledgements.
+- **Explicit readers are in the list too.** They then survive a rebuild, and have the same detach. That detach interrupts the writer, which needs etcd to resume, so the command first waits for
+  the writer's gateway. Implicit readers are only in the record: `qemu-img info` must not cause a takeover.
+- **An exited writer is marked, and stays listed** until the next change. Removing it would cost a second takeover for each `qemu-img`, or give one epoch two lists.
+- **`volume takeover` moves an implicit attachment** instead of ending it. Nobody has written since, so its process may continue on the new gateway, and a takeover back reverses it.
+- **A rebuild that gives up a replica keeps no attachment.** A detach needs only one member, which may be the lost one. The former design kept the clients if another member had not
+  restarted, and so could revert a detach that succeeded during a partition.
+
+## Wrong guesses
+
+- A command first counted a replica with the same *or a later* list. On a restored record without the attachment, `detach` then changed nothing and succeeded. It now needs an equal list and a confirmed record.
+- An unconfirmed record first could not change at all, which blocks the detach before a promotion. It may become empty, since an empty list brings no id back.
+- A takeover whose change needs a confirmed record hung if etcd restarted before its swap. It now omits the change, confirms the record, and the caller repeats.
+- A rebuild first intersected the newest list with that of any later fence. A takeover of a restored record fences a stale replica in just that way, so valid attachments were lost.
+
+## What users lose
+
+- A new by-name client replaces a writer that has closed its connections without `NBD_CMD_DISC`, even if it only reads.
+- An explicit socket protects its writer only while that process is connected. Two of the first 4,000 seeds showed a second process taking the writable export during the guest's reconnection.
+  Preventing that needs a binding for each pair of a process and an attachment, and again a rule for fio's parent process. The simulated second process now leaves before the guest returns.
