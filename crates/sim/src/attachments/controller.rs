@@ -192,9 +192,11 @@ pub fn rebuild_volume(world: &mut World, lost_index: Option<usize>) -> CheckResu
     (record.confirmed_term, record.report) = (metadata.term, Default::default());
     if let Some(index) = lost_index {
         replicas.replace_disk(index, &record);
+    }
+    if replicas.has_replaced_disk() {
         world.attached_ids.clear();
     }
-    record.rebuild_attachments(&replicas.0, lost_index.is_some());
+    record.rebuild_attachments(&replicas.0, replicas.has_replaced_disk());
     for &id in &world.attached_ids {
         let is_kept = record.attachments.find_by_id(id).is_some();
         ensure!(is_kept, Unavailable, "the rebuild has lost explicit attachment {id}");

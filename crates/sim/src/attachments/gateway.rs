@@ -396,7 +396,7 @@ impl GatewayProcess {
             })
             .map(|other| other.guest);
         let is_owner_fenced = self.owner.as_ref().is_some_and(|ModelOwner { record, .. }| {
-            world.oracle.fence_epochs.get(&record.volume.id) > Some(&record.epoch)
+            world.replicas[&record.volume.id].is_owner_refused(record)
         });
         let is_revocation_unknown = is_owner_fenced && self.is_cached_record_shared();
         world.oracle.check_exclusive_writer(socket.guest, writers, is_revocation_unknown)

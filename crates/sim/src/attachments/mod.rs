@@ -83,9 +83,7 @@ impl World {
     /// Returns whether replica `index` accepts the owner of `record`.
     fn open_session(&mut self, index: usize, record: &VolumeRecord) -> bool {
         let replicas = self.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
-        let is_accepted = replicas.open_session(index, record);
-        self.oracle.raise_fence(record.volume.id, replicas.0[index].fence.epoch);
-        is_accepted
+        replicas.open_session(index, record)
     }
 
     /// Sharing and a migration last from the command that starts them until a replica has their end.

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     attachment::Access,
-    counter::Epoch,
     id::{Name, VolumeId},
 };
 
@@ -24,8 +23,6 @@ pub struct WriteId {
 
 #[derive(Default)]
 pub struct Oracle {
-    /// The lowest epoch that each volume's replicas accept.
-    pub fence_epochs: BTreeMap<VolumeId, Epoch>,
     pub running_guests: BTreeSet<GuestId>,
     /// The last requests of a guest that has exited may still be in transit.
     pub exited_guests: BTreeSet<GuestId>,
@@ -49,11 +46,6 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn raise_fence(&mut self, volume: VolumeId, epoch: Epoch) {
-        let fence_epoch = self.fence_epochs.entry(volume).or_default();
-        *fence_epoch = epoch.max(*fence_epoch);
-    }
-
     pub fn permit_running_writers(&mut self) {
         for &first in self.running_guests.union(&self.exited_guests) {
             for &second in &self.running_guests {

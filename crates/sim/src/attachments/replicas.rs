@@ -17,6 +17,15 @@ fn get_fence(record: &VolumeRecord) -> Fence {
     Fence { epoch: record.epoch, owner_id }
 }
 
+fn accepts_owner(
+    ReplicaDetails { fence, label, .. }: &ReplicaDetails,
+    record: &VolumeRecord,
+) -> bool {
+    *fence == get_fence(record)
+        || (record.epoch > fence.epoch
+            && record.attachments.build_list().can_follow(&label.attachments))
+}
+
 impl Replicas {
     pub fn new(record: &VolumeRecord) -> Self {
         let build_replica = |Assignment { node, .. }: &Assignment| ReplicaDetails {
@@ -36,12 +45,18 @@ impl Replicas {
 
     /// Returns whether replica `index` accepts the owner of `record`.
     pub fn open_session(&mut self, index: usize, record: &VolumeRecord) -> bool {
-        let ReplicaDetails { fence, label, .. } = &mut self.0[index];
-        let list = record.attachments.build_list();
-        if record.epoch > fence.epoch && list.can_follow(&label.attachments) {
-            (*fence, label.attachments) = (get_fence(record), list);
+        let replica = &mut self.0[index];
+        let is_accepted = accepts_owner(replica, record);
+        if is_accepted {
+            (replica.fence, replica.label.attachments) =
+                (get_fence(record), record.attachments.build_list());
         }
-        *fence == get_fence(record)
+        is_accepted
+    }
+
+    /// Returns whether the owner of `record` can never have a write acknowledged.
+    pub fn is_owner_refused(&self, record: &VolumeRecord) -> bool {
+        !self.0.iter().all(|replica| accepts_owner(replica, record))
     }
 
     pub fn are_all_open(&self, record: &VolumeRecord) -> bool {
@@ -51,6 +66,11 @@ impl Replicas {
     /// The blank replica is no member, so it serves no owner from before the rebuild of `record`.
     pub fn replace_disk(&mut self, index: usize, record: &VolumeRecord) {
         self.0[index] = Self::new(record).0.swap_remove(index);
+    }
+
+    /// Every rebuild has to give up a blank member again, until an owner has reached it.
+    pub fn has_replaced_disk(&self) -> bool {
+        self.0.iter().any(|it| it.fence.owner_id == OwnerId::NONE && it.fence.epoch.0 > 0)
     }
 
     pub fn find_newest_list(&self) -> &AttachmentList {

@@ -6,6 +6,7 @@ use mirrorvol_core::{
     coordinator::{Action, Coordinator},
     id::{AttachmentId, Incarnation, OwnerId, VolumeId},
     lineage::WriteQuorum,
+    rebuild::RebuildRefusal,
     record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_policy::assessment::is_marked_outdated;
@@ -88,7 +89,12 @@ fn rebuild_that_gives_up_a_replica_keeps_no_attachment() {
     script.cut_power(&[A]);
     script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
-    assert!(script.simulation.cluster.derive_record(&[A]).unwrap().attachments.is_empty());
+    let cluster = &mut script.simulation.cluster;
+    let record = cluster.derive_record(&[A]).unwrap();
+    assert!(record.attachments.is_empty());
+    // B and C still list the writer, so a second rebuild must not succeed without giving up A.
+    cluster.restore_record(0, StoredRecord { revision: 1, record });
+    assert!(matches!(cluster.derive_record(&[]), Err(RebuildRefusal::BlankMembers(_))));
 }
 
 /// Takeovers that reach no node raise the restored record's epoch above every fence.
