@@ -34,6 +34,9 @@ overwrote data. A model-labelled review counted 8,386 source lines of client han
 - An unconfirmed record first could not change at all, which blocks the detach before a promotion. It may become empty, since an empty list brings no id back.
 - A takeover whose change needs a confirmed record hung if etcd restarted before its swap. It now omits the change, confirms the record, and the caller repeats.
 - A rebuild first intersected the newest list with that of any later fence. A takeover of a restored record fences a stale replica in just that way, so valid attachments were lost.
+- A higher epoch alone first made a list the successor. One seed in 600,000 showed an owner that a restore had erased before it reached any node. It arrived later with its higher epoch,
+  and replaced the list. That could revert a detach, so each entry now has the epoch of its addition: a list that is as recent and lacks the entry has ended it. Such an owner can still
+  drop a later attachment, or bring sharing back.
 
 ## What users lose
 

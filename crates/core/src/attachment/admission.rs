@@ -248,7 +248,10 @@ mod tests {
             (Some((OwnerKind::Gateway, "local", 1)), TakeoverDecision::Acquire),
             (Some((OwnerKind::Gateway, "dead", 1)), TakeoverDecision::Acquire),
             (Some((OwnerKind::Gateway, "other", 0)), TakeoverDecision::Acquire),
-            (Some((OwnerKind::Gateway, "other", 1)), TakeoverDecision::OwnedBy(parse_name("other"))),
+            (
+                Some((OwnerKind::Gateway, "other", 1)),
+                TakeoverDecision::OwnedBy(parse_name("other")),
+            ),
         ] {
             assert_eq!(decide_for_local(&build_record(owner)), expected, "{owner:?}");
         }

@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 
 use super::{
-    Attachment, AttachmentState, admission::get_owning_gateway, table::MAX_ATTACHMENT_COUNT,
+    Attachment, AttachmentState, ListEntry, admission::get_owning_gateway,
+    table::MAX_ATTACHMENT_COUNT,
 };
 use crate::{
     id::{AttachmentId, Name},
@@ -98,7 +99,15 @@ impl VolumeRecord {
         assert!(new.is_explicit(), "{new} must be explicit");
         let attachments = &mut self.attachments;
         match attachments.find_by_id(new.id).map(Attachment::build_list_entry) {
-            Some(entry) if entry == new.build_list_entry() => return Ok(()),
+            Some(entry)
+                if entry
+                    == (ListEntry {
+                        listed_epoch: entry.listed_epoch,
+                        ..new.build_list_entry()
+                    }) =>
+            {
+                return Ok(());
+            }
             Some(_) => return Err(CommandError::DuplicateAttachment(new.id)),
             None => {}
         }

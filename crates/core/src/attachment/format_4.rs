@@ -31,6 +31,7 @@ pub struct DecodedAttachment {
     client: Option<FormerClient>,
     access: Access,
     alias: Option<Name>,
+    listed_epoch: Option<Epoch>,
     state: AttachmentState,
     socket: Option<SocketState>,
     #[serde(default)]
@@ -56,7 +57,18 @@ impl TryFrom<DecodedAttachment> for Attachment {
             }
             (None, None) => return Err(format!("attachment {id} has no principal")),
         };
-        Ok(Self { id, gateway, principal, access, alias, state, socket, certificate_serials })
+        let listed_epoch = decoded.listed_epoch.unwrap_or(CONVERTED_LIST_EPOCH);
+        Ok(Self {
+            id,
+            gateway,
+            principal,
+            access,
+            alias,
+            listed_epoch,
+            state,
+            socket,
+            certificate_serials,
+        })
     }
 }
 

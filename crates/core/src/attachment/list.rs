@@ -18,6 +18,7 @@ pub struct ListEntry {
     pub principal: Principal,
     pub access: Access,
     pub alias: Option<Name>,
+    pub listed_epoch: Epoch,
 }
 
 /// All explicit attachments, and the implicit writers. An implicit reader is only in the record, so
@@ -31,9 +32,16 @@ pub struct AttachmentList {
 }
 
 impl AttachmentList {
-    /// A list for which this is false is from a record that has lost a change of `earlier`.
+    /// A list for which this is false is from a record that has lost a change of `earlier`. A higher
+    /// epoch does not suffice: an owner that a restore has erased may reach the replicas late.
     pub fn can_follow(&self, earlier: &Self) -> bool {
-        self.epoch > earlier.epoch || self == earlier
+        self == earlier
+            || (self.epoch > earlier.epoch && !self.entries.iter().any(|it| earlier.has_ended(it)))
+    }
+
+    /// Returns whether this list lacks `entry`, although that is not newer.
+    fn has_ended(&self, entry: &ListEntry) -> bool {
+        entry.listed_epoch <= self.epoch && self.entries.iter().all(|it| it.id != entry.id)
     }
 }
 
@@ -43,8 +51,8 @@ impl Attachment {
     }
 
     pub fn build_list_entry(&self) -> ListEntry {
-        let Self { id, gateway, principal, access, alias, .. } = self.clone();
-        ListEntry { id, gateway, principal, access, alias }
+        let Self { id, gateway, principal, access, alias, listed_epoch, .. } = self.clone();
+        ListEntry { id, gateway, principal, access, alias, listed_epoch }
     }
 }
 
@@ -66,6 +74,10 @@ impl VolumeRecord {
     /// of an implicit reader counts too, since only a fence stops a gateway that cannot read it.
     pub(super) fn note_list_change(&mut self, previous: &Attachments) {
         let attachments = &mut self.attachments;
+        for entry in attachments.entries.iter_mut().filter(|entry| entry.is_listed()) {
+            let former = previous.entries.iter().find(|it| it.id == entry.id && it.is_listed());
+            entry.listed_epoch = former.map_or(self.epoch.get_next(), |it| it.listed_epoch);
+        }
         let is_revoked = |entry: &Attachment| {
             attachments.find_by_id(entry.id).is_none_or(|it| it.gateway != entry.gateway)
         };
@@ -117,11 +129,11 @@ impl VolumeRecord {
         has_given_up_replicas: bool,
     ) {
         let lists = replicas.iter().map(|details| &details.label.attachments);
-        let newest = lists.max_by_key(|list| list.epoch).filter(|_| !has_given_up_replicas);
-        let list = newest.cloned().unwrap_or_default();
-        let restore_entry = |ListEntry { id, gateway, principal, access, alias }| Attachment {
-            alias,
-            ..Attachment::new(id, gateway, principal, access)
+        let newest = lists.clone().max_by_key(|list| list.epoch).filter(|_| !has_given_up_replicas);
+        let mut list = newest.cloned().unwrap_or_default();
+        list.entries.retain(|entry| !lists.clone().any(|other| other.has_ended(entry)));
+        let restore_entry = |ListEntry { id, gateway, principal, access, alias, listed_epoch }| {
+            Attachment { alias, listed_epoch, ..Attachment::new(id, gateway, principal, access) }
         };
         self.attachments = Attachments {
             epoch: self.epoch,

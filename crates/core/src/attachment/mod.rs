@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A gateway serves a write only under an id in the volume's `AttachmentList`.
 //! - Only the swap that starts an ownership changes the list, and so raises the epoch. Each replica
-//!   stores the list with that owner's fence, and refuses an owner with an earlier list.
+//!   stores the list with that owner's fence, and refuses a list that reverts its own.
 //! - A record that may come from a restored metadata store can only empty the list.
 //! - Only a command ends an explicit attachment. The end of any attachment is final.
 //! - The attachments are on one gateway, or on the two gateways of a live migration.

@@ -77,6 +77,8 @@ pub struct Attachment {
     /// The `CLIENT` of the export name `VOLUME/CLIENT`, for a TCP client of format 4 or earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alias: Option<Name>,
+    /// The epoch of the change that added it to the `AttachmentList`, if any.
+    pub listed_epoch: Epoch,
     pub state: AttachmentState,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub socket: Option<SocketState>,
@@ -87,9 +89,19 @@ pub struct Attachment {
 
 impl Attachment {
     pub fn new(id: AttachmentId, gateway: Name, principal: Principal, access: Access) -> Self {
-        let (alias, socket, certificate_serials) = Default::default();
+        let (alias, listed_epoch, socket, certificate_serials) = Default::default();
         let state = AttachmentState::Active;
-        Self { id, gateway, principal, access, alias, state, socket, certificate_serials }
+        Self {
+            id,
+            gateway,
+            principal,
+            access,
+            alias,
+            listed_epoch,
+            state,
+            socket,
+            certificate_serials,
+        }
     }
 
     pub fn is_explicit(&self) -> bool {

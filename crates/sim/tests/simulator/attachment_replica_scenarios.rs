@@ -153,3 +153,22 @@ fn takeover_continues_without_its_list_change_after_a_restart_of_etcd() {
         (continuity.terms.first.raft_term, continuity.terms.last.raft_term) = (1, 1);
     }
 }
+
+/// A restore erases an owner that has reached no node. It does so after a detach, with a higher epoch.
+#[test]
+fn later_list_of_an_erased_history_does_not_revert_a_detach() {
+    let mut script = Script::start_with_attachments();
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record.epoch += 5;
+    let command = build_attach_command(3, Access::ReadOnly);
+    erased.record = erased.record.apply_command(&command, true).unwrap();
+    script.detach_writer_on_one_replica();
+    script.simulation.cluster.restore_record(0, erased);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert_eq!(script.get_replica(B).label.attachments.entries.len(), 3);
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    assert_eq!(list_ids(&rebuilt), [2, 3]);
+    let list = rebuilt.attachments.build_list();
+    assert!([A, B, C].iter().all(|&it| list.can_follow(&script.get_replica(it).label.attachments)));
+}

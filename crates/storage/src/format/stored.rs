@@ -118,6 +118,7 @@ define_stored_struct!(StoredListEntry for ListEntry {
     principal: StoredPrincipal,
     access: StoredAccess,
     alias: Option<Name>,
+    listed_epoch: u64,
 });
 
 define_stored_enum!(StoredPrincipal for Principal {
