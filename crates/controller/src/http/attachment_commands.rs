@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
-    attachment::{Attachment, Command, CommandError},
+    attachment::{Attachment, AttachmentList, Command, CommandError},
     coordinator::CloseReason,
     id::{Name, join_names},
     message::AdminRequest,
@@ -91,8 +91,10 @@ pub async fn write_command(
             probed_gateway = Some(gateway.clone());
         } else if changed.has_list_change() {
             edit_effects(|effects| effects.has_record_write = true);
+            let expected = changed.attachments.build_list();
             let ownership = Ownership::acquire_with_change(context, stored, changed);
-            if complete_takeover(ownership).await? {
+            // A takeover omits the change if etcd has restarted before its swap.
+            if complete_takeover(ownership).await?.is_some_and(|list| list == expected) {
                 return Ok(());
             }
         } else {
@@ -151,17 +153,18 @@ async fn probe_owner(
     Err(Failure::new(ErrorCode::Unavailable, message))
 }
 
-/// Returns false if its first swap may not have been written.
-async fn complete_takeover(ownership: Ownership) -> Result<bool, Failure> {
+/// Returns the list that the takeover has written, or `None` if its swap may not have been applied.
+async fn complete_takeover(ownership: Ownership) -> Result<Option<AttachmentList>, Failure> {
     let result = ownership
         .wait_for_step("the takeover", |status| status.availability != Availability::Starting)
         .await?;
+    let list = ownership.get_volume().get_status().record.attachments.build_list();
     ownership.release().await;
     match result {
         Err(reason @ (CloseReason::Deleted | CloseReason::MetadataOutdated)) => Err(reason.into()),
-        Err(CloseReason::Contended | CloseReason::MetadataRestarted) => Ok(false),
+        Err(CloseReason::Contended) => Ok(None),
         // A gateway takes the volume back at once for the clients that it still has.
-        Ok(_) | Err(_) => Ok(true),
+        Ok(_) | Err(_) => Ok(Some(list)),
     }
 }
 

@@ -14,6 +14,7 @@ use crate::{
     disk::{OperationFilter, PowerCut},
     history::Event,
     invariants::RECOVERY_TIMEOUT,
+    run::VolumeSlot,
     wait_until,
 };
 
@@ -77,7 +78,9 @@ impl<'a> Fault<'a> {
                 ])?;
             }
             run.wait_for_writes()
-        })
+        })?;
+        let attach = |slot: &VolumeSlot| run.attach_gateways(&slot.name, slot.get_volume().index);
+        run.volumes.iter().try_for_each(|slot| attach(slot).map(drop))
     }
 
     /// Starts `stale_processes`, checks that they serve nothing, and then starts `current_nodes`.

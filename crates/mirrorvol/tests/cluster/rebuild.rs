@@ -189,7 +189,8 @@ fn guest_of_a_current_replica_continues_after_the_lost_node_option_and_a_new_att
     let report =
         cluster.run(&[&REBUILD[..], &["--lost-node", NODE_B, "--lost-node", NODE_C]].concat());
     assert_contains(&report, "writes that only its lost nodes hold are given up");
-    cluster.create_attachment(VOLUME, "gateway-0", &["--id", &id]);
+    let command = ["volume", "attach", VOLUME, "--gateway=gateway-0", "--id", &id];
+    wait_until("the gateway has registered again", || cluster.run_command(&command));
     guest.verify_block(2);
 }
 
