@@ -130,7 +130,7 @@ fn raise_alone_converts_the_values_that_older_daemons_read_first() {
     Disk::block_on(cluster.connect_etcd().confirm_format()).unwrap();
     for key in ["/mirrorvol/cluster", "/mirrorvol/revocations"] {
         let value = cluster.run_etcdctl("etcd-0", &["get", "--hex", "--print-value-only", key]);
-        assert!(value.starts_with(r"\x04"), "{key} is {value}");
+        assert!(value.starts_with(r"\x05"), "{key} is {value}");
     }
 }
 
