@@ -3,16 +3,24 @@
 //! The head is the newest generation that may have been committed. The record gets no seal, so
 //! the next owner must prove a replica current in the usual way, and its epoch is above every
 //! fence. Nothing is written while a node or a disk is missing, since it could hold a newer
-//! generation, or where the replicas hold divergent branches.
+//! generation, or where another history exists and no operator has selected one.
+//!
+//! A restored record supplies settings, and evidence that makes the volume refuse I/O. It never
+//! supplies the head.
 
 mod disks;
 mod head;
+mod selection;
 
 use std::collections::BTreeSet;
 
 pub use self::disks::{check_former_disks, mark_replaced_disks};
 pub(crate) use self::head::list_recent_members;
-use self::head::{Candidate, list_heads};
+pub use self::selection::HeadDescription;
+use self::{
+    head::{Candidate, list_heads},
+    selection::{check_other_histories, select_head},
+};
 use crate::{
     block::Extent,
     continuity::{NodeSurvey, Term},
@@ -20,7 +28,7 @@ use crate::{
     id::{Name, OwnerId, join_names},
     lineage::{Generation, GenerationId, Lineage, Position},
     message::ReplicaDetails,
-    record::{Assignment, Branch, Floor, OwnerReport, REPLICA_COUNT, VolumeRecord},
+    record::{Assignment, Branch, Floor, REPLICA_COUNT, VolumeRecord},
 };
 
 /// A rebuilt epoch exceeds every known one by this, and so also those of owners that only absent nodes
@@ -49,7 +57,21 @@ pub enum RebuildRefusal {
         "its histories have diverged: {}; rebuild again with --keep-generation ID to select one and \
          quarantine the others", describe_branches(.0)
     )]
-    DivergentBranches(Vec<DivergentBranch>),
+    DivergentBranches(Vec<HeadDescription>),
+    #[error(
+        "the history on {} differs from {head}, and etcd may have lost a choice between them; \
+         rebuild again with --keep-generation ID, and then select the history to keep with \
+         `mirrorvol volume resolve`",
+        join_names(nodes)
+    )]
+    DivergedReplicas { nodes: BTreeSet<Name>, head: HeadDescription },
+    #[error(
+        "its record names generation {number}, formerly on {}, which the replicas do not continue; \
+         restart those nodes on their former disks and rebuild again. Otherwise --keep-generation \
+         ID continues from {head}, and gives up the writes that only the recorded history had",
+        join_names(members)
+    )]
+    MissingGeneration { number: u64, members: BTreeSet<Name>, head: HeadDescription },
     #[error("no replica that answered has a history; start its nodes and rebuild again")]
     NoHistory,
     #[error("no node that answered holds a replica of it; start its nodes and rebuild again")]
@@ -59,33 +81,8 @@ pub enum RebuildRefusal {
     UnfencedOwner { epoch: Epoch },
 }
 
-#[derive(Debug, PartialEq)]
-pub struct DivergentBranch {
-    pub generation_id: GenerationId,
-    pub generation_number: u64,
-    pub acked_sequence: Sequence,
-    pub nodes: BTreeSet<Name>,
-    /// Otherwise only the stored record names the generation, and `nodes` are its former members.
-    pub has_replica: bool,
-}
-
-fn describe_branches(branches: &[DivergentBranch]) -> String {
-    let descriptions = branches.iter().map(|branch| {
-        let DivergentBranch {
-            generation_id,
-            generation_number,
-            acked_sequence,
-            nodes,
-            has_replica,
-        } = branch;
-        let location = if *has_replica { "on" } else { "that no replica holds, formerly on" };
-        format!(
-            "generation {generation_number} with write {acked_sequence} {location} {} \
-             (id {generation_id})",
-            join_names(nodes)
-        )
-    });
-    Vec::from_iter(descriptions).join(", and ")
+fn describe_branches(heads: &[HeadDescription]) -> String {
+    Vec::from_iter(heads.iter().map(HeadDescription::to_string)).join(", and ")
 }
 
 pub struct RebuildInput<'a> {
@@ -108,13 +105,17 @@ pub struct RebuildInput<'a> {
 }
 
 pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefusal> {
-    let head = select_head(input)?;
+    let heads = list_heads(input);
+    heads.iter().try_for_each(|&head| check_absent_nodes(input, head))?;
+    let head = select_head(input, &heads)?;
     check_members(input, head)?;
     // If `head` was never committed, any member of its parent may have continued with a replacement.
     if let Some(parent) = head.find_unreplaced_parent() {
         check_absent_nodes(input, parent)?;
         check_members(input, parent)?;
     }
+    let mut rebuilt = build_record(input, head);
+    check_other_histories(input, head, &rebuilt)?;
     // An owner that still runs could abandon or replace an entry that it has only prepared.
     if !head.is_committed && input.replicas.iter().any(|it| it.fence.owner_id != OwnerId::NONE) {
         // A repeated rebuild must not raise `epoch`. Its requests may arrive after the next takeover,
@@ -124,7 +125,6 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         let epoch = epochs.fold(Epoch::ZERO, Epoch::max);
         return Err(RebuildRefusal::UnfencedOwner { epoch });
     }
-    let mut rebuilt = build_record(input, head);
     // A lost node does not show which other member was rolled back, so only a promotion gives up the floor.
     let stored_sequence = rebuilt.get_head_floor().map(|floor| floor.position.sequence);
     let sequence = find_acked_sequence(input, head).max(stored_sequence.unwrap_or_default());
@@ -158,23 +158,6 @@ fn has_running_quorum(input: &RebuildInput, head: &Generation) -> bool {
     let is_running =
         |it: &&ReplicaDetails| head.members.contains(&it.member) && it.summary.is_intact();
     input.replicas.iter().filter(is_running).count() >= head.count_takeover_quorum()
-}
-
-fn select_head<'a>(input: &RebuildInput<'a>) -> Result<Candidate<'a>, RebuildRefusal> {
-    let heads = list_heads(input);
-    heads.iter().try_for_each(|&head| check_absent_nodes(input, head))?;
-    let describe_branch = |&head: &Candidate<'a>| DivergentBranch {
-        generation_id: head.entry.id,
-        generation_number: head.entry.number,
-        acked_sequence: find_acked_sequence(input, head).max(head.entry.start_sequence),
-        nodes: head.list_nodes(input),
-        has_replica: head.iterate_holders(input).next().is_some(),
-    };
-    match heads[..] {
-        [] => Err(RebuildRefusal::NoHistory),
-        [head] => Ok(head),
-        _ => Err(RebuildRefusal::DivergentBranches(heads.iter().map(describe_branch).collect())),
-    }
 }
 
 fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> Sequence {
@@ -215,6 +198,37 @@ fn select_blank_nodes(input: &RebuildInput, nodes: &BTreeSet<Name>) -> BTreeSet<
     blank_nodes
 }
 
+/// Returns what a rebuild takes from a stored record. Every other field starts as in a new volume.
+fn copy_retained_fields(record: &VolumeRecord) -> VolumeRecord {
+    let record = record.clone();
+    VolumeRecord {
+        // Settings.
+        write_quorum: record.write_quorum,
+        has_shared_rack: record.has_shared_rack,
+        limits: record.limits,
+        min_connection_bytes: record.min_connection_bytes,
+        migration_gateways: record.migration_gateways,
+        attachments: record.attachments,
+        // Counters, which must not repeat.
+        version: record.version,
+        epoch: record.epoch,
+        writer_permit_count: record.writer_permit_count,
+        scrub_request: record.scrub_request,
+        periodic_scrub_millis: record.periodic_scrub_millis,
+        last_scrub: record.last_scrub,
+        // Evidence of writes and of losses.
+        floor: record.floor,
+        saved_floors: record.saved_floors,
+        min_takeover_position: record.min_takeover_position,
+        successor_sequences: record.successor_sequences,
+        lost_blocks: record.lost_blocks,
+        discarded_writes: record.discarded_writes,
+        // It is provisional until an owner has read the replicas' directory.
+        snapshots: record.snapshots,
+        ..VolumeRecord::new(record.name, record.volume, record.min_write_replicas, [])
+    }
+}
+
 /// Keeps the stored floor. The replicas of a running owner answered at different times, so one may
 /// be below what another knows to be acknowledged without having been rolled back.
 fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
@@ -225,7 +239,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
     let label = &newest.label;
-    let base = record.cloned().unwrap_or_else(|| {
+    let base = record.map(copy_retained_fields).unwrap_or_else(|| {
         let record =
             VolumeRecord::new(label.name.clone(), newest.volume, label.min_write_replicas, []);
         VolumeRecord { write_quorum: head.quorum, ..record }
@@ -245,27 +259,19 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let mut rebuilt = VolumeRecord {
         version: base.version + 1,
         assignments: nodes.map(|node| Assignment::new(node.clone())).collect(),
-        reserved_gateway: None,
-
-        handover_request: None,
         is_importing: head.is_importing,
-        discards: Vec::new(),
         are_members_compared: record.is_some_and(|record| record.are_members_compared),
         is_origin_unknown: head.is_compared && record.is_none_or(|record| record.is_origin_unknown),
         required_scrub_request: base.last_scrub.request + 1,
-        scrub_progress: None,
         epoch: input.min_epoch.max(found_epoch + REBUILD_EPOCH_STEP),
-        owner: None,
         head: Some(head.clone()),
-        last_forced_epoch: forced_epochs.fold(base.last_forced_epoch, Epoch::max),
+        last_forced_epoch: forced_epochs.fold(Epoch::ZERO, Epoch::max),
         last_forced_id: promotions.last().map(|entry| entry.id),
         confirmed_term: term,
-        forks: Default::default(),
         removed_members: &members & input.lost_nodes,
         quarantined: quarantined
             .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
             .collect(),
-        report: OwnerReport::default(),
         ..base
     };
     let area = replicas.iter().find_map(|details| details.volume.snapshot_area);

@@ -510,7 +510,7 @@ mod tests {
     fn outcome_names_the_resolution_if_only_a_quarantined_history_remains() {
         for (lost_index, is_expected) in [(0, false), (1, true)] {
             let mut survey = build_survey();
-            add_divergent_promotions(&mut survey);
+            survey.kept_generations = add_divergent_promotions(&mut survey).into();
             let lost_node = edit_replicas(&mut survey).remove(lost_index).member.node;
             survey.answered_nodes.remove(&lost_node);
             survey.lost_nodes.insert(lost_node);

@@ -6,7 +6,7 @@ use mirrorvol_core::{
     continuity::Term,
     counter::{Epoch, Sequence},
     id::{Name, OwnerId},
-    lineage::{ChangeReason, Generation, Position},
+    lineage::{ChangeReason, Generation, GenerationId, Position},
     message::ReplicaDetails,
     rebuild::{RebuildInput, RebuildRefusal, rebuild_record},
     record::VolumeRecord,
@@ -45,6 +45,25 @@ fn rebuild_with_absent_nodes(
     })
 }
 
+/// Every node has answered, and is named as lost.
+fn rebuild_with_kept_generations(
+    record: Option<&VolumeRecord>,
+    replicas: &[ReplicaDetails],
+    kept_generations: &[GenerationId],
+) -> Result<VolumeRecord, RebuildRefusal> {
+    let nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
+    rebuild_record(&RebuildInput {
+        record,
+        replicas,
+        answered_nodes: nodes,
+        absent_nodes: &BTreeSet::new(),
+        lost_nodes: nodes,
+        kept_generations,
+        term: Term::default(),
+        min_epoch: Default::default(),
+    })
+}
+
 /// Returns generation 1 and its three replicas.
 fn build_replicas() -> (Generation, Vec<ReplicaDetails>) {
     let fleet = Fleet::with_one_volume(3, 1);
@@ -60,8 +79,9 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
     divergence.edit_details("node-1-0").fence.epoch = Epoch(40);
     let replicas: Vec<_> =
         divergence.answers.values().filter_map(|answer| answer.get_details().cloned()).collect();
-    let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
     let original = divergence.fleet.get_record();
+    let rebuilt =
+        rebuild_with_kept_generations(None, &replicas, &[original.get_head_id()]).unwrap();
     assert_eq!(
         (&rebuilt.head, rebuilt.last_forced_epoch),
         (&original.head, original.last_forced_epoch)
@@ -262,7 +282,7 @@ fn append_generation(
 }
 
 #[test]
-fn divergent_branches_are_refused_until_one_is_given_up() {
+fn divergent_branches_are_refused_until_one_is_kept() {
     for forced_epoch in [4, 5, 6].map(Epoch) {
         let (_, mut replicas) = build_replicas();
         append_generation(&mut replicas[0], Epoch(5), ChangeReason::MemberRemoved);
@@ -274,13 +294,33 @@ fn divergent_branches_are_refused_until_one_is_given_up() {
         {
             assert!(refusal.contains(branch), "forced_epoch={forced_epoch}: {refusal}");
         }
-        assert_eq!(rebuild_from_replicas(&replicas, &["node-1-0"]).unwrap().head, Some(old));
-        assert_eq!(
-            rebuild_from_replicas(&replicas, &["node-0-0"]).unwrap().head.as_ref(),
-            Some(&forced)
-        );
+        for lost_node in ["node-0-0", "node-1-0"] {
+            assert!(rebuild_from_replicas(&replicas, &[lost_node]).is_err(), "{lost_node}");
+        }
+        assert!(rebuild_with_kept_generations(None, &replicas, &[old.id, forced.id]).is_err());
+        for kept in [old, forced] {
+            let rebuilt = rebuild_with_kept_generations(None, &replicas, &[kept.id]);
+            assert_eq!(rebuilt.unwrap().head, Some(kept));
+        }
         replicas[0].summary.is_quarantined = true;
-        assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(forced));
+        assert!(rebuild_from_replicas(&replicas, &[]).is_err());
+    }
+}
+
+/// The other replicas hold no later generation, so the promotion is the only head.
+#[test]
+fn promotion_is_refused_beside_the_writes_that_it_gave_up_until_it_is_kept() {
+    for is_quarantined in [false, true] {
+        let (_, mut replicas) = build_replicas();
+        let forced = append_generation(&mut replicas[2], Epoch(5), ChangeReason::Forced);
+        assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head.as_ref(), Some(&forced));
+        replicas[0].summary.sequence = Sequence(8);
+        replicas[0].summary.is_quarantined = is_quarantined;
+        let refusal = rebuild_with_kept_generations(None, &replicas, &[]).unwrap_err().to_string();
+        assert!(refusal.starts_with("the history on node-0-0 differs"), "{refusal}");
+        assert!(refusal.contains(&forced.id.to_string()), "{refusal}");
+        let rebuilt = rebuild_with_kept_generations(None, &replicas, &[forced.id]);
+        assert_eq!(rebuilt.unwrap().head, Some(forced));
     }
 }
 
@@ -307,7 +347,7 @@ fn damaged_member_does_not_confirm_the_head() {
 }
 
 #[test]
-fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
+fn restored_first_generation_that_no_replica_holds_yields_to_their_own_once_that_is_kept() {
     let record = Fleet::with_one_volume(3, 1).get_record().clone();
     let (lost, mut replicas) = build_replicas();
     let prepared =
@@ -318,41 +358,37 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own() {
             ReplicaSummary { instance, prepared: Some(prepared.clone()), ..Default::default() };
         details.fence.owner_id = OwnerId::NONE;
     }
-    let nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
-    let input = RebuildInput {
-        record: Some(&record),
-        replicas: &replicas,
-        answered_nodes: nodes,
-        absent_nodes: &BTreeSet::new(),
-        lost_nodes: nodes,
-        kept_generations: &[],
-        term: Term::default(),
-        min_epoch: Default::default(),
-    };
-    assert_eq!(rebuild_record(&input).unwrap().head, Some(prepared));
+    assert!(rebuild_with_kept_generations(Some(&record), &replicas, &[]).is_err());
+    let rebuilt = rebuild_with_kept_generations(Some(&record), &replicas, &[prepared.id]);
+    assert_eq!(rebuilt.unwrap().head, Some(prepared));
 }
 
 #[test]
-fn restored_head_that_no_replica_holds_is_kept_only_if_it_has_a_known_write() {
+fn restored_head_that_no_replica_holds_causes_a_refusal_and_is_never_kept() {
     let (first, replicas) = build_replicas();
     let lost = build_child(&first, Sequence(7), 0..2).unwrap();
-    let nodes = &replicas.iter().map(|details| details.member.node.clone()).collect();
-    for (floor_sequence, expected) in [(Sequence(7), &first), (Sequence(8), &lost)] {
+    for floor_sequence in [Sequence(7), Sequence(8)] {
         let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
         record.head = Some(lost.clone());
         record.floor.position = Position { generation: lost.id, sequence: floor_sequence };
-        let input = RebuildInput {
-            record: Some(&record),
-            replicas: &replicas,
-            answered_nodes: nodes,
-            absent_nodes: &BTreeSet::new(),
-            lost_nodes: nodes,
-            kept_generations: &[],
-            term: Term::default(),
-            min_epoch: Default::default(),
-        };
-        assert_eq!(rebuild_record(&input).unwrap().head.as_ref(), Some(expected));
+        let rebuild = |kept| rebuild_with_kept_generations(Some(&record), &replicas, &[kept]);
+        assert!(matches!(rebuild(lost.id), Err(RebuildRefusal::MissingGeneration { .. })));
+        assert_eq!(rebuild(first.id).unwrap().head.as_ref(), Some(&first));
     }
+}
+
+#[test]
+fn restored_record_supplies_settings_and_no_decision_about_its_history() {
+    let (first, replicas) = build_replicas();
+    let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
+    record.limits.requests_per_second = Some(500);
+    (record.last_forced_epoch, record.min_floor_epoch) = (Epoch(4), Some(Epoch(4)));
+    record.final_floor_generation = Some(first.id);
+    let rebuilt = rebuild_with_kept_generations(Some(&record), &replicas, &[]).unwrap();
+    assert_eq!(rebuilt.limits, record.limits);
+    let decisions =
+        (rebuilt.last_forced_epoch, rebuilt.min_floor_epoch, rebuilt.final_floor_generation);
+    assert_eq!(decisions, (Epoch::ZERO, None, None));
 }
 
 /// node-2-0 may have been promoted and have shared later writes with a replacement, known or not.
@@ -393,5 +429,5 @@ fn refusal_does_not_locate_a_history_on_nodes_that_lack_it() {
         min_epoch: Default::default(),
     };
     let refusal = rebuild_record(&input).unwrap_err().to_string();
-    assert!(refusal.contains("that no replica holds, formerly on node-0-0"), "{refusal}");
+    assert!(refusal.contains("names generation 2, formerly on node-0-0"), "{refusal}");
 }

@@ -23,6 +23,17 @@ impl<S: Store> Cluster<S> {
         self.derive_selected_record(lost_nodes, &[])
     }
 
+    /// Like `derive_record`, if the operator also keeps the newest generation of `kept_node`.
+    pub fn derive_record_of_node(
+        &self,
+        lost_nodes: &[NodeIndex],
+        kept_node: NodeIndex,
+    ) -> Result<VolumeRecord, RebuildRefusal> {
+        let summary = &self.get_replica(kept_node, 0).expect("the node has a replica").summary;
+        let entries = summary.prepared.iter().chain(summary.lineage.get_last());
+        self.derive_selected_record(lost_nodes, &Vec::from_iter(entries.map(|entry| entry.id)))
+    }
+
     /// Like `derive_record`, if the operator also selects `kept_generations`.
     pub fn derive_selected_record(
         &self,

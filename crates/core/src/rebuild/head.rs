@@ -1,4 +1,4 @@
-//! The generation that a rebuild makes the head.
+//! The generations that a rebuild can make the head. They come from the replicas alone.
 //!
 //! Branches are never ranked. Epochs repeat after a restore, so neither they nor the generation
 //! numbers show which of two branches an operator's promotion has replaced.
@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use super::RebuildInput;
 use crate::{
-    counter::Sequence,
     id::Name,
     lineage::{Generation, GenerationId, Lineage},
     message::ReplicaDetails,
@@ -40,7 +39,7 @@ impl<'a> Candidate<'a> {
 
     /// Beyond the known history, every generation of an earlier epoch counts as an ancestor. The
     /// next owner quarantines such a replica if a promotion may lie in between.
-    fn descends_from(&self, ancestor: &Generation) -> bool {
+    pub fn descends_from(&self, ancestor: &Generation) -> bool {
         let first = self.history.and_then(Lineage::get_first).unwrap_or(self.entry);
         if ancestor.number >= self.entry.number {
             false
@@ -53,15 +52,6 @@ impl<'a> Candidate<'a> {
         }
     }
 
-    /// Returns whether the branch has a forced generation that one of `tips` lacks.
-    fn has_own_promotion(&self, tips: &[Self]) -> bool {
-        let lineage = self.history.into_iter().flat_map(Lineage::iter);
-        let ancestors = lineage.filter(|entry| entry.number < self.entry.number);
-        ancestors.chain([self.entry]).filter(|entry| entry.is_forced()).any(|forced| {
-            tips.iter().any(|tip| tip.entry.id != forced.id && !tip.descends_from(forced))
-        })
-    }
-
     pub fn iterate_holders(
         &self,
         input: &RebuildInput<'a>,
@@ -70,15 +60,12 @@ impl<'a> Candidate<'a> {
         input.replicas.iter().filter(move |details| holds_generation(details, entry))
     }
 
-    /// Returns the nodes that hold the entry or, if none does, its members.
-    pub fn list_nodes(&self, input: &RebuildInput<'a>) -> BTreeSet<Name> {
-        let holders: BTreeSet<_> =
-            self.iterate_holders(input).map(|details| details.member.node.clone()).collect();
-        if holders.is_empty() {
-            self.entry.members.iter().map(|member| member.node.clone()).collect()
-        } else {
-            holders
-        }
+    /// Only the activation of a promotion ends a quarantine.
+    pub fn can_serve(&self, input: &RebuildInput<'a>) -> bool {
+        self.iterate_holders(input).any(|ReplicaDetails { summary, .. }| {
+            let is_promoted = self.entry.is_forced() && !summary.lineage.contains(self.entry);
+            is_promoted || !summary.is_quarantined
+        })
     }
 
     pub fn list_recent_members(&self) -> BTreeSet<Name> {
@@ -90,12 +77,6 @@ impl<'a> Candidate<'a> {
         let entries = self.history.into_iter().flat_map(Lineage::iter);
         let nodes = BTreeSet::from_iter(entries.flat_map(|it| &it.members).map(|it| &it.node));
         nodes.into_iter().cloned().collect()
-    }
-
-    /// Returns whether only the record names the entry, and the operator has given up its members.
-    fn is_erased(&self, input: &RebuildInput<'a>) -> bool {
-        self.iterate_holders(input).next().is_none()
-            && self.list_nodes(input).is_subset(input.lost_nodes)
     }
 }
 
@@ -112,72 +93,19 @@ pub fn list_recent_members(head: &Generation, history: Option<&Lineage>) -> BTre
     nodes
 }
 
-/// Returns the newest generation of each branch that neither an owner nor the operator has rejected.
+/// Returns the newest generation of each branch that may have been committed.
 pub fn list_heads<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
-    let mut tips = list_tips(input);
-    let find_head = |tip: &Candidate<'a>| find_prepared_child(input, tip.entry.id).unwrap_or(*tip);
-    // Only the activation of a promotion ends a quarantine. Keeping a history that cannot serve would
-    // quarantine the one that can.
-    let can_serve = |tip: &Candidate<'a>| {
-        tip.iterate_holders(input)
-            .any(|it| !it.summary.is_quarantined || !it.summary.lineage.contains(tip.entry))
-    };
-    let can_any_serve = tips.iter().any(can_serve);
-    reject_tips(&mut tips, |tip| {
-        !input.kept_generations.contains(&find_head(tip).entry.id)
-            || (can_any_serve && !can_serve(tip))
-    });
-    reject_tips(&mut tips, |tip| tip.is_erased(input));
-    // A quarantine does not show that a promotion was replaced. It may precede the promotion, or
-    // come from an owner whose record a restore has erased.
-    let promoted_ids: BTreeSet<_> =
-        tips.iter().filter(|tip| tip.has_own_promotion(&tips)).map(|tip| tip.entry.id).collect();
-    let is_quarantined_except_on = |tip: &Candidate<'a>, nodes: &BTreeSet<Name>| {
-        let mut holders = tip.iterate_holders(input).peekable();
-        !promoted_ids.contains(&tip.entry.id)
-            && holders.peek().is_some()
-            && holders.all(|it| it.summary.is_quarantined || nodes.contains(&it.member.node))
-    };
-    reject_tips(&mut tips, |tip| is_quarantined_except_on(tip, &BTreeSet::new()));
-    let is_given_up = |tip: &Candidate<'a>| {
-        tip.list_nodes(input).is_subset(input.lost_nodes)
-            || is_quarantined_except_on(tip, input.lost_nodes)
-    };
-    if !tips.iter().any(can_serve) || tips.iter().any(|tip| can_serve(tip) && !is_given_up(tip)) {
-        reject_tips(&mut tips, is_given_up);
-    }
+    let tips = list_tips(input);
     if tips.is_empty() {
         return Vec::from_iter(find_prepared_child(input, GenerationId::NONE));
     }
-    tips.iter().map(find_head).collect()
-}
-
-/// Removes the tips for which `is_rejected` holds, unless it holds for all.
-fn reject_tips<'a>(tips: &mut Vec<Candidate<'a>>, is_rejected: impl Fn(&Candidate<'a>) -> bool) {
-    if !tips.iter().all(&is_rejected) {
-        tips.retain(|tip| !is_rejected(tip));
-    }
-}
-
-/// Returns the record's head, unless it is erased and nothing shows a write in it. Its members have
-/// then only prepared it, and an owner with an older record has replaced that entry.
-fn find_recorded_head<'a>(input: &RebuildInput<'a>) -> Option<&'a Generation> {
-    let record = input.record?;
-    let head = record.head.as_ref()?;
-    let floor_sequence =
-        record.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
-    let is_unused = floor_sequence <= head.start_sequence
-        && !head.is_forced()
-        && (head.number == 1 || is_disproved(input, head))
-        && Candidate::new(input, head, true).is_erased(input);
-    (!is_unused).then_some(head)
+    tips.into_iter().map(|tip| find_prepared_child(input, tip.entry.id).unwrap_or(tip)).collect()
 }
 
 /// Returns the committed generations and prepared promotions that have no descendant among them.
 fn list_tips<'a>(input: &RebuildInput<'a>) -> Vec<Candidate<'a>> {
     let summaries = || input.replicas.iter().map(|details| &details.summary);
-    let committed = (summaries().filter_map(|summary| summary.lineage.get_last()))
-        .chain(find_recorded_head(input));
+    let committed = summaries().filter_map(|summary| summary.lineage.get_last());
     let promotions =
         summaries().filter_map(|summary| summary.prepared.as_ref()).filter(|it| it.is_forced());
     let mut candidates: Vec<_> = (committed.map(|entry| Candidate::new(input, entry, true)))
@@ -197,7 +125,7 @@ fn find_prepared_child<'a>(
     input: &RebuildInput<'a>,
     parent_id: GenerationId,
 ) -> Option<Candidate<'a>> {
-    let is_torn = |entry| is_disproved(input, entry);
+    let is_torn = |entry| input.replicas.iter().any(|details| disproves_commit(details, entry));
     let get_own_entry = |details: &'a ReplicaDetails| {
         let prepared = details.summary.prepared.as_ref();
         prepared.filter(|entry| entry.find_member(&details.member.node).is_some())
@@ -207,10 +135,6 @@ fn find_prepared_child<'a>(
         .filter(|entry| !is_torn(entry))
         .max_by_key(|entry| (entry.epoch, entry.start_sequence))
         .map(|entry| Candidate::new(input, entry, false))
-}
-
-fn is_disproved(input: &RebuildInput, entry: &Generation) -> bool {
-    input.replicas.iter().any(|details| disproves_commit(details, entry))
 }
 
 /// Returns whether the replica shows that `entry` was never committed. It lacks the entry, although it

@@ -318,13 +318,24 @@ fn rebuild_is_repeated_if_a_record_changes_after_its_survey() {
     cluster.assert_recovery();
 }
 
+/// Returns the id for `--keep-generation` that the rebuild's review gives for the history on `node`.
+pub fn find_offered_generation(cluster: &TestCluster, node: &str) -> String {
+    let review = cluster.build_command(&["cluster", "rebuild", "--json"]).output().unwrap().stdout;
+    let review = String::from_utf8(review).unwrap();
+    let mut heads = review.split(" with write ").skip(1).filter_map(|it| it.split_once(" (id "));
+    let (_, suffix) = heads.find(|(nodes, _)| nodes.contains(node)).expect(&review);
+    suffix.split_once(')').unwrap().0.into()
+}
+
 #[test]
 fn rebuild_keeps_a_quarantine() {
     let cluster = TestCluster::start_with_single_writer_volume();
     let (content_a, content_c) = cluster.create_divergence();
     replace_etcd(&cluster, None);
     wait_for_detection(&cluster, 3);
-    cluster.run(&REBUILD);
+    cluster.assert_refused(&REBUILD, "refused 1 volume");
+    let generation = find_offered_generation(&cluster, NODE_C);
+    cluster.run(&[&REBUILD[..], &["--keep-generation", &generation]].concat());
     cluster.assert_volume_content(&content_c);
     cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
     cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_A, "--yes"]);

@@ -22,7 +22,9 @@ use crate::{
         },
         wait_until,
     },
-    metadata_loss::{REBUILD, replace_etcd, wait_for_detection, wait_for_nodes},
+    metadata_loss::{
+        REBUILD, find_offered_generation, replace_etcd, wait_for_detection, wait_for_nodes,
+    },
 };
 
 const DAEMONS: [&str; 3] = ["gateway", "controller", "node"];
@@ -139,7 +141,8 @@ fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
     wait_for_nodes(&cluster, 6);
     cluster.assert_refused(&REBUILD, "refused 1 volume");
     assert_not_served(&cluster);
-    cluster.run(&[&REBUILD[..], &old_nodes.map(|node| ["--lost-node", node]).concat()].concat());
+    let generation = find_offered_generation(&cluster, new_nodes[0]);
+    cluster.run(&[&REBUILD[..], &["--keep-generation", &generation]].concat());
     cluster.attach(VOLUME).verify_writes();
 }
 
@@ -401,10 +404,7 @@ fn kept_generation_selects_a_history_whose_node_is_named_as_lost() {
     let cluster = lose_metadata_beside_divergent_promotion();
     let command = [&REBUILD[..], &["--lost-node", NODE_C, "--keep-generation"]].concat();
     cluster.assert_refused(&[&command[..], &["7"]].concat(), "invalid generation id");
-    let review = cluster.build_command(&["cluster", "rebuild", "--json"]).output().unwrap().stdout;
-    let review = String::from_utf8(review).unwrap();
-    let (_, suffix) = review.split_once(&format!("on {NODE_C} (id ")).expect(&review);
-    cluster.run(&[&command[..], &[suffix.split_once(')').unwrap().0]].concat());
+    cluster.run(&[&command[..], &[&find_offered_generation(&cluster, NODE_C)]].concat());
     cluster.assert_volume_content(&build_content(&[(0, 1), (1, 3)]));
     cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
 }
@@ -412,7 +412,10 @@ fn kept_generation_selects_a_history_whose_node_is_named_as_lost() {
 #[test]
 fn rebuild_does_not_revert_a_promotion() {
     let cluster = lose_metadata_beside_divergent_promotion();
-    cluster.run(&[&REBUILD[..], &["--lost-node", NODE_A, "--lost-node", NODE_B]].concat());
+    let command = [&REBUILD[..], &["--lost-node", NODE_A, "--lost-node", NODE_B]].concat();
+    cluster.assert_refused(&command, "refused 1 volume");
+    let generation = find_offered_generation(&cluster, NODE_C);
+    cluster.run(&[&REBUILD[..], &["--keep-generation", &generation]].concat());
     cluster.assert_volume_content(&build_content(&[(0, 1), (1, 3)]));
     cluster.wait_for_quarantine(&[NODE_A, NODE_B]);
 }

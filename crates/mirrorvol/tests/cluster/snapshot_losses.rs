@@ -16,7 +16,7 @@ use crate::{
         },
         wait_until,
     },
-    metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
+    metadata_loss::{REBUILD, find_offered_generation, replace_etcd, wait_for_nodes},
 };
 
 const AREA: SnapshotArea = SnapshotArea::DEFAULT;
@@ -47,6 +47,14 @@ fn rebuild_metadata(cluster: &TestCluster) {
     replace_etcd(cluster, None);
     wait_for_nodes(cluster, 3);
     cluster.run(&REBUILD);
+}
+
+/// Keeps the history of `NODE_C` beside the quarantined one.
+fn rebuild_promoted_history(cluster: &TestCluster) {
+    replace_etcd(cluster, None);
+    wait_for_nodes(cluster, 3);
+    let generation = find_offered_generation(cluster, NODE_C);
+    cluster.run(&[&REBUILD[..], &["--keep-generation", &generation]].concat());
 }
 
 /// Waits until the only snapshot has the `expected` state and lost range.
@@ -140,7 +148,7 @@ fn damage_survives_restarts_and_a_rebuild_and_leaves_with_its_history() {
     cluster.start_processes(&["etcd"]);
     cluster.start_processes(&["node"]);
     wait_for_quarantine(&cluster);
-    rebuild_metadata(&cluster);
+    rebuild_promoted_history(&cluster);
     assert_damaged(&cluster);
 
     wait_for_quarantine(&cluster);
@@ -164,7 +172,7 @@ fn read_only_volume_lists_its_intact_snapshot_after_a_promotion_and_a_rebuild() 
     promote_replica(&cluster, NODE_C);
     cluster.start_processes(&[NODE_A, NODE_B]);
     wait_for_quarantine(&cluster);
-    rebuild_metadata(&cluster);
+    rebuild_promoted_history(&cluster);
     wait_for_quarantine(&cluster);
     assert_intact(&cluster, SNAPSHOT, &REGIONS);
 }

@@ -238,6 +238,11 @@ impl Oracle {
             || self.has_reached_limit()
     }
 
+    /// Returns whether the history that leads to the end of `generation` passes through `position`.
+    pub fn precedes_generation(&self, position: Position, generation: GenerationId) -> bool {
+        self.history.is_ancestor(position, Position { generation, sequence: Sequence::MAX })
+    }
+
     /// Returns whether a committed generation neither precedes nor continues `position`.
     fn has_diverged(&self, position: Position) -> bool {
         self.committed_generations.iter().any(|&generation| {

@@ -476,6 +476,12 @@ impl Oracle {
         self.iterate_intact_members().count() > usize::from(self.record.has_majority_head())
     }
 
+    /// Returns the number of sectors on `node` whose content an acknowledged write has replaced.
+    pub fn count_stale_sectors(&self, node: NodeIndex) -> usize {
+        let image = self.nodes[node].replica.get_latest().into_iter().flat_map(|it| &it.image);
+        image.zip(&self.registers).filter(|(stamp, register)| register.is_stale(**stamp)).count()
+    }
+
     pub(super) fn explain_stale(&self, image: &Image, mut indexes: Range<usize>) -> Option<String> {
         let index = indexes.find(|&index| self.registers[index].is_stale(image[index]))?;
         Some(format!(
@@ -504,6 +510,19 @@ impl Oracle {
         // A majority acknowledges writes that are still on their way to the third member.
         let may_lag = head.has_majority_quorum() && !self.record.is_sealed();
         self.explain_stale(&snapshot.image, 0..snapshot.image.len()).filter(|_| !may_lag)
+    }
+
+    /// Returns whether a power loss could change the position of a member, or resume its resync.
+    pub fn has_unsynced_position(&self) -> bool {
+        let get_state = |snapshot: &Arc<ReplicaSnapshot>| {
+            (
+                snapshot.get_position(self.record.get_head_id()),
+                snapshot.replica.summary.resync_epoch,
+            )
+        };
+        let mut models =
+            self.iterate_members().map(|it| &self.nodes[get_node_index(&it.node)].replica);
+        models.any(|it| it.durable.as_ref().map(get_state) != it.get_latest().map(get_state))
     }
 
     /// Checks that the members of an idle volume are at one position, with the same readable blocks.

@@ -163,7 +163,7 @@ impl Simulation {
             }
             Fault::WipeDisk(node) => {
                 self.lose_data(node, DataLoss::Detectable)?;
-                let disk = super::machine::create_disk(self.rng.u64(..));
+                let disk = super::machine::create_disk(self.rng.u64(..), self.disk_bytes);
                 self.replace_disk(node, disk);
             }
         }

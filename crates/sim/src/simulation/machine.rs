@@ -40,13 +40,13 @@ impl NodeDelay {
     }
 }
 
-/// The size of each node's file system.
+/// The default size of each node's file system.
 pub const DISK_BYTES: u64 = 16 << 20;
 const WATERMARK_BYTES: u64 = 2 * BLOCK_BYTES as u64;
 
-pub(super) fn create_disk(seed: u64) -> SimulatedDisk {
+pub(super) fn create_disk(seed: u64, size_bytes: u64) -> SimulatedDisk {
     let mut disk = SimulatedDisk::new(seed);
-    disk.set_size(DISK_BYTES);
+    disk.set_size(size_bytes);
     disk
 }
 
@@ -80,7 +80,7 @@ pub(super) struct Machine {
 impl Machine {
     pub fn new(seed: u64) -> Self {
         Self {
-            disk: create_disk(seed),
+            disk: create_disk(seed, DISK_BYTES),
             backup: None,
             is_disk_hung: false,
             has_lost_reserve: false,

@@ -107,6 +107,8 @@ pub struct Simulation {
     /// One for each running host process.
     pub monitors: BTreeMap<HostIndex, Health>,
     machines: Vec<Machine>,
+    /// The size of each node's file system.
+    disk_bytes: u64,
     /// Keyed by time, then by the order of insertion.
     steps: BTreeMap<(Duration, u64), Step>,
     step_count: u64,
@@ -124,6 +126,7 @@ impl Simulation {
     pub fn new(config: ClusterConfig, timing: Timing, mut rng: Rng, trace: Trace) -> Self {
         Self {
             machines: (0..config.node_count).map(|_| Machine::new(rng.u64(..))).collect(),
+            disk_bytes: DISK_BYTES,
             cluster: Cluster::new(config),
             rng,
             timing,

@@ -5,7 +5,7 @@ use mirrorvol_core::{
     store::{Store, StoreHealth},
 };
 
-use super::Simulation;
+use super::{DISK_BYTES, Simulation};
 use crate::{
     cluster::Process,
     naming::NodeIndex,
@@ -39,6 +39,14 @@ impl Simulation {
                 .iterate_oracles_mut()
                 .for_each(|it| it.set_space_shortage(node, lacks_space));
         }
+    }
+
+    /// Gives each node a file system of `size_bytes`, with the margin of `DISK_BYTES`. It must follow a
+    /// change of `storage_config`, and precede the first start.
+    pub fn enlarge_disks(&mut self, size_bytes: u64) {
+        self.storage_config.max_margin_bytes = DISK_BYTES / 100 * 5;
+        self.disk_bytes = size_bytes;
+        self.machines.iter_mut().for_each(|machine| machine.disk.set_size(size_bytes));
     }
 
     /// A checkpoint may run out of space only after a fault has taken the node's reserve.

@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use mirrorvol_core::{
     block::BLOCK_BYTES,
     coordinator::IoError,
+    counter::Sequence,
     id::VolumeId,
     lineage::Member,
     node::Pacing,
@@ -22,7 +23,7 @@ use crate::{
     content::{BLOCK_SECTORS, SECTOR_BYTES},
     naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
-    simulation::{Fault, REPLY_TIMEOUT, Timing},
+    simulation::{Fault, Timing},
     trace::describe_record,
     violation::{Check, CheckResult, Violation, ensure},
 };
@@ -235,13 +236,14 @@ impl Run {
         Ok(())
     }
 
-    /// A majority acknowledges the last write before a delayed third member has stored it.
+    /// A majority acknowledges the last write before a delayed third member has stored it, and does not
+    /// wait until that member has synced the end of a resync.
     fn wait_for_third_members(&mut self) -> CheckResult {
         let deadline = self.simulation.get_time() + CONVERGENCE_TIMEOUT;
         for volume in self.simulation.cluster.list_existing_volumes() {
             while let oracle = self.simulation.cluster.get_oracle(volume)
                 && oracle.get_record().has_majority_head()
-                && oracle.check_identical_members().is_err()
+                && (oracle.check_identical_members().is_err() || oracle.has_unsynced_position())
                 && self.simulation.get_time() < deadline
             {
                 self.run_for(POLL_INTERVAL)?;
@@ -423,7 +425,7 @@ impl Run {
 
     /// Returns `false` if the rebuild is refused, and no intact member has a history.
     fn try_rebuild(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
-        self.rebuild_metadata(true)?;
+        self.rebuild_with_choices()?;
         Ok(!self.is_metadata_outdated(volume) || self.has_member_with_history(volume))
     }
 
@@ -506,8 +508,10 @@ impl Run {
             get_summary(node).is_some_and(|summary| summary.lineage.get_last().is_some())
         };
         let Some(node) = nodes.find(has_history) else {
-            // Before generation 1 there is nothing to lose.
-            return Ok(cluster.get_record(volume).head.is_none());
+            // Before generation 1 there is nothing to lose, unless a restore has erased that generation.
+            let record = cluster.get_record(volume);
+            let has_lost_writes = record.saved_floors.iter().any(|it| it.sequence > Sequence::ZERO);
+            return Ok(record.head.is_none() && !has_lost_writes);
         };
         self.simulation.coverage.count_state("operator: promotion needed to converge");
         self.force_promote(volume, node)?;
@@ -532,15 +536,12 @@ impl Run {
             }
         });
         let write = Operation::from_block(OperationKind::Write, extents[0].first_block);
-        // `FormerDiskNeeded` is a known issue, which fails the runs with a longer `io_timeout`.
-        let may_remove_disks = cluster.coordinator_config.io_timeout < REPLY_TIMEOUT;
         for operation in reads.chain([write]) {
             let mut result = self.simulation.execute_operation(host, operation.clone())?;
             if matches!(
                 (&operation.kind, &result),
                 (OperationKind::Write, Some(Err(IoError::FormerDiskNeeded { .. })))
-            ) && may_remove_disks
-                && self.remove_blocking_disks(volume)?
+            ) && self.remove_blocking_disks(volume)?
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;
             }

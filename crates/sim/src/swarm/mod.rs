@@ -10,6 +10,7 @@ mod disruptions;
 mod focus;
 mod operator;
 mod profile;
+mod rebuild;
 mod registry;
 mod restore;
 mod runner;
@@ -65,6 +66,9 @@ enum Timer {
     SnapshotUsers,
 }
 
+/// The reserve file covers unacknowledged writes only with 85 MiB for each replica, and a node has up to two.
+const FILE_SYSTEM_BYTES: u64 = 170 << 20;
+
 struct Run {
     simulation: Simulation,
     profile: Profile,
@@ -111,6 +115,7 @@ impl Run {
         let registry = Registry::generate(&mut rng, config.node_count, profile.lease_duration);
         let mut simulation = Simulation::new(config, timing, rng, trace);
         simulation.storage_config = storage_config;
+        simulation.enlarge_disks(FILE_SYSTEM_BYTES);
         let mut run = Self {
             clients: (0..client_count).map(create_client).collect(),
             controllers,
@@ -249,7 +254,7 @@ impl Run {
                 // Each fence of a rebuild sets a timer, so their count would grow exponentially.
                 let now = self.simulation.get_time();
                 self.timers.retain(|key, it| key.0 > now || !matches!(it, Timer::RebuildMetadata));
-                self.rebuild_metadata(false)
+                self.rebuild_metadata()
             }
             Timer::RollBackMembers(volume) => self.roll_back_members(volume),
         }

@@ -262,62 +262,8 @@ impl Run {
                 .all(|it| it.sequence < floor.position.sequence)
     }
 
-    /// With `accepts_blank_members`, the operator names as few running nodes as lost as the rebuild
-    /// requires, and chooses the newest of divergent histories.
-    pub(super) fn rebuild_metadata(&mut self, accepts_blank_members: bool) -> CheckResult {
-        let mut survey = self.survey_fleet();
-        if !accepts_blank_members {
-            return self.apply_rebuild(plan_rebuild(&survey).0, &survey.lost_nodes);
-        }
-        let is_refused = |step: &RebuildStep| step.result.is_err() && step.fences.is_empty();
-        let has_refusal = |survey: &FleetSurvey| plan_rebuild(survey).0.iter().any(is_refused);
-        survey.lost_nodes.extend(survey.answered_nodes.clone());
-        if !has_refusal(&survey) {
-            for node in survey.answered_nodes.clone() {
-                survey.lost_nodes.remove(&node);
-                if has_refusal(&survey) {
-                    survey.lost_nodes.insert(node);
-                }
-            }
-        }
-        let (mut steps, _) = plan_rebuild(&survey);
-        let mut chosen_nodes = BTreeSet::new();
-        for index in (0..steps.len()).rev() {
-            if !is_refused(&steps[index]) {
-                continue;
-            }
-            for node in self.rank_nodes(&steps[index].volume) {
-                let is_lost = survey.lost_nodes.remove(&node);
-                let (choices, _) = plan_rebuild(&survey);
-                survey.lost_nodes.extend(is_lost.then(|| node.clone()));
-                // There is no step if the stored record already names the chosen history.
-                let choice = choices.into_iter().find(|it| it.volume == steps[index].volume);
-                if !choice.as_ref().is_some_and(is_refused) {
-                    self.simulation.coverage.count_state("operator: history chosen for a rebuild");
-                    steps.splice(index..=index, choice);
-                    chosen_nodes.insert(node);
-                    break;
-                }
-            }
-        }
-        self.apply_rebuild(steps, &(&survey.lost_nodes - &chosen_nodes))
-    }
-
-    /// Returns the members of the last commit of the volume `name`, intact ones first, then all nodes.
-    fn rank_nodes(&self, name: &Name) -> Vec<Name> {
-        let cluster = &self.simulation.cluster;
-        let volumes = cluster.list_existing_volumes().into_iter();
-        let members = (volumes.filter(|&volume| cluster.get_record(volume).name == *name))
-            .flat_map(|volume| {
-                let oracle = cluster.get_oracle(volume);
-                let members = oracle.get_record().head.iter().flat_map(|head| &head.members);
-                oracle.iterate_intact_members().chain(members.map(|it| get_node_index(&it.node)))
-            });
-        members.chain(0..cluster.get_node_count()).map(get_node_name).collect()
-    }
-
     /// A node answers only with durable state, so one that is syncing counts as absent.
-    fn survey_fleet(&mut self) -> FleetSurvey {
+    pub(super) fn survey_fleet(&mut self) -> FleetSurvey {
         let mut lost_nodes = BTreeSet::new();
         let view = self.registry.read_view(&self.simulation);
         let cluster = &self.simulation.cluster;
@@ -360,7 +306,7 @@ impl Run {
         }
     }
 
-    fn apply_rebuild(
+    pub(super) fn apply_rebuild(
         &mut self,
         steps: Vec<RebuildStep>,
         lost_nodes: &BTreeSet<Name>,

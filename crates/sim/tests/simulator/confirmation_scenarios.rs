@@ -158,7 +158,7 @@ fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
     let Err(RebuildRefusal::DivergentBranches(branches)) = cluster.derive_record(&[B]) else {
         panic!("the rebuild must refuse the divergent histories");
     };
-    let branch = branches.iter().find(|it| it.has_replica && it.nodes.contains(&get_node_name(A)));
+    let branch = branches.iter().find(|it| it.nodes.contains(&get_node_name(A)));
     let rebuilt = cluster.derive_selected_record(&[B], &[branch.unwrap().generation_id]).unwrap();
     assert_eq!(rebuilt.head, expected);
 }

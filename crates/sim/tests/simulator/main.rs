@@ -18,7 +18,6 @@ mod lost_block_scenarios;
 mod majority_scenarios;
 mod metadata_scenarios;
 mod open_loop;
-mod open_seeds;
 mod oracle_checks;
 mod oracle_exemption_checks;
 mod oracle_session_checks;

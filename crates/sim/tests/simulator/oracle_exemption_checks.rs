@@ -58,7 +58,7 @@ fn rebuild_without_promoted_member() -> (Script, Stamp) {
     script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A, B, C]);
     script.simulation.cluster.finish_rebuild();
-    let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[A], B).unwrap();
     script.update_record(|record| *record = rebuilt);
     // One of the two owners loses the acquisition.
     (0..2).for_each(|_| script.attach_writer());
@@ -209,7 +209,7 @@ fn rebuild_during_copy_of_lost_promotion() -> (Script, [Stamp; 2]) {
     script.run_for(SECOND);
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.cluster.finish_rebuild();
-    let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[A], B).unwrap();
     script.update_record(|record| *record = rebuilt);
     (script, stamps)
 }

@@ -115,3 +115,36 @@ fn floor_outlasts_a_rebuild_with_a_lost_node_until_a_promotion() {
     script.force_promote(A);
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
+
+/// The operator promotes the outdated C, and then returns to A. A rollback of A and a restore of etcd
+/// erase that choice, so only the quarantine of B shows that the promotion of C may not be the last.
+#[test]
+fn rebuild_selects_no_promotion_beside_the_history_that_it_replaced() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND / 10);
+    script.hold_writes([(C, Sequence(1))]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.force_promote(C);
+    script.wait_until_quarantined(&[A, B]);
+    script.release_writer();
+    script.run_for(SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.cut_power(&[B, C]);
+    script.force_promote(A);
+    script.wait_until_in_sync(&[A]);
+    script.abandon_writer();
+    script.restart_from_backup(A);
+    script.start_nodes(&[B, C]);
+    script.simulation.cluster.restore_record(0, backup);
+
+    let result = script.simulation.cluster.derive_record(&[]);
+    assert!(result.is_err(), "the rebuild has selected {:?}", result.unwrap().head);
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[], C).unwrap();
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.force_promote(B);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}

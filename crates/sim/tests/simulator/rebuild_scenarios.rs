@@ -61,11 +61,15 @@ fn derive_lost_record(
     })
 }
 
-/// Asserts that the rebuild refuses the volume, and keeps the head once `other_nodes` are given up.
+/// Asserts that the rebuild refuses the volume, also without `other_nodes`, until the head is kept.
 fn assert_promotion_is_kept(script: &Script, other_nodes: &[NodeIndex]) {
-    let result = derive_record(script, &[]);
-    assert!(matches!(result, Err(RebuildRefusal::DivergentBranches(_))), "{result:?}");
-    assert_eq!(derive_record(script, other_nodes).unwrap().head, script.get_record().head);
+    for lost_nodes in [&[], other_nodes] {
+        let result = derive_record(script, lost_nodes);
+        assert!(matches!(result, Err(RebuildRefusal::DivergentBranches(_))), "{result:?}");
+    }
+    let (cluster, record) = (&script.simulation.cluster, script.get_record());
+    let rebuilt = cluster.derive_selected_record(&[], &[record.get_head_id()]);
+    assert_eq!(rebuilt.unwrap().head, record.head);
 }
 
 #[test]
@@ -86,6 +90,10 @@ fn quarantine_from_before_a_promotion_does_not_revert_it() {
     script.abandon_writer();
     script.run_for(SECOND);
     assert!(script.get_summary(A).is_quarantined && !script.get_summary(C).is_quarantined);
+    let result = script.simulation.cluster.derive_record_of_node(&[], A);
+    let Err(RebuildRefusal::UnfencedOwner { epoch }) = result else { panic!("{result:?}") };
+    script.simulation.cluster.send_fences(7, epoch);
+    script.run_for(SECOND);
     assert_promotion_is_kept(&script, &[C]);
 }
 
@@ -200,15 +208,11 @@ fn copy_with_a_higher_epoch_than_a_rebuilt_promotion_is_quarantined() {
     let mut script = Script::start(1);
     let generation = start_copy_after_failed_promotion(&mut script);
     assert_eq!(script.get_summary(B).stream_generation, Some(generation));
-    let Err(RebuildRefusal::UnfencedOwner { epoch }) = derive_record(&script, &[]) else {
-        panic!("the rebuild must request a fence");
-    };
-    for node in [A, B, C] {
-        let request = AdminRequest::FenceReplica { volume: VolumeId(0), epoch };
-        script.simulation.cluster.send_admin_request(7, node, request);
-    }
+    let result = script.simulation.cluster.derive_record_of_node(&[], C);
+    let Err(RebuildRefusal::UnfencedOwner { epoch }) = result else { panic!("{result:?}") };
+    script.simulation.cluster.send_fences(7, epoch);
     script.run_for(SECOND);
-    let rebuilt = derive_record(&script, &[]).unwrap();
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[], C).unwrap();
     assert_eq!(rebuilt.head, script.get_summary(C).prepared);
     assert!(script.get_summary(B).resync_epoch > Some(rebuilt.last_forced_epoch));
     script.simulation.cluster.finish_rebuild();
