@@ -78,6 +78,8 @@ pub struct OwnerKnowledge {
     sessions: BTreeMap<NodeIndex, SessionId>,
     /// The nodes whose present session has been sent a generation to prepare.
     proposed_nodes: BTreeSet<NodeIndex>,
+    /// The generations that it has proposed since the last commit that it has seen.
+    open_proposals: BTreeSet<GenerationId>,
     /// The forced generations that it has proposed.
     proposed_promotions: BTreeSet<GenerationId>,
     /// The members of its last generation that still have the session in which they prepared it,
@@ -158,6 +160,7 @@ impl OwnerKnowledge {
             OwnerRequest::Close => self.end_session(node),
             OwnerRequest::Prepare(entry) => {
                 self.proposed_nodes.insert(node);
+                self.open_proposals.insert(entry.id);
                 self.proposed_promotions.extend(entry.is_forced().then_some(entry.id));
             }
             _ => {}
@@ -283,8 +286,19 @@ impl Oracle {
             let members = entry.members.iter().map(|member| get_node_index(&member.node));
             let (followers, others): (BTreeSet<_>, _) =
                 members.partition(|node| knowledge.proposed_nodes.contains(node));
+            knowledge.open_proposals.clear();
             knowledge.followers = (followers, Stamp(self.request_count));
             others.into_iter().for_each(|node| self.record_ejection(node));
+        }
+    }
+
+    /// Does what `record_event` will do once the owner learns that it has committed the head.
+    pub(super) fn record_unanswered_commit(&mut self, knowledge: &OwnerKnowledge) {
+        let head = self.record.head.as_ref();
+        let unanswered = head.filter(|it| knowledge.open_proposals.contains(&it.id));
+        let nodes = unanswered.iter().flat_map(|it| &it.members).map(|it| get_node_index(&it.node));
+        for node in Vec::from_iter(nodes.filter(|node| !knowledge.proposed_nodes.contains(node))) {
+            self.record_ejection(node);
         }
     }
 

@@ -131,8 +131,7 @@ impl Oracle {
 
     /// Every error but a timeout needs the injected fault that explains it.
     fn check_error(
-        &self,
-
+        &mut self,
         knowledge: &OwnerKnowledge,
         id: RequestId,
         request: &PendingRequest,
@@ -145,6 +144,7 @@ impl Oracle {
             IoError::NoSpace => is_write && self.has_space_refusal(request.epoch, request.start),
             IoError::Corrupt { block } => {
                 self.check_unreadable_reply(knowledge, id, request.start, block)?;
+                self.record_unanswered_commit(knowledge);
                 let (start, end) = (block * BLOCK_SECTORS, (block + 1) * BLOCK_SECTORS);
                 let is_overwritten = is_write && sectors.start <= start && end <= sectors.end;
                 let is_needed = start < sectors.end && sectors.start < end && !is_overwritten;

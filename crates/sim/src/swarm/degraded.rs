@@ -163,7 +163,14 @@ impl Run {
         };
         let is_mark_explained =
             self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);
+        // A confirmation has seen later writes, which an erased generation may have acknowledged.
+        let has_takeover_position = record.get_min_takeover_sequence().is_none_or(|sequence| {
+            let mut replicas =
+                witnesses.iter().filter_map(|&node| cluster.get_replica(node, volume));
+            replicas.any(|replica| replica.summary.sequence >= sequence)
+        });
         has_proof
+            && has_takeover_position
             && !self.has_gateway_shown_exempt_loss(volume)
             && assigned.filter(is_working).count() >= record.min_write_replicas
             && !oracle.is_affected_by_restore(record.epoch)
