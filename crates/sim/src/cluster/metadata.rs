@@ -92,7 +92,9 @@ impl<S: Store> Cluster<S> {
     pub fn read_by_name(&self, volume: VolumeIndex) -> Option<Box<StoredRecord>> {
         let Volume { is_deleted, successor, .. } = self.volumes[volume];
         let named_volume = if is_deleted { successor } else { Some(volume) };
-        named_volume.map(|volume| self.read_record(volume).into())
+        named_volume
+            .filter(|&it| !self.is_deleted(it))
+            .map(|volume| self.read_record(volume).into())
     }
 
     /// `read_record` keeps returning the last record, as the view of a lagging controller does.

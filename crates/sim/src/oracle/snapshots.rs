@@ -57,8 +57,8 @@ struct PoolBlock {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct SnapshotModel {
     heads: BTreeMap<GenerationId, Head>,
-    /// The epoch of the owner that sequenced each creating write.
-    creation_fences: BTreeMap<SnapshotId, Fence>,
+    /// The owner that sequenced each creating write, and those that have replayed it.
+    creation_fences: BTreeMap<SnapshotId, Vec<Fence>>,
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
     creations: BTreeMap<SnapshotId, (Sequence, Image)>,
@@ -112,7 +112,7 @@ impl SnapshotModel {
 
     fn is_created_in(&self, id: SnapshotId, head: GenerationId) -> bool {
         let Some(&(sequence, _)) = self.creations.get(&id) else { return false };
-        self.has_write(head, (self.creation_fences[&id], sequence))
+        self.creation_fences[&id].iter().any(|&fence| self.has_write(head, (fence, sequence)))
     }
 
     /// Returns whether the history of `head` has the write of the directory's copy that directly
@@ -206,9 +206,12 @@ impl Oracle {
             self.snapshots.record_unfinished_operation(&request.operation);
         }
         for id in ids {
-            self.snapshots.creation_fences.entry(id).or_insert(after.replica.fence);
             let create_entry = || (write.sequence, vec![Stamp::UNREADABLE; after.image.len()]);
             let (sequence, image) = self.snapshots.creations.entry(id).or_insert_with(create_entry);
+            let fences = self.snapshots.creation_fences.entry(id).or_default();
+            if *sequence == write.sequence && !fences.contains(&after.replica.fence) {
+                fences.push(after.replica.fence);
+            }
             if *sequence == write.sequence && after.replica.summary.resync_epoch.is_none() {
                 let pairs = image.iter_mut().zip(&after.image);
                 pairs.filter(|it| *it.0 == Stamp::UNREADABLE).for_each(|(known, it)| *known = *it);
