@@ -21,6 +21,7 @@ mod saved_files;
 mod tombstone;
 mod watcher;
 mod web;
+mod witness_rounds;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -112,6 +113,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(watcher::follow_etcd_health(context.clone()));
     tasks.spawn(certificates::follow_expiries(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
+    tasks.spawn(witness_rounds::run_rounds(context.clone()));
     tasks.spawn(allocation::release_unused_locks(context.clone()));
     tasks.spawn(member_lag::recheck_unconfirmed_members(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));

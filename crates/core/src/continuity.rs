@@ -3,7 +3,8 @@
 //! A restored record names an old head, and a replica that was ejected from that head matches it
 //! exactly. etcd cannot tell a restart of all its members from a restore of their data directories,
 //! so each such restart is a **gap** in its history. A record from before the last gap proves
-//! nothing until the volume's own nodes have confirmed it.
+//! nothing until the volume's own nodes have confirmed it, and the witness quorum has excluded a later
+//! decision that involves other nodes.
 //!
 //! Invariants:
 //! - No commit and no confirmation reaches an etcd on the other side of a gap.
@@ -17,9 +18,10 @@ use crate::{
     classification::settle_prepared,
     counter::Sequence,
     id::{DiskId, Name},
-    lineage::{ChangeReason, Generation, Member},
-    record::{REPLICA_COUNT, VolumeRecord},
+    lineage::Generation,
+    record::VolumeRecord,
     replica::ReplicaSummary,
+    witness::WitnessCheck,
 };
 
 /// A period in which one etcd process was the leader, so that no restore happened within it.
@@ -87,9 +89,7 @@ pub struct Continuity {
     pub terms: TermRange,
     /// Identifies the last gap. Two restores of one backup start the same term.
     pub gap_id: u64,
-    /// Some node that is not removed has yet to check its witness counter after the last gap. It may
-    /// hold the only trace of a generation that a restore has erased.
-    pub has_unchecked_nodes: bool,
+    pub witness_check: WitnessCheck,
 }
 
 impl Continuity {
@@ -109,7 +109,7 @@ pub fn needs_continuity(previous: &VolumeRecord, next: &VolumeRecord) -> bool {
 }
 
 /// What one node's answer says about generations after the record's head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NodeHistory {
     /// The node has not answered.
     Unknown,
@@ -149,15 +149,14 @@ impl NodeHistory {
     }
 }
 
-/// How well the nodes exclude a generation after the record's head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Confirmation {
-    /// Every assigned node has answered, and each member has its history.
-    Complete,
-    /// Each node without its history has answered, and they cannot have formed a writable generation
-    /// by themselves, or an operator has removed them. They could have with a node that was assigned
-    /// after the backup, so the owner first gives the witness counters time to show that.
-    Sufficient,
+/// Why a volume's own nodes do not exclude a generation after the record's head.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ConfirmationWait {
+    /// These assigned nodes have not answered since the gap, or have answered from another disk.
+    AbsentNodes(BTreeSet<Name>),
+    /// These nodes lack their histories, or only a prepared generation names them. They may have formed
+    /// a writable generation by themselves.
+    LostHistories(BTreeSet<Name>),
 }
 
 /// The answers of a volume's nodes since the last gap, for an owner or a rebuild.
@@ -169,6 +168,8 @@ pub struct NodeSurvey<'a> {
     successors: BTreeSet<&'a Name>,
     /// The last sequence of each intact replica that holds the head.
     sequences: BTreeMap<&'a Name, Sequence>,
+    /// An operator proceeds without the answers of these nodes.
+    waived_nodes: BTreeSet<Name>,
 }
 
 impl<'a> NodeSurvey<'a> {
@@ -178,6 +179,7 @@ impl<'a> NodeSurvey<'a> {
             histories: BTreeMap::new(),
             successors: BTreeSet::new(),
             sequences: BTreeMap::new(),
+            waived_nodes: BTreeSet::new(),
         }
     }
 
@@ -218,7 +220,14 @@ impl<'a> NodeSurvey<'a> {
         }
     }
 
-    fn get_history(&self, node: &Name) -> NodeHistory {
+    /// Makes `node` count as removed, unless it has answered. Call this after `check_disk`.
+    pub fn waive_node(&mut self, node: &Name) {
+        if !self.histories.contains_key(node) {
+            self.waived_nodes.insert(node.clone());
+        }
+    }
+
+    pub fn get_history(&self, node: &Name) -> NodeHistory {
         self.histories.get(node).copied().unwrap_or(NodeHistory::Unknown)
     }
 
@@ -237,74 +246,44 @@ impl<'a> NodeSurvey<'a> {
         members.filter(|node| self.get_history(node) != NodeHistory::Intact).cloned().collect()
     }
 
-    /// Returns `None` while a generation after the head may have acknowledged a write.
-    /// `first_term` is the first term after the last gap.
-    pub fn confirm_record(&self, first_term: Term) -> Option<Confirmation> {
+    /// Fails while the record's nodes may have acknowledged a write in a generation after the head.
+    /// `WitnessCheck` covers the generations with other nodes.
+    pub fn confirm_record(&self) -> Result<(), ConfirmationWait> {
         let record = self.record;
-        let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
-        let have_all_answered = assigned().all(|node| self.histories.contains_key(node));
-        // Generation 1 needs no source, so replacements can form it without any of these nodes.
-        if record.head.is_none() {
-            return have_all_answered.then_some(Confirmation::Sufficient);
+        let is_waived = |node: &Name| self.waived_nodes.contains(node);
+        let assigned = || record.assignments.iter().map(|it| &it.node).filter(|it| !is_waived(it));
+        // An absent node may have been promoted, or have continued with another absent one.
+        let absent_nodes = assigned().filter(|node| !self.histories.contains_key(node));
+        let absent_nodes = BTreeSet::from_iter(absent_nodes.cloned());
+        if !absent_nodes.is_empty() {
+            return Err(ConfirmationWait::AbsentNodes(absent_nodes));
         }
-        let continuing = || self.iterate_members().chain(self.successors.iter().copied());
-        let mut uncertain_nodes: BTreeSet<_> = (continuing().chain(assigned()))
+        // A wiped member of generation 1 looks like a node that has never had a replica.
+        if record.head.is_none() {
+            return Ok(());
+        }
+        let members = BTreeSet::from_iter(self.iterate_members());
+        let continuing_nodes = &members | &self.successors;
+        let uncertain_nodes: BTreeSet<_> = (continuing_nodes.iter().copied().chain(assigned()))
             .filter(|node| self.get_history(node) != NodeHistory::Intact)
             .collect();
         // A later generation has a node of its parent, and `min_write_replicas` members in all. The
         // bounds of 2 make a second replica, and so a second rack, necessary for every volume.
-        let has_all_members = self.iterate_members().count() >= 2
-            && continuing().all(|node| !uncertain_nodes.contains(node));
-        if uncertain_nodes.is_empty() || (has_all_members && have_all_answered) {
-            return Some(Confirmation::Complete);
-        }
-        // An assignment after the last gap adds no evidence of a later generation. An earlier one may
-        // be from a backup, after which the node became a member.
-        for assignment in &record.assignments {
-            if assignment.gap_term.is_some_and(|term| term >= first_term)
-                && continuing().all(|node| *node != assignment.node)
-            {
-                uncertain_nodes.remove(&assignment.node);
-            }
-        }
-        // An absent node may have been promoted, or have continued with a node that `record` lacks.
-        if assigned().any(|it| uncertain_nodes.contains(it) && !self.histories.contains_key(it)) {
-            return None;
-        }
+        let has_all_members = members.len() >= 2 && continuing_nodes.is_disjoint(&uncertain_nodes);
         let intact_count = self.histories.values().filter(|it| **it == NodeHistory::Intact).count();
         // A node that only a prepared child names may be unassigned because `record` is older than it.
-        let are_members = uncertain_nodes.is_subset(&self.iterate_members().collect());
-        let is_sufficient = has_all_members
+        let is_given_up = |node: &&Name| {
+            is_waived(node) || (members.contains(node) && record.is_member_removed(node))
+        };
+        let is_confirmed = has_all_members
             || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
-            || (are_members && uncertain_nodes.iter().all(|node| record.is_member_removed(node)));
-        is_sufficient.then_some(Confirmation::Sufficient)
+            || uncertain_nodes.iter().all(is_given_up);
+        if is_confirmed {
+            return Ok(());
+        }
+        let lost_nodes = uncertain_nodes.into_iter().filter(|node| !is_given_up(node));
+        Err(ConfirmationWait::LostHistories(lost_nodes.cloned().collect()))
     }
-}
-
-/// Returns whether only nodes that `record` does not assign may have a trace of a later generation.
-///
-/// Such a node has a replica from an earlier generation, or has copied one from a source that then
-/// recorded it. A member that has restarted may have been rolled back to before that.
-pub fn may_have_unassigned_successor<'a>(
-    record: &VolumeRecord,
-    mut answers: impl Iterator<Item = (&'a Member, &'a ReplicaSummary)> + Clone,
-) -> bool {
-    let Some(head) = &record.head else { return true };
-    let is_running = |member| answers.clone().any(|answer| answer.0 == member);
-    let names_unassigned_node = |(_, summary): (_, &ReplicaSummary)| {
-        let members = summary.lineage.iter().flat_map(|entry| &entry.members).map(|it| &it.node);
-        let mut nodes = members.chain(summary.copy_targets.iter().map(|target| &target.node));
-        nodes.any(|node| record.find_assignment(node).is_none())
-    };
-    !head.members.iter().all(is_running) || answers.any(names_unassigned_node)
-}
-
-/// Returns whether `generation` may leave behind two members of an earlier head. Those would confirm
-/// a restored record to each other, so other nodes have to remember that it is outdated.
-pub fn needs_witnesses(generation: &Generation) -> bool {
-    generation.members.len() == 1
-        || (generation.reason == ChangeReason::MemberAdded
-            && generation.members.len() < REPLICA_COUNT)
 }
 
 /// Returns whether etcd has lost a write, given that it returned `later` after `earlier`. A rebuild

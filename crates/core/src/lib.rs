@@ -29,3 +29,4 @@ pub mod replica;
 pub mod saved_floor;
 pub mod snapshot;
 pub mod store;
+pub mod witness;

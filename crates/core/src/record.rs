@@ -30,9 +30,9 @@ pub struct Assignment {
     pub node: Name,
     /// The owner excludes this replica from the head once `REPLICA_COUNT` others are current.
     pub is_retiring: bool,
-    /// The first term after a gap, if the node was assigned before a confirmation followed that gap.
+    /// The record's version before this assignment, until a witness quorum has recorded it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gap_term: Option<Term>,
+    pub unwitnessed_version: Option<u64>,
     /// The disk to which an owner may have sent writes while the replica was no member. The controller
     /// sets it with the assignment, and the owner when the member leaves or another disk is resynced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -52,7 +52,7 @@ impl Assignment {
         Self {
             node,
             is_retiring: false,
-            gap_term: None,
+            unwitnessed_version: None,
             target_disk_id: None,
             has_replaced_disk: false,
             stream_origin: None,
@@ -311,6 +311,9 @@ pub struct VolumeRecord {
     /// The id of that generation. `None` also if it precedes format 5, or the history that a rebuild found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_forced_id: Option<GenerationId>,
+    /// The epoch of an owner that is to commit a promotion, until a witness quorum has recorded it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unwitnessed_promotion: Option<Epoch>,
     pub floor: Floor,
     /// Positions that ended owners had acknowledged. Gateways add them, and an owner removes those
     /// that are `FloorVerdict::Obsolete`.
@@ -394,6 +397,7 @@ impl VolumeRecord {
             head: None,
             last_forced_epoch: Epoch::ZERO,
             last_forced_id: None,
+            unwitnessed_promotion: None,
             floor: Floor::default(),
             saved_floors: Vec::new(),
             final_floor_generation: None,

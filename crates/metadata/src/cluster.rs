@@ -7,8 +7,9 @@
 
 mod member_processes;
 mod monitor;
-mod node_checks;
 mod record;
+mod witness_check;
+mod witness_round;
 
 use mirrorvol_core::{
     continuity::{Continuity, Term, TermRange},
@@ -16,6 +17,7 @@ use mirrorvol_core::{
 };
 
 use self::record::{EtcdHistory, LogPosition};
+pub use self::witness_round::WitnessRound;
 pub(crate) use self::{monitor::ClusterMonitor, record::ClusterRecord};
 use crate::{
     Client, Error, Stored, WriteOutcome,
@@ -49,7 +51,7 @@ impl Client {
     /// reading the entries on which a takeover, a repair or a deletion of a replica is based.
     pub async fn check_cluster(&self) -> Result<Continuity, Error> {
         let stored = require_trusted(self.update_cluster_record(|_| {}).await?)?;
-        let stored = self.update_node_checks(stored).await?;
+        let stored = self.poll_witness_check(stored).await?;
         Ok(stored.value.get_continuity().expect("an updated, unmarked record has a history"))
     }
 
@@ -186,14 +188,7 @@ impl Client {
                 value.history =
                     Some(EtcdHistory::new(start, TermRange { first: term, last: term }));
             }
-            let get_first_term = |it: &ClusterRecord| Some(it.get_continuity()?.terms.first);
-            let first_term = get_first_term(&value);
             monitor.apply_observations(&mut value);
-            if get_first_term(&value) > first_term
-                && let Some(history) = &mut value.history
-            {
-                history.unchecked_gap_revision = Some(self.get_revision().await?);
-            }
             change(&mut value);
             if value != stored.value {
                 let revision = match self.swap_value(CLUSTER_KEY, stored.revision, &value).await {

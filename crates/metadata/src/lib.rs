@@ -33,6 +33,7 @@ mod witness;
 pub use addresses::AddressResolver;
 pub use certificates::DaemonCertificate;
 pub use client::{Client, WriteOutcome};
+pub use cluster::WitnessRound;
 pub use deletions::{DeletionUpdate, TOMBSTONE_TABLE};
 pub use election::Leadership;
 pub use entry::{ETCD_FORMAT, Entry, Stored};

@@ -3,10 +3,12 @@
 //! The node increments its counter in etcd first and in its data directory second. So the value in
 //! etcd is never lower than the value in the file, unless etcd was rolled back. No other process
 //! writes the counter, so later activity cannot hide a rollback.
+//!
+//! In a round, the node then writes the counter's key again, to report that the value is on its disk.
 
-use std::{fs, io::ErrorKind, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path, sync::Arc, time::Duration};
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{continuity::Continuity, id::Name, witness::WitnessCheck};
 use mirrorvol_wire::durable_file::replace_file;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -18,17 +20,21 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Client, Error, WriteOutcome,
     cluster::{CLUSTER_KEY, ClusterRecord, require_trusted},
-    entry::{encode_value, format_key},
+    entry::{decode_value, encode_value, format_key, format_prefix},
     etcd::{
         add_jitter,
         messages::{Compare, RequestOp},
     },
 };
 
-pub(crate) const TABLE: &str = "witnesses";
+const TABLE: &str = "witnesses";
 const FILE_NAME: &str = "etcd-witness.json";
 /// Every node advances its counter when this key changes.
 const REQUEST_KEY: &str = "/mirrorvol/witness-request";
+/// Every node advances its counter without a pause when this key changes, and reports that.
+pub(crate) const ROUND_KEY: &str = "/mirrorvol/witness-round";
+/// The cluster record changes a few times after a gap, and each change fails an advance.
+const MAX_ADVANCE_ATTEMPTS: usize = 5;
 const FORMAT_VERSION: u32 = 1;
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// After one advance for a new replica, the next waits until none has been created for this long.
@@ -47,7 +53,47 @@ struct WitnessFile {
     counter: u64,
 }
 
+/// The value of a node's key.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WitnessCounter {
+    counter: u64,
+    /// The last gap, when the node found etcd as recent as its file.
+    pub checked_gap_id: Option<u64>,
+    /// The file was missing or old at that check, so the check proves nothing.
+    pub is_blank: bool,
+    /// The revision of an advance whose counter is on the node's disk.
+    pub durable_revision: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredCounter {
+    Format4(u64),
+    Current(WitnessCounter),
+}
+
+impl From<StoredCounter> for WitnessCounter {
+    fn from(stored: StoredCounter) -> Self {
+        match stored {
+            StoredCounter::Format4(counter) => Self { counter, ..Self::default() },
+            StoredCounter::Current(value) => value,
+        }
+    }
+}
+
 impl Client {
+    pub(crate) async fn list_witness_counters(
+        &self,
+    ) -> Result<BTreeMap<Name, WitnessCounter>, Error> {
+        let prefix = format_prefix(TABLE);
+        let mut counters = BTreeMap::new();
+        for pair in self.list_prefix(&prefix, false).await?.0 {
+            let value = decode_value::<StoredCounter>(&pair)?.value.into();
+            counters.extend(pair.key[prefix.len()..].parse().map(|node| (node, value)));
+        }
+        Ok(counters)
+    }
+
     /// Makes every node advance its counter, so that any of them detects the loss of the writes that
     /// etcd has committed so far.
     pub async fn request_witness_advance(&self) -> Result<(), Error> {
@@ -109,6 +155,7 @@ impl Witness {
                 _ = tokio::join!(
                     shared.run_advances(),
                     shared.follow_requests(),
+                    shared.follow_rounds(),
                     shared.follow_gaps(),
                     shared.follow_creations()
                 )
@@ -149,7 +196,8 @@ impl Witness {
 struct VerifiedCounter {
     rebuilt_at_ms: u64,
     cluster_revision: i64,
-    counter: u64,
+    continuity: Continuity,
+    value: WitnessCounter,
     revision: i64,
 }
 
@@ -166,19 +214,37 @@ impl SharedState {
         }
     }
 
-    /// Advances the counter after each gap, without the pause between advances: new owners wait for that.
+    /// Takes part in each round. The last one before the node's start may be unfinished too.
+    async fn follow_rounds(&self) {
+        let mut rounds = self.client.watch_value::<u64>(ROUND_KEY.into());
+        let mut recorded_round = None;
+        while let Some(mut round) = rounds.recv().await {
+            while let Ok(later_round) = rounds.try_recv() {
+                round = later_round;
+            }
+            let mut pause = MIN_PAUSE;
+            while round != recorded_round && self.record_round().await.is_err() {
+                sleep(add_jitter(pause)).await;
+                pause = MAX_PAUSE.min(2 * pause);
+            }
+            recorded_round = round;
+        }
+    }
+
+    /// Advances the counter after each gap and rebuild, without the pause between advances: owners wait
+    /// for that.
     async fn follow_gaps(&self) {
         let mut continuity = self.client.cluster_monitor.continuity.subscribe();
-        let mut gap_id = None;
         loop {
             let latest = *continuity.borrow_and_update();
-            let is_due = latest.is_some_and(|latest| match gap_id.replace(latest.gap_id) {
-                Some(previous_id) => previous_id != latest.gap_id,
-                None => latest.has_unchecked_nodes,
+            let mut state = self.state.lock().await;
+            let is_due = latest.is_some_and(|latest| {
+                state.last_advance.is_none_or(|it| !has_same_gap(it.continuity, latest))
             });
-            if is_due && self.advance_counter().await.is_err() {
+            if is_due && self.advance_locked_counter(&mut state).await.is_err() {
                 self.advance_request.notify_one();
             }
+            drop(state);
             if continuity.changed().await.is_err() {
                 return;
             }
@@ -223,58 +289,94 @@ impl SharedState {
     }
 
     async fn verify_counter(&self, file: &WitnessFile) -> Result<VerifiedCounter, Error> {
-        let stored = self.client.read_value::<u64>(&self.format_counter_key()).await?;
-        let (counter, revision) = stored.map_or((0, 0), |stored| (stored.value, stored.revision));
+        let key = self.format_counter_key();
+        let stored = self.client.read_value::<StoredCounter>(&key).await?;
+        let (stored, revision): (WitnessCounter, _) =
+            stored.map(|it| (it.value.into(), it.revision)).unwrap_or_default();
         let add_evidence = |record: &mut ClusterRecord| {
-            if (record.rebuilt_at_ms, counter) < (file.rebuilt_at_ms, file.counter) {
+            if (record.rebuilt_at_ms, stored.counter) < (file.rebuilt_at_ms, file.counter) {
                 record.mark_outdated(format!("node {} has seen a later state of it", self.node));
             }
         };
         let cluster = self.client.update_cluster_record(add_evidence).await?;
         let _ = self.first_check.set(());
         let cluster = require_trusted(cluster)?;
+        let continuity =
+            cluster.value.get_continuity().expect("an updated, unmarked record has a history");
+        // A crash between the two writes of an advance leaves the file one behind.
+        let is_file_lost = stored.counter > file.counter + u64::from(file.counter > 0);
+        let value = WitnessCounter {
+            counter: stored.counter.max(file.counter),
+            checked_gap_id: Some(continuity.gap_id),
+            is_blank: (is_file_lost || stored.is_blank)
+                && continuity.witness_check != WitnessCheck::Complete,
+            durable_revision: stored.durable_revision,
+        };
+        let rebuilt_at_ms = cluster.value.rebuilt_at_ms;
         Ok(VerifiedCounter {
-            rebuilt_at_ms: cluster.value.rebuilt_at_ms,
+            rebuilt_at_ms,
             cluster_revision: cluster.revision,
-            counter: counter.max(file.counter),
+            continuity,
+            value,
             revision,
         })
     }
 
-    /// Returns `None` if the counter or the cluster record has changed since `verified`.
-    async fn increment_counter(
+    /// Writes `verified.value`. Returns `None` if the counter or the cluster record has changed.
+    async fn swap_counter(
         &self,
         verified: VerifiedCounter,
     ) -> Result<Option<VerifiedCounter>, Error> {
-        let (key, counter) = (self.format_counter_key(), verified.counter + 1);
+        let key = self.format_counter_key();
         let conditions = vec![
             Compare::new(&key, verified.revision),
             Compare::new(CLUSTER_KEY, verified.cluster_revision),
         ];
-        Ok(match self.client.put_value(&key, &counter, 0, conditions).await? {
-            WriteOutcome::Written { revision } => {
-                Some(VerifiedCounter { counter, revision, ..verified })
-            }
+        let value = StoredCounter::Current(verified.value);
+        Ok(match self.client.put_value(&key, &value, 0, conditions).await? {
+            WriteOutcome::Written { revision } => Some(VerifiedCounter { revision, ..verified }),
             WriteOutcome::Conflict(_) => None,
         })
     }
 
-    /// Costs one request unless etcd has changed, because every node of the fleet repeats it.
     async fn advance_counter(&self) -> Result<(), Error> {
-        let mut state = self.state.lock().await;
-        let mut advanced = match state.last_advance.take() {
-            Some(last_advance) => self.increment_counter(last_advance).await?,
-            None => None,
-        };
-        if advanced.is_none() {
-            advanced = self.increment_counter(self.verify_counter(&state.file).await?).await?;
+        self.advance_locked_counter(&mut *self.state.lock().await).await.map(drop)
+    }
+
+    /// Costs one request unless etcd has changed, because every node of the fleet repeats it.
+    async fn advance_locked_counter(
+        &self,
+        state: &mut CounterState,
+    ) -> Result<VerifiedCounter, Error> {
+        // Two restores of one backup may store their gaps at the same revision.
+        let latest = *self.client.cluster_monitor.continuity.borrow();
+        let mut cached = (state.last_advance.take())
+            .filter(|it| latest.is_some_and(|latest| has_same_gap(it.continuity, latest)));
+        for _ in 0..MAX_ADVANCE_ATTEMPTS {
+            let mut verified = match cached.take() {
+                Some(verified) => verified,
+                None => self.verify_counter(&state.file).await?,
+            };
+            verified.value.counter += 1;
+            let Some(advanced) = self.swap_counter(verified).await? else { continue };
+            let (rebuilt_at_ms, counter) = (advanced.rebuilt_at_ms, advanced.value.counter);
+            let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
+            *state = CounterState { file, last_advance: Some(advanced) };
+            return self.store_file(file).await.map(|()| advanced);
         }
-        let Some(VerifiedCounter { rebuilt_at_ms, counter, .. }) = advanced else {
-            let key = self.format_counter_key();
-            return Err(Error::Rejected(format!("{key} or {CLUSTER_KEY} changed concurrently")));
-        };
-        let file = WitnessFile { format_version: FORMAT_VERSION, rebuilt_at_ms, counter };
-        *state = CounterState { file, last_advance: advanced };
+        Err(self.create_conflict_error())
+    }
+
+    /// Advances the counter, and then reports that it is durable.
+    async fn record_round(&self) -> Result<(), Error> {
+        let mut state = self.state.lock().await;
+        let mut advanced = self.advance_locked_counter(&mut state).await?;
+        advanced.value.durable_revision = advanced.revision;
+        state.last_advance = self.swap_counter(advanced).await?;
+        state.last_advance.map(drop).ok_or_else(|| self.create_conflict_error())
+    }
+
+    async fn store_file(&self, file: WitnessFile) -> Result<(), Error> {
         let data_dir = self.data_dir.clone();
         let store_file = move || {
             replace_file(&(*data_dir).as_ref().join(FILE_NAME), &serde_json::to_vec(&file)?)
@@ -283,6 +385,16 @@ impl SharedState {
         let result = result.unwrap_or_else(|error| Err(error.into()));
         result.map_err(|error| Error::from_witness_file(Path::new(FILE_NAME), error))
     }
+
+    fn create_conflict_error(&self) -> Error {
+        let key = self.format_counter_key();
+        Error::Rejected(format!("{key} or {CLUSTER_KEY} changed concurrently"))
+    }
+}
+
+fn has_same_gap(first: Continuity, second: Continuity) -> bool {
+    first.gap_id == second.gap_id
+        && first.terms.last.rebuilt_at_ms == second.terms.last.rebuilt_at_ms
 }
 
 fn read_file(path: &Path) -> Result<WitnessFile, Error> {

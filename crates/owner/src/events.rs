@@ -2,7 +2,6 @@
 
 use mirrorvol_core::{
     classification::Verdict,
-    continuity::needs_witnesses,
     coordinator::{CloseReason, Event},
     health::HealthEvent,
     id::{Name, join_names},
@@ -45,7 +44,8 @@ impl EventReporter {
         if let Event::GenerationCommitted(generation) = &event {
             let reason = generation.reason.to_string().replace(' ', "_");
             self.generation_changes.get_or_create(&[("reason", reason)]).inc();
-            if needs_witnesses(generation) {
+            // Its only disk is otherwise the only trace of this generation.
+            if generation.members.len() == 1 {
                 let metadata = self.metadata.clone();
                 tokio::spawn(async move { metadata.request_witness_advance().await });
             }

@@ -10,6 +10,7 @@ use mirrorvol_core::{
     id::Name,
     lineage::Member,
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
+    witness::WitnessCheck,
 };
 
 use crate::{
@@ -301,7 +302,8 @@ fn awaits_absent_node(view: &View, record: &VolumeRecord) -> bool {
 }
 
 pub fn may_await_node_checks(view: &View, record: &VolumeRecord) -> bool {
-    view.continuity.has_unchecked_nodes && !view.continuity.covers_record(record)
+    view.continuity.witness_check != WitnessCheck::Complete
+        && !view.continuity.covers_record(record)
 }
 
 /// Yields the nodes that are down and not removed. A hung disk stops a node's witness check too.
@@ -324,7 +326,7 @@ pub fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
         survey.add_history(node, if is_lost { NodeHistory::Lost } else { NodeHistory::Intact });
         survey.check_disk(node, process.disk_id);
     }
-    survey.confirm_record(view.continuity.terms.first).is_some()
+    survey.confirm_record().is_ok()
 }
 
 /// Returns whether the next owner can expect to prove one of the head's members current.

@@ -118,11 +118,13 @@ impl SurplusReplica {
             }
             Disposal::Reassign => "it returned with data that the volume may need",
         };
+        let previous = record.clone();
         let is_retiring = disposal == Disposal::Quarantine;
         let target_disk_id = Some(self.details.member.disk_id);
         let assignment =
             Assignment { is_retiring, target_disk_id, ..Assignment::new(node.clone()) };
         record.assignments.push(assignment);
+        record.require_witnesses(&previous);
         record.surplus_scrub = None;
         build_update(revision, record, format!("assigned {node}: {reason}"))
     }

@@ -50,26 +50,22 @@ pub struct RecordUpdate {
 }
 
 impl RecordUpdate {
-    fn new(view: &View, record: &VolumeRecord, plan: Reassignment) -> Self {
-        let Reassignment { mut assignments, reasons, unverified_nodes } = plan;
-        if !view.continuity.covers_record(record) {
-            let added =
-                assignments.iter_mut().filter(|it| record.find_assignment(&it.node).is_none());
-            added.for_each(|assignment| assignment.gap_term = Some(view.continuity.terms.first));
-        }
+    fn new(view: &View, previous: &VolumeRecord, plan: Reassignment) -> Self {
+        let Reassignment { assignments, reasons, unverified_nodes } = plan;
         let has_shared_rack = has_shared_rack(view, &assignments);
         let racks = list_racks(view, &assignments);
-        let is_subset = assignments.iter().all(|entry| record.assignments.contains(entry));
-        let members = record.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
+        let is_subset = assignments.iter().all(|entry| previous.assignments.contains(entry));
+        let members = previous.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
         let removed = members.filter(|&node| assignments.iter().all(|it| it.node != *node));
         let mut record = VolumeRecord {
-            version: record.version + 1,
-            removed_members: removed.chain(&record.removed_members).cloned().collect(),
+            version: previous.version + 1,
+            removed_members: removed.chain(&previous.removed_members).cloned().collect(),
             assignments,
             has_shared_rack,
             racks,
-            ..record.clone()
+            ..previous.clone()
         };
+        record.require_witnesses(previous);
         if let Some(scrub) = record.surplus_scrub.as_mut().filter(|_| !is_subset) {
             scrub.nodes.retain(|node| record.assignments.iter().all(|entry| entry.node != *node));
         }
@@ -176,7 +172,9 @@ impl Planner {
             } else if assessment.count_replicas(ReplicaState::InSync) >= REPLICA_COUNT {
                 if is_scrub_pending(record) {
                     scrub_count += 1;
-                } else if record.assignments.len() == REPLICA_COUNT {
+                } else if record.assignments.len() == REPLICA_COUNT
+                    && view.continuity.covers_record(record)
+                {
                     idle_volumes.push(record);
                 } else {
                     immovable_volumes.push(record);

@@ -486,15 +486,13 @@ fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_
     assert_eq!(scenario.advance_time(HOUR), 0, "a replica was added without a source");
 }
 
-/// A restored etcd lists stopped nodes as registered until their leases expire.
+/// A blank replacement would prevent the confirmation.
 #[test]
-fn unconfirmed_record_without_a_proof_gets_no_replacement() {
+fn unconfirmed_record_gets_no_replacement() {
     let mut fleet = Fleet::with_one_volume(3, 2);
-    fleet.view.continuity.terms.first.raft_term += 1;
-    for (availability, is_replaced) in
-        [(record::Availability::Starting, false), (record::Availability::Writable, true)]
-    {
-        fleet.edit_record().report.availability = availability;
+    for is_replaced in [true, false] {
+        fleet.view.continuity.terms.first.raft_term += u64::from(!is_replaced);
+        fleet.edit_record().report.availability = record::Availability::Writable;
         let assessment = Assessment::new(&fleet.view, fleet.get_record());
         let first_node = &fleet.get_record().assignments[0].node;
         let get_outage = |node: &_| if node == first_node { Outage::None } else { Outage::Awaited };
@@ -515,6 +513,7 @@ fn replacement_is_assigned_with_the_disk_of_its_node() {
         record.find_expected_disk(node),
         Some(view.find_live_process(node).unwrap().disk_id)
     );
+    assert!(record.awaits_witnesses(node) && !record.awaits_witnesses(&record.assignments[0].node));
 }
 
 #[test]

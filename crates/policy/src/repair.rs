@@ -9,7 +9,7 @@
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     id::{Name, join_names},
-    record::{Assignment, Availability, REPLICA_COUNT, VolumeRecord},
+    record::{Assignment, REPLICA_COUNT, VolumeRecord},
 };
 
 use super::{
@@ -98,12 +98,9 @@ pub fn plan_repair(
     // Without a source, a new replica would stay blank. Generation 1 needs no source, and would
     // never be committed if removed nodes were not replaced.
     let lacks_first_members = record.head.is_none() && record.assignments.len() < REPLICA_COUNT;
-    // The predicted state counts registrations, which a restored etcd also has for stopped nodes.
-    let awaits_confirmation = !view.continuity.covers_record(record)
-        && matches!(
-            record.report.availability,
-            Availability::Starting | Availability::Unavailable { .. }
-        );
+    // In a restored record, a surplus replica may be a member of the lost head. And a blank
+    // replacement would look like a member that has lost that head, and so prevent the confirmation.
+    let awaits_confirmation = !view.continuity.covers_record(record);
     if plan.reasons.is_empty()
         && ((assessment.state != VolumeState::Unavailable && !awaits_confirmation)
             || lacks_first_members)
@@ -111,10 +108,7 @@ pub fn plan_repair(
         let substitutes = assessment.iter_substitutes().filter(|entry| is_staying(view, entry));
         let retained = view.select_distinct_racks(substitutes);
         if retained.len() >= REPLICA_COUNT {
-            // In a restored record, the surplus replica may be a member of the lost head.
-            if view.continuity.covers_record(record) {
-                remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
-            }
+            remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
         } else {
             add_replicas(view, record, get_outage, placer, &mut plan);
         }

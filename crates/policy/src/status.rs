@@ -314,7 +314,7 @@ mod tests {
         fleet.stop_node("node-0-0");
         fleet.start_node("node-0-0");
         fleet.view.continuity.terms.first.raft_term += 1;
-        fleet.view.continuity.has_unchecked_nodes = true;
+        fleet.view.continuity.witness_check = mirrorvol_core::witness::WitnessCheck::Pending;
         let status =
             describe_volume(&fleet.view, &Assessment::new(&fleet.view, fleet.get_record()));
         assert_eq!(join_names(&status.waiting_for), "node-3-0");

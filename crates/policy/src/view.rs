@@ -15,6 +15,7 @@ use mirrorvol_core::{
     id::{DiskId, FloorFileId, Incarnation, Name, VolumeId},
     record::{Assignment, Owner, OwnerKind, StoredRecord, VolumeRecord},
     store::space::SpaceReport,
+    witness::WitnessSet,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -116,6 +117,12 @@ impl View {
 
     pub fn find_live_process(&self, node: &Name) -> Option<&NodeProcess> {
         self.nodes.get(node)?.get_live_process()
+    }
+
+    /// Returns the nodes that should count toward the witness quorum.
+    pub fn list_witnesses(&self) -> WitnessSet {
+        let nodes = self.nodes.iter().filter(|(_, node)| !node.is_removed);
+        nodes.map(|(name, node)| (name.clone(), node.rack.clone())).collect()
     }
 
     /// Returns `None` if the node is down.

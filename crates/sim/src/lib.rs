@@ -17,3 +17,4 @@ pub mod simulation;
 pub mod swarm;
 pub mod trace;
 pub mod violation;
+pub mod witnesses;

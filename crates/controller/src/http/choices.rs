@@ -37,6 +37,7 @@ use crate::{
     failure::Failure,
     ownership::{Ownership, STEP_TIMEOUT},
     replicas::{query_replica, read_snapshot_names, survey_volume},
+    witness_rounds::find_promotion_warning,
 };
 
 const MAX_TAKEOVER_ATTEMPTS: usize = 5;
@@ -156,7 +157,7 @@ async fn read_choice(
         }
     }
     let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
-    let choice =
+    let mut choice =
         evaluate_choice(&Survey::new(&stored.record, answers), &assessment, &directories, node)
             .map_err(|error| {
                 let code = if error == ChoiceError::NotAssigned {
@@ -169,6 +170,9 @@ async fn read_choice(
                     format!("the replica of volume {name} on {node} cannot be kept: {error}"),
                 )
             })?;
+    if choice.preview.needs_promotion {
+        choice.preview.warnings.extend(find_promotion_warning(&context.watcher.read_state().view));
+    }
     Ok((stored, choice))
 }
 

@@ -1,4 +1,4 @@
-use super::{Confirmation::*, NodeHistory::*, *};
+use super::{NodeHistory::*, *};
 use crate::{
     block::ChecksumKey,
     counter::{Epoch, Sequence},
@@ -8,8 +8,6 @@ use crate::{
 };
 
 const NODES: [&str; 4] = ["a", "b", "c", "d"];
-/// The first term after the last gap.
-const FIRST_TERM: Term = Term { rebuilt_at_ms: 0, raft_term: 5 };
 
 fn build_range(first: u64, last: u64) -> TermRange {
     let build_term = |raft_term| Term { rebuilt_at_ms: 0, raft_term };
@@ -54,15 +52,19 @@ fn ranges_are_joined_only_if_they_share_a_term() {
     }
 }
 
-/// Returns the confirmation if the assigned nodes of `record` have `histories`.
-fn confirm_histories(record: &VolumeRecord, histories: &[NodeHistory]) -> Option<Confirmation> {
+/// The assigned nodes of `record` have `histories`.
+fn build_survey<'a>(record: &'a VolumeRecord, histories: &[NodeHistory]) -> NodeSurvey<'a> {
     let mut survey = NodeSurvey::new(record);
     for (assignment, &history) in record.assignments.iter().zip(histories) {
         if history != Unknown {
             survey.add_history(&assignment.node, history);
         }
     }
-    survey.confirm_record(FIRST_TERM)
+    survey
+}
+
+fn confirm_histories(record: &VolumeRecord, histories: &[NodeHistory]) -> bool {
+    build_survey(record, histories).confirm_record().is_ok()
 }
 
 fn build_summary(record: &VolumeRecord) -> ReplicaSummary {
@@ -80,21 +82,21 @@ fn record_is_covered_only_without_a_gap() {
 #[test]
 fn record_from_before_a_gap_needs_its_nodes() {
     // Each row has `min_write_replicas`, and the history of each assigned node.
-    let rows: [(usize, &[NodeHistory], Option<Confirmation>); 14] = [
-        (2, &[Intact, Intact, Unknown], None),
-        (2, &[Intact, Intact, Lost], Some(Sufficient)),
-        (2, &[Intact, Unknown, Unknown], None),
-        (2, &[Intact, Lost, Unknown], None),
-        (2, &[Intact, Lost, Lost], None),
-        (2, &[Intact, Intact, Lost, Unknown], None),
-        (2, &[Intact, Intact], Some(Sufficient)),
-        (2, &[Intact], Some(Sufficient)),
-        (1, &[Intact, Intact, Lost], None),
-        (1, &[Intact, Intact, Intact], Some(Complete)),
-        (1, &[Intact, Intact, Intact, Lost], Some(Complete)),
-        (1, &[Intact, Intact, Intact, Unknown], None),
-        (3, &[Intact, Unknown, Unknown], None),
-        (3, &[Intact, Intact, Unknown], None),
+    let rows: [(usize, &[NodeHistory], bool); 14] = [
+        (2, &[Intact, Intact, Unknown], false),
+        (2, &[Intact, Intact, Lost], true),
+        (2, &[Intact, Unknown, Unknown], false),
+        (2, &[Intact, Lost, Unknown], false),
+        (2, &[Intact, Lost, Lost], false),
+        (2, &[Intact, Intact, Lost, Unknown], false),
+        (2, &[Intact, Intact], true),
+        (2, &[Intact], true),
+        (1, &[Intact, Intact, Lost], false),
+        (1, &[Intact, Intact, Intact], true),
+        (1, &[Intact, Intact, Intact, Lost], true),
+        (1, &[Intact, Intact, Intact, Unknown], false),
+        (3, &[Intact, Unknown, Unknown], false),
+        (3, &[Intact, Intact, Unknown], false),
     ];
     for row @ (min_write_replicas, histories, expected) in rows {
         let record = build_record(min_write_replicas, histories.len());
@@ -103,16 +105,28 @@ fn record_from_before_a_gap_needs_its_nodes() {
 }
 
 #[test]
-fn only_a_node_assigned_after_the_last_gap_need_not_be_intact() {
-    let mut record = build_record(2, 4);
-    // The record was confirmed in term 3.
-    for (gap_raft_term, expected) in [(5, Some(Sufficient)), (4, None), (3, None)] {
-        record.assignments[3].gap_term = Some(build_range(gap_raft_term, 9).first);
-        for history in [Lost, Unknown] {
-            assert_eq!(confirm_histories(&record, &[Intact, Intact, Lost, history]), expected);
-            assert_eq!(confirm_histories(&record, &[Intact, Lost, Lost, history]), None);
-            assert_eq!(confirm_histories(&record, &[Intact, Intact, Unknown, history]), None);
-        }
+fn wait_names_the_absent_nodes_before_those_without_a_history() {
+    let record = build_record(2, 4);
+    let parse_names = |names: &[&str]| names.iter().map(|name| name.parse().unwrap()).collect();
+    let confirm = |histories| build_survey(&record, histories).confirm_record();
+    let absent = ConfirmationWait::AbsentNodes(parse_names(&["d"]));
+    assert_eq!(confirm(&[Intact, Intact, Lost, Unknown]), Err(absent));
+    let lost = ConfirmationWait::LostHistories(parse_names(&["c", "d"]));
+    assert_eq!(confirm(&[Intact, Intact, Lost, Lost]), Err(lost));
+}
+
+#[test]
+fn waiver_replaces_only_a_missing_answer() {
+    let record = build_record(2, 3);
+    let rows = [
+        ([Intact, Unknown, Unknown], true),
+        ([Intact, Lost, Unknown], false),
+        ([Intact, Lost, Lost], false),
+    ];
+    for (histories, expected) in rows {
+        let mut survey = build_survey(&record, &histories);
+        record.assignments.iter().for_each(|assignment| survey.waive_node(&assignment.node));
+        assert_eq!(survey.confirm_record().is_ok(), expected, "{histories:?}");
     }
 }
 
@@ -120,13 +134,13 @@ fn only_a_node_assigned_after_the_last_gap_need_not_be_intact() {
 fn member_on_another_disk_is_absent_until_it_is_removed() {
     let mut record = build_record(2, 3);
     let node = record.assignments[2].node.clone();
-    for expected in [None, Some(Sufficient)] {
+    for expected in [false, true] {
         let mut survey = NodeSurvey::new(&record);
         for (assignment, history) in record.assignments.iter().zip([Intact, Intact, Lost]) {
             survey.add_history(&assignment.node, history);
         }
         survey.check_disk(&node, DiskId(7));
-        assert_eq!(survey.confirm_record(FIRST_TERM), expected);
+        assert_eq!(survey.confirm_record().is_ok(), expected);
         record.removed_members.insert(node.clone());
     }
 }
@@ -135,15 +149,15 @@ fn member_on_another_disk_is_absent_until_it_is_removed() {
 fn one_of_two_assigned_members_does_not_confirm_a_record() {
     let mut record = build_record(2, 2);
     record.head.as_mut().unwrap().members.truncate(2);
-    assert_eq!(confirm_histories(&record, &[Intact, Lost]), None);
-    assert_eq!(confirm_histories(&record, &[Intact, Unknown]), None);
+    assert!(!confirm_histories(&record, &[Intact, Lost]));
+    assert!(!confirm_histories(&record, &[Intact, Unknown]));
 }
 
 #[test]
 fn record_without_a_head_needs_an_answer_from_every_node() {
     let record = VolumeRecord { head: None, ..build_record(2, 3) };
-    assert_eq!(confirm_histories(&record, &[Lost, Lost, Unknown]), None);
-    assert_eq!(confirm_histories(&record, &[Lost, Lost, Lost]), Some(Sufficient));
+    assert!(!confirm_histories(&record, &[Lost, Lost, Unknown]));
+    assert!(confirm_histories(&record, &[Lost, Lost, Lost]));
 }
 
 #[test]
@@ -160,12 +174,12 @@ fn members_of_a_prepared_child_must_be_intact_too() {
         ChangeReason::MemberAdded,
         0,
     );
-    for (prepared, expected) in [(None, Some(Complete)), (Some(child), None)] {
+    for (prepared, expected) in [(None, true), (Some(child), false)] {
         let summary = ReplicaSummary { prepared, ..build_summary(&record) };
         let mut survey = NodeSurvey::new(&record);
         head.members.iter().for_each(|member| survey.add_answer(&member.node, &summary));
         survey.add_history(&record.assignments[3].node, Lost);
-        assert_eq!(survey.confirm_record(FIRST_TERM), expected);
+        assert_eq!(survey.confirm_record().is_ok(), expected);
     }
 }
 

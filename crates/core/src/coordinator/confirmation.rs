@@ -6,17 +6,18 @@
 
 use std::time::Duration;
 
-use super::{
-    context::Context, interface::CloseReason, quorum::count_fence_quorum, session::Session,
-    volume::OwnedVolume,
-};
+use super::{context::Context, quorum::count_fence_quorum, session::Session, volume::OwnedVolume};
 use crate::{
-    continuity::{Confirmation, NodeHistory, NodeSurvey, Term, may_have_unassigned_successor},
+    continuity::{NodeHistory, NodeSurvey, Term},
     message::{OwnerRequest, SessionId},
+    witness::WitnessCheck,
 };
 
-/// Only an answer of the metadata store updates `Continuity::has_unchecked_nodes`.
-const NODE_CHECK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Only an answer of the metadata store updates `Continuity::witness_check`.
+const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Running nodes check their counters within seconds. Until this many `takeover_timeout`s have passed,
+/// a takeover that waits only for them is reported as starting.
+const WITNESS_REPORT_MULTIPLE: u32 = 10;
 
 #[derive(Clone, Hash)]
 struct FenceCheck {
@@ -32,12 +33,9 @@ struct Attempt {
     /// The first term after the gap, and the gap's id.
     gap: (Term, u64),
     checks: Vec<FenceCheck>,
-    /// When the answers first sufficed, or last ceased to.
-    verdict_time: Duration,
-    is_sufficient: bool,
+    start_time: Duration,
+    /// It only decides what the owner reports.
     is_refused: bool,
-    /// When the owner began to wait for the nodes that the record does not assign.
-    node_check_start: Option<Duration>,
     next_poll_time: Duration,
 }
 
@@ -60,79 +58,51 @@ impl RecordConfirmation {
         }
     }
 
-    /// Fails if an owner that `has_position` can neither confirm the record nor keep serving its
-    /// generation. A new takeover then reports what the volume waits for.
-    pub fn confirm_record(
-        &mut self,
-        volume: &mut OwnedVolume,
-        has_position: bool,
-    ) -> Result<(), CloseReason> {
+    /// Returns whether the owner can neither confirm the record nor serve its generation without it.
+    pub fn is_service_blocked(&self, volume: &OwnedVolume) -> bool {
+        self.is_refused() && !has_member_quorum(volume, |_| true)
+    }
+
+    /// `has_position` holds once the owner has adopted a proven position.
+    pub fn confirm_record(&mut self, volume: &mut OwnedVolume, has_position: bool) {
         let now = volume.context.get_time();
         let continuity = volume.record.get_continuity().filter(|_| !volume.record.is_confirmed());
         let gap = continuity.map(|continuity| (continuity.terms.first, continuity.gap_id));
         self.attempt.take_if(|attempt| Some(attempt.gap) != gap);
-        let Some(gap @ (first_term, _)) = gap else { return Ok(()) };
+        let (Some(continuity), Some(gap)) = (continuity, gap) else { return };
         let attempt = self.attempt.get_or_insert(Attempt {
             gap,
             checks: Vec::new(),
-            verdict_time: now,
-            is_sufficient: false,
+            start_time: now,
             is_refused: false,
-            node_check_start: None,
             next_poll_time: now,
         });
         attempt.send_checks(volume);
 
         let survey = attempt.build_survey(volume);
         if let Some(node) = survey.find_later_node().cloned() {
-            volume.record.halt_as_outdated(node, &mut volume.context);
-            return Ok(());
+            return volume.record.halt_as_outdated(node, &mut volume.context);
         }
-        // This owner's fence on the members is evidence that does not depend on the record.
+        // This owner's fence on the members excludes every successor but a promotion.
         let has_fence = has_position && has_member_quorum(volume, |it| attempt.is_checked(it));
-        let confirmation =
-            survey.confirm_record(first_term).or(has_fence.then_some(Confirmation::Sufficient));
+        let has_answers = has_fence || survey.confirm_record().is_ok();
+        let required_check = if has_fence { WitnessCheck::Partial } else { WitnessCheck::Complete };
         // The owner of the head knows which of its entries were committed.
         let successor_sequences = match volume.owns_head() {
             true => Default::default(),
             false => survey.list_successor_sequences(),
         };
-        if attempt.is_sufficient != confirmation.is_some() {
-            (attempt.is_sufficient, attempt.verdict_time) = (confirmation.is_some(), now);
+        if !has_answers {
+            let mut unanswered = attempt.checks.iter().filter(|check| !check.is_answered);
+            attempt.is_refused =
+                unanswered.all(|check| volume.context.poll_deadline(check.deadline));
+        } else if continuity.witness_check < required_check {
+            attempt.poll_witness_check(volume);
+        } else {
+            attempt.is_refused = false;
+            volume.record.note_confirmation(successor_sequences);
         }
-        let awaits_node_checks = confirmation.is_some() && !has_fence && needs_node_checks(volume);
-        let context = &mut volume.context;
-        let has_waited =
-            context.poll_deadline(attempt.verdict_time + context.config.get_absent_node_timeout());
-        let mut unanswered = attempt.checks.iter().filter(|check| !check.is_answered);
-        attempt.is_refused =
-            confirmation.is_none() && unanswered.all(|check| context.poll_deadline(check.deadline));
-        match confirmation {
-            _ if awaits_node_checks => {
-                attempt.poll_node_checks(volume);
-                if attempt.is_refused && has_position && !has_member_quorum(volume, |_| true) {
-                    return Err(CloseReason::MetadataRestarted);
-                }
-            }
-            Some(Confirmation::Complete) => volume.record.note_confirmation(successor_sequences),
-            Some(Confirmation::Sufficient) if has_waited => {
-                volume.record.note_confirmation(successor_sequences)
-            }
-            None if has_waited && has_position && !has_member_quorum(volume, |_| true) => {
-                return Err(CloseReason::MetadataRestarted);
-            }
-            _ => {}
-        }
-        Ok(())
     }
-}
-
-/// Returns whether a node that has not checked its witness counter may hold a later generation.
-fn needs_node_checks(volume: &OwnedVolume) -> bool {
-    let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
-    let answers = open_sessions.map(|open| (&open.member, &open.summary));
-    volume.record.get_continuity().is_some_and(|continuity| continuity.has_unchecked_nodes)
-        && may_have_unassigned_successor(volume.record.get_stored(), answers)
 }
 
 /// Returns whether `is_counted` holds for enough of the head's member processes to serve requests.
@@ -167,15 +137,13 @@ impl Attempt {
         }
     }
 
-    /// Running nodes check within seconds, so the volume is reported as unavailable only after those.
-    fn poll_node_checks(&mut self, volume: &mut OwnedVolume) {
+    fn poll_witness_check(&mut self, volume: &mut OwnedVolume) {
         let OwnedVolume { context, record, .. } = volume;
         let now = context.get_time();
-        let start_time = *self.node_check_start.get_or_insert(now);
-        self.is_refused =
-            context.poll_deadline(start_time + context.config.get_absent_node_timeout());
+        let report_delay = context.config.takeover_timeout * WITNESS_REPORT_MULTIPLE;
+        self.is_refused = context.poll_deadline(self.start_time + report_delay);
         if now >= self.next_poll_time {
-            self.next_poll_time = now + NODE_CHECK_POLL_INTERVAL;
+            self.next_poll_time = now + WITNESS_POLL_INTERVAL;
             record.probe_store(now);
         }
         context.schedule_control(self.next_poll_time);
@@ -196,6 +164,11 @@ impl Attempt {
                 survey.add_history(&open.member.node, NodeHistory::Intact);
             } else {
                 survey.add_answer(&open.member.node, &open.summary);
+                // Its summary precedes the resync and the writes that made it a follower.
+                if open.is_following() && survey.get_history(&open.member.node) == NodeHistory::Lost
+                {
+                    survey.add_history(&open.member.node, NodeHistory::Intact);
+                }
                 survey.check_disk(&open.member.node, open.member.disk_id);
             }
         }

@@ -42,14 +42,6 @@ impl Default for CoordinatorConfig {
     }
 }
 
-impl CoordinatorConfig {
-    /// Returns how long evidence that is not exact waits for absent nodes. After a power loss they
-    /// start seconds apart, and one may hold writes that the other disks or etcd have lost.
-    pub fn get_absent_node_timeout(&self) -> Duration {
-        12 * self.takeover_timeout
-    }
-}
-
 /// Chosen by the caller. `client` identifies a connection, and `tag` a request on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId {

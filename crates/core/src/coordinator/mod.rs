@@ -528,6 +528,7 @@ impl Coordinator {
             return;
         };
         if !self.takeover.is_collecting_answers(&self.volume)
+            && self.get_record().unwitnessed_promotion.is_none()
             && let Err(error) = self.membership.propose_promotion(&mut self.volume, node)
         {
             let (node, reason) = (node.clone(), error.to_string());

@@ -40,6 +40,8 @@ impl Reporter<'_> {
         let OwnedVolume { record: access, context, .. } = self.volume;
         let mut record = access.build_ownership_record(context);
         if !access.is_acquired() {
+            record.unwitnessed_promotion =
+                self.takeover.is_acquiring_for_promotion().then_some(record.epoch);
             if let Some(gateway) = context.owner.get_gateway()
                 && record.matches_floor_file(context.config.floor_file_id)
             {
@@ -56,6 +58,9 @@ impl Reporter<'_> {
                 if entry.is_forced() {
                     record.last_forced_epoch = entry.epoch;
                     record.last_forced_id = Some(entry.id);
+                    let assignments = record.assignments.iter_mut();
+                    let promoted = assignments.filter(|it| entry.find_member(&it.node).is_some());
+                    promoted.for_each(|assignment| assignment.unwitnessed_version = None);
                     if record.volume.snapshot_area.is_some() {
                         record.snapshots.request_confirmation();
                         for open in entry.members.iter().filter_map(|it| self.volume.find_open(it))
@@ -148,11 +153,12 @@ impl Reporter<'_> {
             return Availability::Starting;
         }
         let is_readable = |session: &Session| self.volume.get_reader(session).is_some();
-        if self.volume.count_writable_followers() >= record.min_write_replicas {
+        let can_serve = !self.takeover.is_blocked_by_gap(self.volume);
+        if can_serve && self.volume.count_writable_followers() >= record.min_write_replicas {
             if self.volume.owns_head() { Availability::Writable } else { Availability::Starting }
         } else if self.is_awaiting_first_answers() {
             Availability::Starting
-        } else if self.volume.sessions.iter().any(is_readable) {
+        } else if can_serve && self.volume.sessions.iter().any(is_readable) {
             Availability::ReadOnly
         } else {
             let has_candidate = (self.volume.sessions.iter().filter_map(Session::get_open))
@@ -302,6 +308,12 @@ impl Reporter<'_> {
             {
                 (ReplicaState::Unproven, self.explain_missing_proof(&open.summary))
             }
+            (Role::Idle, _) if record.awaits_witnesses(&session.node) => (
+                ReplicaState::Behind,
+                "its assignment takes effect once half of all nodes have recorded it; start the \
+                 nodes that are down, or remove all of them"
+                    .into(),
+            ),
             (Role::Idle, _) => {
                 let reason = open.dependencies.explain_delay(record);
                 (ReplicaState::Behind, reason.unwrap_or_else(|| verdict.to_string()))

@@ -63,6 +63,7 @@ pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
     session.get_open().is_some_and(|open| {
         !open.is_full && volume.is_outdated(open) && !volume.needs_verification(open)
     }) && !volume.is_surplus(session)
+        && !volume.record.get_stored().awaits_witnesses(&session.node)
         && list_sources(volume).next().is_some()
 }
 

@@ -19,6 +19,8 @@ pub fn assign_roles(volume: &mut OwnedVolume, abandonments: &mut Abandonments) {
         };
         match open.verdict {
             _ if volume.needs_verification(open) => {}
+            Verdict::Diverged(_) => isolate_replica(volume, index),
+            _ if volume.record.get_stored().awaits_witnesses(&session.node) => {}
             Verdict::HoldsHead if window.contains(&open.summary.sequence) => {
                 start_following(volume, abandonments, index, None);
             }
@@ -29,7 +31,6 @@ pub fn assign_roles(volume: &mut OwnedVolume, abandonments: &mut Abandonments) {
                 volume.context.send_request(session, OwnerRequest::DeleteEmpty);
                 volume.restart_session(index);
             }
-            Verdict::Diverged(_) => isolate_replica(volume, index),
             _ => {}
         }
     }

@@ -105,6 +105,14 @@ impl Takeover {
         volume.record.is_confirmed()
     }
 
+    pub fn is_blocked_by_gap(&self, volume: &OwnedVolume) -> bool {
+        self.confirmation.is_service_blocked(volume)
+    }
+
+    pub fn is_acquiring_for_promotion(&self) -> bool {
+        matches!(self.state, State::Acquiring { promotion: Some(_) })
+    }
+
     fn can_trust_record(&self, volume: &OwnedVolume) -> bool {
         volume.record.is_confirmed() && !volume.has_unverified_member()
     }
@@ -183,7 +191,7 @@ impl Takeover {
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         volume.request_verification();
         self.raise_floor(volume)?;
-        self.confirmation.confirm_record(volume, self.state == State::Adopted)?;
+        self.confirmation.confirm_record(volume, self.state == State::Adopted);
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }

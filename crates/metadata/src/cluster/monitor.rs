@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use mirrorvol_core::{continuity::Continuity, id::Name};
+use mirrorvol_core::continuity::Continuity;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -31,8 +31,8 @@ pub struct ClusterMonitor {
     survey_lock: tokio::sync::Mutex<()>,
     /// From the last read of the record.
     pub continuity: watch::Sender<Option<Continuity>>,
-    /// A node that had not checked its witness counter at the last listing.
-    pub unchecked_node: tokio::sync::Mutex<Option<Name>>,
+    /// When this process may list the witness counters again.
+    pub next_listing_time: tokio::sync::Mutex<Instant>,
 }
 
 struct MonitorState {
@@ -67,7 +67,7 @@ impl ClusterMonitor {
             state,
             survey_lock: Default::default(),
             continuity: Default::default(),
-            unchecked_node: Default::default(),
+            next_listing_time: Instant::now().into(),
         }
     }
 

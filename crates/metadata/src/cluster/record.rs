@@ -5,6 +5,7 @@ use std::{cmp::Ordering, collections::BTreeSet};
 use mirrorvol_core::{
     continuity::{Continuity, Term, TermHistory, TermRange},
     id::Name,
+    witness::WitnessCheck,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +39,14 @@ pub struct EtcdHistory {
     /// may have been partitioned from a restored quorum, so it cannot close that gap alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     gap_member_ids: Option<BTreeSet<u64>>,
-    /// `Some` from a gap until every node has advanced its witness counter after this revision.
+    /// It and `waived_nodes` apply to the last gap.
     #[serde(default)]
-    pub unchecked_gap_revision: Option<i64>,
+    witness_check: WitnessCheck,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub waived_nodes: BTreeSet<Name>,
+    /// Format 4 had this in place of `WitnessCheck::Pending`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unchecked_gap_revision: Option<i64>,
     #[serde(default)]
     attestation: Attestation,
 }
@@ -76,9 +82,19 @@ impl EtcdHistory {
             terms: TermHistory::new(terms),
             gap_id: 0,
             gap_member_ids: None,
+            witness_check: WitnessCheck::Complete,
+            waived_nodes: BTreeSet::new(),
             unchecked_gap_revision: None,
             attestation: Attestation::default(),
         }
+    }
+
+    pub fn get_witness_check(&self) -> WitnessCheck {
+        self.unchecked_gap_revision.map_or(self.witness_check, |_| WitnessCheck::Pending)
+    }
+
+    pub fn set_witness_check(&mut self, check: WitnessCheck) {
+        (self.witness_check, self.unchecked_gap_revision) = (check, None);
     }
 
     fn add_range(&mut self, first: Term, last: Term) {
@@ -103,7 +119,7 @@ impl ClusterRecord {
         Some(Continuity {
             terms: history.terms.get_latest(),
             gap_id: history.gap_id,
-            has_unchecked_nodes: history.unchecked_gap_revision.is_some(),
+            witness_check: history.get_witness_check(),
         })
     }
 
@@ -146,6 +162,10 @@ impl ClusterRecord {
         }
         if history.terms.get_latest().first != previous_first {
             (history.gap_id, history.attestation) = (gap_id, Attestation::default());
+        }
+        if history.terms.get_latest().first > previous_first {
+            history.set_witness_check(WitnessCheck::Pending);
+            history.waived_nodes.clear();
         }
     }
 }

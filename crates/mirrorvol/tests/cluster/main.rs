@@ -69,3 +69,4 @@ mod unconfirmed_answers;
 mod visibility;
 mod volumes;
 mod volumes_transfer;
+mod witness_quorum;

@@ -147,27 +147,6 @@ fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
 }
 
 #[test]
-fn every_node_remembers_a_generation_with_an_urgent_replacement() {
-    let (cluster, [a, b, _], _) = start_with_backup();
-    let disk = cluster.attach(VOLUME);
-    cluster.kill(&[&a, &b]);
-    let mut nodes = cluster.select_processes("node");
-    nodes.retain(|node| node.name != a && node.name != b);
-    let read_files = || {
-        let paths = nodes.iter().map(|node| node.get_data_dir().join("etcd-witness.json"));
-        Vec::from_iter(paths.map(|path| std::fs::read_to_string(path).unwrap()))
-    };
-    cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
-    let earlier_files = read_files();
-    disk.write(get_region(0));
-    wait_until("every node has advanced its counter on request", || {
-        let is_advanced = read_files().iter().zip(&earlier_files).all(|(new, old)| new != old);
-        let request_count = cluster.read_logs().matches("asked for a witness advance").count();
-        if is_advanced && request_count >= nodes.len() { Ok(()) } else { Err(request_count) }
-    });
-}
-
-#[test]
 fn restored_snapshot_is_detected_although_its_revision_is_higher() {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.write_detached(get_region(0));
@@ -483,9 +462,14 @@ fn stale_pair_is_not_served_after_a_restore() {
     cluster.attach(VOLUME).verify_writes();
 }
 
-/// Restarts all processes but one node without a replica. Returns once the volume waits for that node.
+/// Restarts all processes but the one node without a replica. Returns once the volume waits for that
+/// node, as it does in a cluster of fewer than five.
 fn restart_without_spare_node() -> (TestCluster, String) {
-    let (cluster, members, _) = start_with_backup();
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.write_detached(get_region(0));
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let members = Vec::from_iter(replicas.iter().map(|replica| replica.node.to_string()));
     let mut nodes = cluster.select_processes("node").into_iter().map(|node| node.name.to_string());
     let spare_node = nodes.find(|node| !members.contains(node)).unwrap();
     cluster.kill(&DAEMONS);

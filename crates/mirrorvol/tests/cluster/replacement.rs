@@ -129,6 +129,11 @@ fn urgent_replacement_in_a_used_rack_is_reported_and_dropped_when_the_third_rack
     let cluster = TestCluster::start(TWO_PER_RACK);
     create_volume_without_spares(&cluster, "2");
     cluster.start_processes(&[SPARE_NODES[1]]);
+    // A replacement needs half of the nodes.
+    for node in [SPARE_NODES[0], SPARE_NODES[2]] {
+        cluster.run(&["node", "remove", node, "--yes"]);
+    }
+    crate::witness_quorum::wait_for_witnesses(&cluster, 4);
     let disk = cluster.attach(VOLUME);
     cluster.kill(&[NODE_B, NODE_C]);
     disk.write(0..MIB);

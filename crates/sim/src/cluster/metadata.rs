@@ -1,14 +1,14 @@
 //! The metadata store: one linearizable register per volume, with compare-and-swap and watches.
 
 use mirrorvol_core::{
-    continuity::{Continuity, Term, TermRange, needs_witnesses},
-    lineage::Generation,
+    continuity::{Continuity, Term, TermRange},
     metadata_trust::{
         AnswerRequirement, DECISION_READ_PATH, list_answer_requirements, may_send_swap,
         shows_rollback,
     },
     record::{StoredRecord, SwapOutcome, VolumeRecord},
     store::Store,
+    witness::WitnessCheck,
 };
 
 use super::{Call, Channel, Cluster, Message, Volume};
@@ -41,8 +41,8 @@ impl<S: Store> Cluster<S> {
 
     /// A rebuild has checked or marked every record, so no earlier gap matters.
     pub fn finish_rebuild(&mut self) {
-        (self.is_marked_outdated, self.has_later_witness) = (false, false);
-        self.continuity.has_unchecked_nodes = false;
+        self.is_marked_outdated = false;
+        self.continuity.witness_check = WitnessCheck::Complete;
         self.continuity.terms.last.rebuilt_at_ms += 1;
         self.continuity.terms.first = Term::default();
         self.volumes.iter_mut().for_each(|volume| volume.oracle.record_rebuild());
@@ -56,17 +56,8 @@ impl<S: Store> Cluster<S> {
         self.continuity = Continuity {
             terms: TermRange { first: term, last: term },
             gap_id,
-            has_unchecked_nodes: true,
+            witness_check: WitnessCheck::Pending,
         };
-        self.unchecked_nodes = (0..self.get_node_count()).collect();
-    }
-
-    /// Lets each running node check its witness counter.
-    fn update_node_checks(&mut self) {
-        let nodes = std::mem::take(&mut self.unchecked_nodes).into_iter();
-        self.unchecked_nodes = nodes.filter(|&node| self.get_node(node).is_none()).collect();
-        self.continuity.has_unchecked_nodes &=
-            self.has_later_witness || !self.unchecked_nodes.is_empty();
     }
 
     /// A real watch repeats its record after a gap, which makes an idle owner confirm that record.
@@ -125,9 +116,6 @@ impl<S: Store> Cluster<S> {
     }
 
     fn write_record(&mut self, volume: VolumeIndex, record: &VolumeRecord) -> CheckResult {
-        let is_new = |head: &&Generation| head.id != self.get_record(volume).get_head_id();
-        self.witness_request_count +=
-            u64::from(record.head.as_ref().filter(is_new).is_some_and(needs_witnesses));
         let state = &mut self.volumes[volume];
         state.revision += 1;
         state.oracle.record_write(record);
@@ -168,7 +156,6 @@ impl<S: Store> Cluster<S> {
     /// A call takes effect even if its caller has timed out or crashed. A swap compares values,
     /// because a restored store reuses revisions.
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
-        self.update_node_checks();
         let volume = self.get_host_volume(call.host);
         let owner = self.get_coordinator(call.host);
         let gap_id = owner.map_or(Some(self.continuity.gap_id), |it| it.get_swap_gap_id());

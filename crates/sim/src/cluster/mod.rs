@@ -10,7 +10,7 @@ mod network;
 mod nodes;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     hash::{Hash, Hasher},
     time::Duration,
 };
@@ -100,12 +100,6 @@ pub struct Cluster<S: Store> {
     pub is_marked_outdated: bool,
     /// The metadata store refuses the owners' swaps.
     pub is_metadata_full: bool,
-    /// The commits after which every node advances its witness counter.
-    pub witness_request_count: u64,
-    /// These have not checked their witness counters since the last gap, and are not removed.
-    pub unchecked_nodes: BTreeSet<NodeIndex>,
-    /// A witness counter shows a restore, so its node's check marks the store instead of passing.
-    pub has_later_witness: bool,
     /// A node reads this when it starts.
     pub node_config: NodeConfig,
     volumes: Vec<Volume>,
@@ -136,9 +130,6 @@ impl<S: Store> Cluster<S> {
             continuity: Continuity::default(),
             is_marked_outdated: false,
             is_metadata_full: false,
-            witness_request_count: 0,
-            unchecked_nodes: BTreeSet::new(),
-            has_later_witness: false,
             now: Duration::ZERO,
             network: Network::default(),
             notifications: Vec::new(),

@@ -125,8 +125,6 @@ impl OwnerKnowledge {
 
     /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before a gap
     /// needs two histories, unless an operator has promoted a replica or removed the others.
-    /// A node that was assigned after the last gap has no history to contribute. In the simulator,
-    /// `record.confirmed_term` is the first term after that gap.
     pub fn check_confirmation(
         &self,
         previous: &VolumeRecord,
@@ -136,7 +134,6 @@ impl OwnerKnowledge {
             && record.head.is_some()
             && record.head == previous.head;
         let mut nodes = (record.assignments.iter())
-            .filter(|it| it.gap_term.is_none_or(|term| term < record.confirmed_term))
             .filter(|it| !record.removed_members.contains(&it.node))
             .map(|it| get_node_index(&it.node));
         ensure!(

@@ -12,6 +12,7 @@ use mirrorvol_core::{
     node::{NodeConfig, Pacing},
     rebuild::RebuildRefusal,
     record::{Availability, OwnerKind, REPLICA_COUNT, StoredRecord},
+    witness::{PendingDecisions, WitnessCheck},
 };
 use mirrorvol_policy::assessment::is_marked_outdated;
 
@@ -273,6 +274,7 @@ impl State {
     /// message to a host whose coordinator has ended. Delaying them multiplies the state count.
     fn deliver_eager_messages(&mut self, trace: &Trace) -> CheckResult {
         self.discard_outputs();
+        self.run_witnesses(trace)?;
         loop {
             let network = &self.cluster.network;
             let is_eager =
@@ -329,6 +331,18 @@ impl State {
     ) -> CheckResult {
         self.cluster.submit_operation(host, 0, Operation::from_block(kind, block));
         self.cluster.flush_process(Process::Host(host))
+    }
+
+    /// Every node runs and has lost its witness counter, so each check and round ends at once.
+    fn run_witnesses(&mut self, trace: &Trace) -> CheckResult {
+        self.cluster.continuity.witness_check = WitnessCheck::Complete;
+        let Some(host) = self.cluster.find_owner(0) else { return Ok(()) };
+        let known = self.cluster.get_coordinator(host).map(|owner| owner.get_record());
+        let Some(promotion) = known.and_then(PendingDecisions::from_promotion) else {
+            return Ok(());
+        };
+        self.cluster.update_record(0, |record| promotion.mark_witnessed(record))?;
+        self.deliver_message(Channel::Watch(host), trace)
     }
 
     fn start_owner(&mut self, promoted_node: Option<NodeIndex>) -> CheckResult {

@@ -130,6 +130,7 @@ impl Simulation {
                 self.record_silent_damage(node);
             }
             Fault::BackUpDisk(node) => {
+                self.witnesses.model.back_up_disk(node);
                 let machine = &mut self.machines[node];
                 let backup = machine.backup.insert(machine.disk.clone());
                 backup.faults.silent = None;
@@ -146,6 +147,7 @@ impl Simulation {
                 if let Some(backup) = self.machines[node].backup.clone() {
                     self.lose_data(node, DataLoss::Rollback)?;
                     self.replace_disk(node, backup);
+                    self.witnesses.model.restore_disk(node);
                 }
             }
             Fault::RestoreFiles(node, files) => {
@@ -165,6 +167,7 @@ impl Simulation {
                 self.lose_data(node, DataLoss::Detectable)?;
                 let disk = super::machine::create_disk(self.rng.u64(..), self.disk_bytes);
                 self.replace_disk(node, disk);
+                self.witnesses.model.wipe_disk(node);
             }
         }
         self.unpark_steps();

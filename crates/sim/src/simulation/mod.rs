@@ -10,6 +10,7 @@ mod machine;
 mod mutation;
 mod snapshot_reader;
 mod space;
+mod witnesses;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,6 @@ use fastrand::Rng;
 use mirrorvol_core::health::Health;
 use mirrorvol_storage::{Engine, StorageConfig};
 
-use self::machine::Machine;
 pub use self::{
     commands::{REPLY_TIMEOUT, SCRIPT_CLIENT, switch_quorum},
     coverage::Coverage,
@@ -31,6 +31,7 @@ pub use self::{
     machine::NodeDelay,
     snapshot_reader::{Query, QueryOutcome, SnapshotReader},
 };
+use self::{machine::Machine, witnesses::WitnessDriver};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
     naming::{HostIndex, NodeIndex},
@@ -106,6 +107,7 @@ pub struct Simulation {
     pub mutation_percent: u8,
     /// One for each running host process.
     pub monitors: BTreeMap<HostIndex, Health>,
+    pub witnesses: WitnessDriver,
     machines: Vec<Machine>,
     /// The size of each node's file system.
     disk_bytes: u64,
@@ -127,6 +129,7 @@ impl Simulation {
         Self {
             machines: (0..config.node_count).map(|_| Machine::new(rng.u64(..))).collect(),
             disk_bytes: DISK_BYTES,
+            witnesses: WitnessDriver::new(config.node_count, rng.get_seed()),
             cluster: Cluster::new(config),
             rng,
             timing,
@@ -175,6 +178,7 @@ impl Simulation {
     /// Runs the next step or timer. If none is due by `limit`, advances to it and returns `false`.
     pub fn run_step(&mut self, limit: Duration) -> CheckResult<bool> {
         self.answer_floor_requests()?;
+        self.run_witnesses()?;
         self.verify_changed_blocks();
         self.collect_outputs();
         let step_time = self.steps.first_key_value().map_or(Duration::MAX, |(key, _)| key.0);

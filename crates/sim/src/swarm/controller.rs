@@ -48,6 +48,7 @@ impl Run {
         }
         let host = self.get_controller(volume);
         let view = self.registry.read_view(&self.simulation);
+        self.simulation.witnesses.set_nodes(view.list_witnesses());
         if !self.simulation.reaches_metadata(Process::Host(host)) || view.outdated_reason.is_some()
         {
             return Ok(());

@@ -147,6 +147,9 @@ impl Run {
                 >= REPLICA_COUNT;
         let usable =
             record.assignments.iter().filter(|it| !(it.is_retiring && is_retiring_surplus));
+        let witness_set = &self.simulation.witnesses.model.get_witnesses().current;
+        let has_quorum = witness_set.has_quorum(|it| is_working(&get_node_index(it)), |_| false);
+        let usable = usable.filter(|it| has_quorum || it.unwitnessed_version.is_none());
         let is_quarantined = |node: &Name| record.quarantined.iter().any(|it| it.node == *node);
         let assigned =
             usable.filter(|it| !is_quarantined(&it.node)).map(|it| get_node_index(&it.node));

@@ -27,6 +27,8 @@ pub enum Focus {
     DiskFaults,
     /// Stale reads and lost watch events of etcd, during takeovers and changes of the record.
     StaleMetadata,
+    /// Seven to nine nodes, with replacements, restores of etcd and old disks.
+    Witnesses,
 }
 
 impl Focus {
@@ -52,6 +54,10 @@ impl Focus {
                 &[DeposeMetadataLeader, DropWatchEvents],
                 &[KillNode, Takeover, DrainNode, Resize, Scrub, DeleteVolume],
             ),
+            Self::Witnesses => (
+                &[RestoreMetadata, DrainNode, RestoreDisk],
+                &[ForcePromote, RestartMetadata, CutPowerEverywhere, KillNode, WipeDisk],
+            ),
         }
     }
 
@@ -70,6 +76,9 @@ impl Focus {
         focused.extend(optional.iter().filter(|_| rng.bool()));
         let weight = (2 * profile.disruptions.len()).div_ceil(focused.len());
         profile.disruptions.extend(focused.repeat(weight));
+        if self == Self::Witnesses {
+            config.node_count = rng.usize(7..=9);
+        }
         if self == Self::Majority {
             for (record, _) in &mut config.volumes {
                 record.write_quorum = WriteQuorum::Majority;

@@ -78,8 +78,6 @@ struct Run {
     registry: Registry,
     /// The volumes whose record a refused rebuild has marked, until a rebuild succeeds.
     refused_volumes: BTreeSet<VolumeIndex>,
-    /// The witness counters have shown a restore, and no rebuild has finished since.
-    has_witnessed_restore: bool,
     snapshot_readers: Vec<SnapshotReader>,
     connection_count: u64,
     request_count: usize,
@@ -123,7 +121,6 @@ impl Run {
             snapshot_readers: Vec::new(),
             simulation,
             refused_volumes: BTreeSet::new(),
-            has_witnessed_restore: false,
             connection_count: 0,
             request_count: 0,
             timers: BTreeMap::new(),

@@ -24,6 +24,7 @@ use crate::{
     oracle::DataLoss,
     simulation::Fault,
     violation::CheckResult,
+    witnesses::WitnessBackup,
 };
 
 /// Exceeds the faults of most runs, at whose end every node reaches the metadata store.
@@ -32,9 +33,7 @@ const MAX_DETECTION_DELAY: Duration = Duration::from_secs(30);
 pub(super) struct Backup {
     /// One per volume.
     records: Vec<StoredRecord>,
-    witness_request_count: u64,
-    /// The store already had the outdated witness counters of an earlier restore, or their mark.
-    has_witnessed_restore: bool,
+    witnesses: WitnessBackup,
     /// These stopped when the backup was taken, and start when it is restored.
     stale_nodes: Vec<NodeIndex>,
     /// The owner was displaced after the backup, and every process keeps running.
@@ -49,11 +48,11 @@ impl Run {
         for &node in &stale_nodes {
             self.simulation.inject_fault(Fault::KillNode(node))?;
         }
+        self.simulation.follow_metadata_history();
         let cluster = &self.simulation.cluster;
         let backup = Backup {
             records: (0..cluster.get_volume_count()).map(|it| cluster.read_record(it)).collect(),
-            witness_request_count: cluster.witness_request_count,
-            has_witnessed_restore: self.has_witnessed_restore,
+            witnesses: self.simulation.witnesses.model.back_up_store(),
             stale_nodes,
             splits_owners,
         };
@@ -87,13 +86,13 @@ impl Run {
     pub(super) fn restore_metadata(&mut self, backup: Backup) -> CheckResult {
         let rng = &mut self.simulation.rng;
         let (bumps_revision, are_hosts_running) = (rng.bool(), rng.bool() || backup.splits_owners);
-        self.has_witnessed_restore = self.has_later_witness(&backup);
-        self.simulation.cluster.has_later_witness = self.has_witnessed_restore;
+        self.simulation.follow_metadata_history();
+        self.simulation.witnesses.model.restore_store(backup.witnesses.clone());
         // A running daemon sees the revision decrease, and the witness counters may show any restore.
         let is_detected = (are_hosts_running
             && (!bumps_revision || self.has_owner_seen_later_record(&backup)))
             || self.simulation.rng.u8(..4) == 0
-            || self.has_witnessed_restore;
+            || self.simulation.witnesses.model.has_later_counter();
         let line =
             format_args!("FAULT restore etcd, bumped {bumps_revision}, detected {is_detected}");
         self.simulation.trace.record_line(self.simulation.get_time(), line);
@@ -150,18 +149,6 @@ impl Run {
                     .any(|seen| is_record_rolled_back(seen, &backup.records[volume].record))
             })
         })
-    }
-
-    /// Returns whether the witness counters must have advanced since `backup`: on an owner's
-    /// request, or because a node has created a replica.
-    fn has_later_witness(&self, backup: &Backup) -> bool {
-        let cluster = &self.simulation.cluster;
-        backup.has_witnessed_restore
-            || cluster.witness_request_count > backup.witness_request_count
-            || backup.records.iter().enumerate().any(|(volume, stored)| {
-                let mut members = cluster.get_oracle(volume).iterate_intact_members();
-                members.any(|node| stored.record.find_assignment(&get_node_name(node)).is_none())
-            })
     }
 
     /// Rebuilds into an empty store, unless a volume would have no record afterwards.
@@ -318,7 +305,6 @@ impl Run {
             .for_each(|it| it.record_lost_nodes(&lost_nodes));
         if self.simulation.cluster.is_marked_outdated {
             self.simulation.cluster.finish_rebuild();
-            self.has_witnessed_restore = false;
         }
         for RebuildStep { write, result, fences, .. } in steps {
             // The record stays marked until a later rebuild finds these fences in place.

@@ -1,15 +1,10 @@
 //! What owners and rebuilds may conclude from a restored record.
 
-use mirrorvol_core::{
-    coordinator::CoordinatorConfig,
-    message::OwnerRequest,
-    rebuild::RebuildRefusal,
-    record::{Assignment, Availability},
-};
+use mirrorvol_core::{message::OwnerRequest, rebuild::RebuildRefusal, record::Availability};
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     naming::get_node_name,
-    simulation::{Fault, switch_quorum},
+    simulation::Fault,
 };
 use mirrorvol_storage::FileId;
 
@@ -43,9 +38,7 @@ fn blank_replacement_in_a_restored_record_counts_as_a_possible_member() {
     [C, D].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.crash_writer();
     script.simulation.cluster.restart_metadata();
-    let gap_term = Some(script.simulation.cluster.continuity.terms.first);
-    let assignment = Assignment { gap_term, ..Assignment::new(get_node_name(D)) };
-    script.update_record(|record| record.assignments.push(assignment));
+    script.assign_node(D);
     let backup = script.simulation.cluster.read_record(0);
     // C and D may have formed a generation before the restore, and have lost every trace of it.
     [C, D].into_iter().for_each(|node| script.inject_fault(Fault::RestoreDisk(node)));
@@ -56,21 +49,6 @@ fn blank_replacement_in_a_restored_record_counts_as_a_possible_member() {
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
-}
-
-/// A restore may have erased the promotion of the absent replica.
-#[test]
-fn serving_owner_awaits_an_absent_replica_before_it_confirms_its_record() {
-    let is_confirmed =
-        |it: &Script| it.simulation.cluster.continuity.covers_record(it.get_record());
-    let mut script = Script::start(1);
-    script.cut_power(&[C]);
-    script.write_block(BLOCKS[0]);
-    script.simulation.cluster.restart_metadata();
-    script.simulation.cluster.resume_watches();
-    script.run_for(CoordinatorConfig::default().get_absent_node_timeout() - SECOND);
-    assert!(!is_confirmed(&script));
-    script.wait_until("the confirmation", is_confirmed);
 }
 
 /// The record would otherwise name a head that no replica holds.
@@ -186,28 +164,6 @@ fn two_replicas_confirm_no_restored_record_if_the_third_may_have_written_alone()
     }
 }
 
-/// Known issue: a restore erases the promotion of A. The former owner still has B and C, and commits a
-/// generation of them before any process marks etcd as outdated.
-#[test]
-#[should_panic(expected = "starts with Stamp(1) in sector 0 of block 0")]
-fn former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion() {
-    let mut script = Script::start(1);
-    script.update_record(switch_quorum);
-    script.wait_until("the quorum change", |script| script.get_record().has_majority_head());
-    script.run_for(SECOND);
-    let (former_host, backup) = (script.host, script.simulation.cluster.read_record(0));
-    script.cut_off_host(former_host, &[Process::Node(A), Process::Metadata]);
-    script.write_block(BLOCKS[0]);
-    script.cut_off_host(former_host + 1, &[B, C].map(Process::Node));
-    script.force_promote(A);
-    script.run_for(SECOND);
-    script.crash_writer();
-
-    script.simulation.cluster.restore_record(0, backup);
-    script.reconnect_host(former_host, &[Process::Metadata]);
-    script.run_for(20 * SECOND);
-}
-
 /// The first owner crashes before its commit, so each replica awaits a read of the record.
 #[test]
 fn new_volume_is_not_unavailable_while_its_replicas_await_verification() {
@@ -251,9 +207,7 @@ fn oracle_explains_a_missing_saved_floor_after_a_restore() {
     assert!(script.simulation.cluster.get_coordinator(former_host).is_none());
 }
 
-/// Known issue: journal/pause-after-gap-stops-volume.md.
 #[test]
-#[should_panic(expected = "the volume waits for its absent node")]
 fn owner_outlasts_the_pause_of_a_required_member_after_a_gap() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);

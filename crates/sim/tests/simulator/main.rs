@@ -51,3 +51,5 @@ mod snapshot_scenarios;
 mod space_scenarios;
 mod stale_metadata_scenarios;
 mod stall_scenarios;
+mod witness_quorum_scenarios;
+mod witness_scenarios;

@@ -385,25 +385,6 @@ fn has_owner_ended(script: &Script) -> bool {
     script.simulation.cluster.get_coordinator(script.host).is_none()
 }
 
-/// Generation 1 is on the replacements D and E, and the three original nodes are blank.
-#[test]
-fn blank_nodes_leave_the_witness_counters_time_to_mark_a_record_without_a_head() {
-    let mut script = Script::start_detached(1, 2, 5);
-    let backup = script.simulation.cluster.read_record(0);
-    script.cut_power(&[A, B, C]);
-    [D, D + 1].into_iter().for_each(|node| script.assign_node(node));
-    script.attach_writer();
-    script.write_block(BLOCKS[0]);
-    script.crash_writer();
-    script.simulation.cluster.restore_record(0, backup);
-    script.start_nodes(&[A, B, C]);
-    script.attach_writer();
-    script.run_for(SECOND);
-    script.simulation.cluster.is_marked_outdated = true;
-    assert_eq!(script.read_block(BLOCKS[0]), None);
-    assert_eq!(script.get_record().head, None);
-}
-
 /// The restore has erased the owner's acquisition, so its ejection of C can never be committed.
 #[test]
 fn owner_whose_commit_meets_an_older_record_ends() {

@@ -165,19 +165,12 @@ fn deletion_request_in_an_outdated_record_explains_a_missing_snapshot() {
 }
 
 #[test]
-fn confirmation_may_omit_only_nodes_assigned_after_the_last_gap() {
-    let build_term = |raft_term| Term { rebuilt_at_ms: 0, raft_term };
-    let mut previous = Script::start(1).get_record().clone();
-    previous.confirmed_term = build_term(1);
-    for (gap_raft_term, expected) in [(3, None), (2, Some(Check::StaleReplicaUsed))] {
-        for assignment in &mut previous.assignments {
-            assignment.gap_term = Some(build_term(gap_raft_term));
-        }
-        let mut record = previous.clone();
-        record.confirmed_term = build_term(3);
-        let result = OwnerKnowledge::default().check_confirmation(&previous, &record);
-        assert_eq!(result.err().map(|it| it.check), expected, "gap_raft_term={gap_raft_term}");
-    }
+fn confirmation_needs_the_histories_of_the_assigned_nodes() {
+    let previous = Script::start(1).get_record().clone();
+    let mut record = previous.clone();
+    record.confirmed_term = Term { rebuilt_at_ms: 0, raft_term: 3 };
+    let result = OwnerKnowledge::default().check_confirmation(&previous, &record);
+    assert_eq!(result.err().map(|it| it.check), Some(Check::StaleReplicaUsed));
 }
 
 #[test]

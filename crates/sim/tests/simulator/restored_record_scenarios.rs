@@ -1,6 +1,6 @@
 //! Restored records that lack a resize or a promotion, or whose replacement was assigned after a gap.
 
-use mirrorvol_core::{id::Incarnation, message::OwnerRequest, record::Assignment};
+use mirrorvol_core::{id::Incarnation, message::OwnerRequest};
 use mirrorvol_policy::assessment::is_marked_outdated;
 use mirrorvol_sim::{
     cluster::{Channel, Process},
@@ -13,35 +13,14 @@ use mirrorvol_sim::{
 
 use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
 
-/// Restarts the metadata store, and assigns D as the controller does before a confirmation.
-fn assign_replacement_after_gap(script: &mut Script) {
-    script.simulation.cluster.restart_metadata();
-    let gap_term = Some(script.simulation.cluster.continuity.terms.first);
-    let assignment = Assignment { gap_term, ..Assignment::new(get_node_name(D)) };
-    script.update_record(|record| record.assignments.push(assignment));
-}
-
-#[test]
-fn replacement_from_after_the_last_gap_does_not_block_two_members() {
-    let mut script = Script::start_with(1, 2, 4);
-    let stamp = script.write_block(BLOCKS[0]);
-    script.release_writer();
-    script.cut_power(&[C]);
-    assign_replacement_after_gap(&mut script);
-    script.attach_writer();
-    script.assert_awaited(&[C]);
-    script.remove_node(C);
-    script.wait_until_in_sync(&[A, B, D]);
-    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
-}
-
 /// The backup precedes the confirmation, after which C and D acknowledge a write without A and B.
 #[test]
 fn replacement_in_a_restored_record_counts_as_a_possible_member() {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCKS[0]);
     script.cut_off_host(script.host, &[Process::Node(D)]);
-    assign_replacement_after_gap(&mut script);
+    script.simulation.cluster.restart_metadata();
+    script.assign_node(D);
     let backup = script.simulation.cluster.read_record(0);
     script.wait_until("the confirmation", |script| {
         script.simulation.cluster.continuity.covers_record(script.get_record())
@@ -269,7 +248,7 @@ fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_me
 #[test]
 fn saved_floor_shows_a_restore_that_hides_the_only_node_with_its_generation() {
     let mut script = restore_beside_an_absent_replacement();
-    script.simulation.cluster.unchecked_nodes.remove(&D);
+    script.simulation.witnesses.remove_node(D);
     script.simulation.cluster.enable_floor_publication();
     script.attach_writer();
     script.assert_awaited(&[]);
@@ -286,7 +265,7 @@ fn saved_floor_shows_a_restore_that_hides_the_only_node_with_its_generation() {
 #[should_panic(expected = "LostWrite")]
 fn write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore() {
     let mut script = restore_beside_an_absent_replacement();
-    script.simulation.cluster.unchecked_nodes.remove(&D);
+    script.simulation.witnesses.remove_node(D);
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
@@ -318,28 +297,6 @@ fn partial_copy_of_a_lost_head_is_no_intact_replica() {
     script.attach_writer();
     script.wait_until_quarantined(&[C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
-}
-
-#[test]
-fn only_restarted_members_wait_for_an_unassigned_node_after_a_gap() {
-    for is_restarted in [false, true] {
-        let mut script = Script::start_with(1, 2, 4);
-        let stamp = script.write_block(BLOCKS[0]);
-        script.crash_writer();
-        script.cut_power(&[D]);
-        script.simulation.cluster.restart_metadata();
-        if is_restarted {
-            script.cut_power(&[A]);
-            script.start_nodes(&[A]);
-        }
-        script.attach_writer();
-        if is_restarted {
-            script.run_for(20 * SECOND);
-            script.assert_unavailable();
-            script.start_nodes(&[D]);
-        }
-        script.assert_converged(&[(BLOCKS[0], stamp)]);
-    }
 }
 
 /// No member has restarted or has prepared the generation of D, but its source has recorded the copy.

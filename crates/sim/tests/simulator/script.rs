@@ -208,7 +208,7 @@ impl Script {
     /// Has the effect of `node remove`: the operator gives up what `node` has stored.
     pub fn remove_node(&mut self, node: NodeIndex) {
         self.simulation.cluster.get_oracle_mut(0).record_data_loss(node, DataLoss::Detectable);
-        self.simulation.cluster.unchecked_nodes.remove(&node);
+        self.simulation.witnesses.remove_node(node);
         let name = get_node_name(node);
         self.update_record(|record| {
             record.assignments.retain(|assignment| assignment.node != name);

@@ -1,7 +1,10 @@
 //! A member that answers nothing, while no write is sent that would show its lag.
 
 use mirrorvol_core::{
-    coordinator::RequestId, counter::Sequence, message::OwnerRequest, record::ReplicaState,
+    coordinator::RequestId,
+    counter::Sequence,
+    message::OwnerRequest,
+    record::{Availability, ReplicaState},
 };
 use mirrorvol_sim::{
     cluster::Process,
@@ -60,7 +63,14 @@ fn partial_write_succeeds_after_a_short_pause_of_the_only_valid_copy() {
     }
 }
 
-/// The owner releases without a drain, since C alone cannot confirm the record after the gap.
+/// C alone cannot confirm the record after the gap, so the drain cannot store the last write on it.
+fn release_after_refusal(script: &mut Script) {
+    script.wait_until("the refusal", |script| {
+        matches!(script.get_record().report.availability, Availability::Unavailable { .. })
+    });
+    script.release_writer();
+}
+
 #[test]
 fn member_that_lags_at_a_release_after_a_gap_is_not_reported_in_sync() {
     let mut script = start_with_quorum(true);
@@ -68,7 +78,7 @@ fn member_that_lags_at_a_release_after_a_gap_is_not_reported_in_sync() {
     script.write_block(BLOCKS[0]);
     script.cut_power(&[A, B]);
     script.simulation.cluster.restart_metadata();
-    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    release_after_refusal(&mut script);
     assert!(script.get_record().is_sealed());
     assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
 }
@@ -82,7 +92,7 @@ fn member_without_an_unanswered_write_at_a_release_after_a_gap_is_not_reported_i
     script.wait_until("the write on A", |script| script.get_summary(A).sequence > Sequence::ZERO);
     script.cut_power(&[A, B]);
     script.simulation.cluster.restart_metadata();
-    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    release_after_refusal(&mut script);
     assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
 }
 
