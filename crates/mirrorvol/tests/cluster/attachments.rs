@@ -40,7 +40,11 @@ impl TestCluster {
 
     /// The test's own process outlives a simulated power loss, and so would keep its attachment.
     pub fn forget_clients(&self, volume: &str) {
-        self.run(&["volume", "detach", volume]);
+        // After a restart of etcd, the command cannot confirm its change without the volume's nodes.
+        if let Err(error) = self.run_command(&["volume", "detach", volume]) {
+            assert!(error.to_string().contains("have not confirmed its record"), "{error}");
+        }
+        assert_eq!(self.get_status(volume).attachments, []);
         self.forget_bindings();
     }
 
