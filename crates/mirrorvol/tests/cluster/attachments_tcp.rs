@@ -9,6 +9,11 @@ use std::{
 };
 
 use mirrorvol_bench::client::{Address, Client, NbdUri};
+use mirrorvol_core::{
+    attachment::{Access, Attachment, Command, Principal},
+    id::AttachmentId,
+    record::VolumeRecord,
+};
 use mirrorvol_nbd::protocol::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -102,6 +107,32 @@ fn plain_names_are_refused_with_the_command_that_attaches_them() {
         Guest::assert_refused(&build_uri(&cluster, "gateway-0", export), &command);
     }
     guest.write_block(1);
+}
+
+#[test]
+fn converted_client_keeps_its_export_name_until_a_detach() {
+    let cluster = start_cluster(&[]);
+    let add_converted_client = |record: &mut VolumeRecord| {
+        let principal = Principal::Certificate { name: None };
+        let mut attachment =
+            Attachment::new(AttachmentId(7), "gateway-0".parse()?, principal, Access::ReadWrite);
+        attachment.alias = Some("guest".parse()?);
+        *record =
+            record.apply_command(&Command::Attach { attachment, is_migration: false }, true)?;
+        record.epoch = record.attachments.get_epoch();
+        Ok::<_, anyhow::Error>(())
+    };
+    let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
+    Disk::block_on(etcd.update_record(&name, add_converted_client)).unwrap();
+    cluster.wait_for_status("vm", "is exported", |status| status.attachments[0].uri.is_some());
+    let uri = build_uri(&cluster, "gateway-0", "vm/guest");
+    assert_eq!(list_exports(&uri), ["vm/guest"]);
+    Guest::start(&uri).write_block(1);
+    assert_detached(&build_uri(&cluster, "gateway-0", "vm/other"));
+    assert_detached(&build_uri(&cluster, "gateway-1", "vm/guest"));
+    cluster.run(&["volume", "detach", "vm"]);
+    wait_for_release(&cluster);
+    assert_detached(&uri);
 }
 
 #[test]

@@ -357,8 +357,8 @@ fn consecutive_fio_jobs_write_as_processes_and_as_threads() {
     });
 }
 
-/// Returns the writer of a gateway without etcd, a reader of it, and the ids of their attachments.
-fn start_isolated_clients() -> (TestCluster, Guest, Disk, [String; 2]) {
+/// Returns the writer of a gateway without etcd, a reader of it, and the id of the writer's attachment.
+fn start_isolated_clients() -> (TestCluster, Guest, Disk, String) {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     guest.write_block(1);
@@ -367,19 +367,32 @@ fn start_isolated_clients() -> (TestCluster, Guest, Disk, [String; 2]) {
     let status = cluster.wait_for_status("vm", "has the reader", |it| it.attachments.len() == 2);
     guest.write_block(3);
     is_reachable.store(false, Ordering::SeqCst);
-    (cluster, guest, reader, [0, 1].map(|index| status.attachments[index].id.clone()))
+    (cluster, guest, reader, status.attachments[0].id.clone())
 }
 
 #[test]
-fn detach_of_a_reader_of_an_isolated_gateway_fails_and_leaves_the_writer_served() {
-    let (cluster, guest, _reader, [_, reader_id]) = start_isolated_clients();
-    cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &reader_id], "gateway-0");
+fn detach_of_an_isolated_gateways_reader_changes_nothing_until_the_gateway_reaches_etcd() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    let reader = cluster.attach("vm");
+    let id = cluster.get_status("vm").attachments[1].id.clone();
+    is_reachable.store(false, Ordering::SeqCst);
+    cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &id], "gateway-0");
     guest.write_block(2);
+    assert_eq!(cluster.get_status("vm").attachments.len(), 2);
+    is_reachable.store(true, Ordering::SeqCst);
+    wait_until("the detach succeeds", || {
+        cluster.run_command(&["volume", "detach", "vm", "--attachment", &id])
+    });
+    assert_eq!(read_first_byte(&reader), None, "the detached client is served");
+    assert!(cluster.try_attach("gateway-0", "vm").is_err(), "the detached client has reconnected");
+    guest.write_block(3);
 }
 
 #[test]
 fn restarted_controller_completes_the_interrupted_detach_of_an_isolated_gateways_client() {
-    let (cluster, guest, _reader, [writer_id, _]) = start_isolated_clients();
+    let (cluster, guest, _reader, writer_id) = start_isolated_clients();
     cluster.kill(&["controller"]);
     cluster.interrupt_detach(Some(&writer_id));
     cluster.start_processes(&["controller"]);
