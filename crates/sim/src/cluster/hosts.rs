@@ -472,15 +472,14 @@ impl<S: Store> Cluster<S> {
                                 && oracle.is_affected_by_restore(owner.epoch))
                     }
                     CloseReason::SavedFloorMissing { sequence } => {
-                        let position = owner.coordinator.get_acked_position();
+                        let record = owner.coordinator.get_record();
+                        let acked_sequence = match record.head {
+                            Some(_) => owner.coordinator.get_acked_position().map(|it| it.sequence),
+                            None => Some(Default::default()),
+                        };
                         oracle.has_reset_below(sequence)
-                            || position.is_some_and(|it| {
-                                oracle.lacks_erased_floor(
-                                    owner.coordinator.get_record(),
-                                    it.sequence,
-                                    sequence,
-                                )
-                            })
+                            || acked_sequence
+                                .is_some_and(|it| oracle.lacks_erased_floor(record, it, sequence))
                     }
                     CloseReason::PromotionFailed { .. } => true,
                 };

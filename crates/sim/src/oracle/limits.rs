@@ -312,10 +312,7 @@ impl Oracle {
             return;
         }
         let head = record.get_head_id();
-        // A write that lowers the floor does not erase that trace.
-        let floor = (record.get_head_floor().map(|floor| floor.position.sequence))
-            .max(self.stored_floors.get(&head).copied())
-            .map(|sequence| Position { generation: head, sequence });
+        let floor = record.get_head_floor().map(|floor| floor.position);
         let streamed = (knowledge.streams.values())
             .filter(|&&stream| !self.may_have_abandoned_stream(stream))
             .map(|stream| Position { generation: head, sequence: stream.acked_sequence })
@@ -327,7 +324,7 @@ impl Oracle {
             let acked_sequence = knowledge.diverged_sequences.get(&node).filter(|_| is_head_lost);
             acked_sequence.map_or(position, |&sequence| Position { sequence, ..position })
         });
-        let traces = answered.chain(floor).chain(streamed);
+        let traces = answered.chain(floor).chain([self.stored_floor]).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
         // The answers precede the head if this owner has promoted it.
         let sequence = sequence.max(record.head.as_ref().map(|head| head.start_sequence));

@@ -94,8 +94,8 @@ pub struct Oracle {
     /// Each time that the exemption was granted.
     resets: Vec<Adoption>,
 
-    /// The highest floor of each generation that the metadata store has held since its last loss or restore.
-    stored_floors: BTreeMap<GenerationId, Sequence>,
+    /// The floor in the metadata store, unless a write has lowered it within its generation.
+    stored_floor: Position,
     /// The highest epoch that the metadata store has held.
     max_epoch: Epoch,
     /// The highest size in bytes, and block count, that the metadata store has held.
@@ -141,7 +141,7 @@ impl Oracle {
             lost_head: None,
 
             resets: Vec::new(),
-            stored_floors: BTreeMap::new(),
+            stored_floor: Position::default(),
             max_epoch: Epoch::ZERO,
             max_size: (0, 0),
             restored_epoch: None,
@@ -176,9 +176,12 @@ impl Oracle {
     /// Precedes `check_record`, and also gets the records that name an outdated head.
     pub fn record_write(&mut self, record: &VolumeRecord) {
         self.max_epoch = self.max_epoch.max(record.epoch);
-        let Position { generation, sequence } = record.floor.position;
-        let stored_sequence = self.stored_floors.entry(generation).or_default();
-        *stored_sequence = sequence.max(*stored_sequence);
+        let floor = record.floor.position;
+        if floor.generation != self.stored_floor.generation
+            || floor.sequence > self.stored_floor.sequence
+        {
+            self.stored_floor = floor;
+        }
         self.backup_epoch.take_if(|epoch| *epoch != record.epoch);
         self.max_size.0 = self.max_size.0.max(record.volume.size_bytes);
         self.max_size.1 = self.max_size.1.max(record.volume.get_block_count());
@@ -194,14 +197,13 @@ impl Oracle {
         }
         (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
         self.snapshots.is_list_restored = true;
-        let Position { generation, sequence } = backup.floor.position;
-        self.stored_floors = BTreeMap::from([(generation, sequence)]);
+        self.stored_floor = backup.floor.position;
         (self.backup_epoch, self.is_rebuilt) = (Some(backup.epoch), false);
     }
 
     /// Follows `record_restore` if the metadata store is empty instead.
     pub fn record_metadata_loss(&mut self) {
-        self.stored_floors.clear();
+        self.stored_floor = Position::default();
     }
 
     pub fn record_rebuild(&mut self) {
