@@ -11,7 +11,10 @@ use mirrorvol_core::witness::WitnessCheck;
 use crate::{
     harness::{
         Disk, MIB, ReplicaState, TestCluster, Topology, VolumeState,
-        scenario::{NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, get_region},
+        scenario::{
+            NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
+            get_region,
+        },
         wait_until,
     },
     metadata_loss::{REBUILD, replace_etcd, wait_for_detection},
@@ -168,6 +171,43 @@ fn witnesses_show_a_restore_that_erases_a_replacement() {
     wait_for_detection(&cluster, 7);
     cluster.run(&[&REBUILD[..], &["--lost-node", a]].concat());
     wait_until("the volume is served", || cluster.try_attach("gateway-0", VOLUME)).verify_writes();
+}
+
+/// The documented limit: two nodes of the quorum are rolled back with etcd, and the third is down. The
+/// running processes then equal a cluster after a power cut with one dead node.
+#[test]
+fn restore_with_two_rolled_back_witnesses_is_noticed_only_when_the_third_returns() {
+    let cluster = start_cluster(5, 1);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.fill_regions(&[(0, 1)]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let members = list_assigned_nodes(&cluster, VOLUME);
+    let nodes = list_processes(&cluster, &["node"]);
+    cluster.kill(&[&DAEMONS[..], &["etcd"]].concat());
+    let etcd_backup = cluster.back_up_data_dir("etcd-0");
+    let disk_backups =
+        Vec::from_iter(nodes.iter().map(|node| (node, cluster.back_up_data_dir(node))));
+    cluster.start_processes(&[&["etcd"], &DAEMONS[..]].concat());
+    let disk = wait_until("the volume attaches", || cluster.try_attach("gateway-0", VOLUME));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&convert_names(&members)[1..]);
+    disk.fill_range(get_region(0), 2);
+    let replacement = cluster.get_status(VOLUME).replicas[3].node.to_string();
+
+    cluster.kill(&DAEMONS);
+    drop(disk);
+    cluster.clear_saved_floors();
+    // The stopped members are rolled back too, since their counters advanced at the restart.
+    for (node, backup) in disk_backups.iter().filter(|it| *it.0 != replacement) {
+        cluster.restore_data_dir(node, backup);
+    }
+    replace_etcd(&cluster, Some(&etcd_backup));
+    start_daemons_except(&cluster, &[replacement.clone()].into());
+    let disk = wait_until("the volume is served", || cluster.try_attach("gateway-0", VOLUME));
+    assert_same_content(&disk.read_range(get_region(0)), &[1; MIB as usize]);
+    cluster.detach(VOLUME, disk);
+    cluster.start_processes(&[&replacement]);
+    wait_for_detection(&cluster, 5);
 }
 
 #[test]

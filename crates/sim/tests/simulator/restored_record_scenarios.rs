@@ -259,18 +259,6 @@ fn saved_floor_shows_a_restore_that_hides_the_only_node_with_its_generation() {
     assert_eq!(script.get_record().saved_floors, []);
 }
 
-/// Known issue: the backup does not know D, and no gateway has a saved floor. So the running processes
-/// equal a complete cluster after a power loss.
-#[test]
-#[should_panic(expected = "LostWrite")]
-fn write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore() {
-    let mut script = restore_beside_an_absent_replacement();
-    script.simulation.witnesses.remove_node(D);
-    script.attach_writer();
-    script.run_for(20 * SECOND);
-    script.assert_unavailable();
-}
-
 /// Both members of the newest head are wiped and given up. The partial copy on C has their last write
 /// but no position, so the volume continues from D and quarantines C.
 #[test]

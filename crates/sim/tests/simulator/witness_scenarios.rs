@@ -153,6 +153,59 @@ fn restore_that_erases_a_replacement_is_not_served_whichever_nodes_are_down() {
     }
 }
 
+/// The backup does not know D, so no check awaits it. The others have recorded its addition.
+#[test]
+fn write_on_an_absent_node_that_joined_after_the_backup_survives_a_restore() {
+    let mut script = Script::start_with(1, 2, 5);
+    let nodes = script.simulation.witnesses.model.nodes.clone();
+    script.simulation.witnesses.remove_node(D);
+    script.write_block(BLOCKS[0]);
+    script.run_for(20 * SECOND);
+    let backup = back_up_metadata(&script);
+    script.inject_fault(Fault::BackUpDisk(A));
+    script.simulation.witnesses.set_nodes(nodes);
+    script.run_for(SECOND);
+    script.cut_power(&[B, C]);
+    assign_replacement(&mut script, D);
+    script.wait_until_in_sync(&[A, D]);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[D]);
+
+    script.restart_from_backup(A);
+    restore_metadata(&mut script, backup);
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    script.assert_unavailable();
+}
+
+/// A restore erases the promotion of C, and the disk of C is rolled back with it. Without a quorum, that
+/// is the documented limit: no stored state differs from that of a power loss before the promotion.
+#[test]
+fn rollback_of_a_promoted_replica_hides_a_restore_only_without_a_quorum() {
+    for has_quorum in [true, false] {
+        let mut script = Script::start_with(1, 2, 5);
+        script.cut_power(&[C]);
+        let stamp = script.write_block(BLOCKS[0]);
+        script.release_writer();
+        let backup = back_up_metadata(&script);
+        script.inject_fault(Fault::BackUpDisk(C));
+        script.cut_power(if has_quorum { &[A, B] } else { &[A, B, D, E] });
+        script.start_nodes(&[C]);
+        script.force_promote(C);
+        script.run_for(SECOND);
+        script.crash_writer();
+
+        script.restart_from_backup(C);
+        restore_metadata(&mut script, backup);
+        script.start_nodes(&[A, B, D, E]);
+        script.attach_writer();
+        script.run_for(20 * SECOND);
+        assert_eq!(script.read_block(BLOCKS[0]), (!has_quorum).then_some(stamp));
+    }
+}
+
 /// Generation 1 is on the replacements D and E, and the three original nodes are blank.
 #[test]
 fn blank_nodes_do_not_confirm_a_record_that_lacks_its_replacements() {
