@@ -1,6 +1,6 @@
 //! The elected controller's witness rounds. One round serves all decisions that wait at its start.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use mirrorvol_core::{
@@ -9,7 +9,7 @@ use mirrorvol_core::{
     witness::{PendingDecisions, WitnessCheck, Witnesses},
 };
 use mirrorvol_metadata::{Event, EventLevel, WitnessRound};
-use mirrorvol_policy::view::View;
+use mirrorvol_policy::{lineage::Answer, view::View};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{context::Context, failure::Failure, reconciler::MAX_CONCURRENT_WRITES};
@@ -183,9 +183,12 @@ async fn force_promotion(
 const UNWITNESSED_PROMOTION_WARNING: &str = "Too few nodes are up to record the promotion. If etcd is \
     restored from an earlier backup, a former gateway that still runs may revert it: stop that gateway.";
 
-/// Returns the warning for the preview of a promotion, if the running nodes form no quorum.
-pub fn find_promotion_warning(view: &View) -> Option<String> {
-    let is_writable = |node: &Name| view.nodes[node].is_writable();
+/// Returns the warning for the preview of a promotion, if the running nodes form no quorum. A node in
+/// `answers` may have stopped too recently for its registration to have expired.
+pub fn find_promotion_warning(view: &View, answers: &BTreeMap<Name, Answer>) -> Option<String> {
+    let is_writable = |node: &Name| {
+        view.nodes[node].is_writable() && !matches!(answers.get(node), Some(Answer::Unreachable(_)))
+    };
     (!view.list_witnesses().has_quorum(is_writable, |_| false))
         .then(|| UNWITNESSED_PROMOTION_WARNING.into())
 }

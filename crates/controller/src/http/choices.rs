@@ -157,6 +157,7 @@ async fn read_choice(
         }
     }
     let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
+    let quorum_warning = find_promotion_warning(&context.watcher.read_state().view, &answers);
     let mut choice =
         evaluate_choice(&Survey::new(&stored.record, answers), &assessment, &directories, node)
             .map_err(|error| {
@@ -171,7 +172,7 @@ async fn read_choice(
                 )
             })?;
     if choice.preview.needs_promotion {
-        choice.preview.warnings.extend(find_promotion_warning(&context.watcher.read_state().view));
+        choice.preview.warnings.extend(quorum_warning);
     }
     Ok((stored, choice))
 }

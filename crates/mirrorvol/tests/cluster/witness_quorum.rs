@@ -145,9 +145,9 @@ fn witnesses_show_a_restore_that_erases_a_replacement() {
     let disk = wait_until("the volume attaches", || cluster.try_attach("gateway-0", VOLUME));
     disk.write(get_region(0));
     let replacements = &list_assigned_nodes(&cluster, VOLUME) - &original_nodes;
+    cluster.detach(VOLUME, disk);
 
     cluster.kill(&DAEMONS);
-    drop(disk);
     cluster.clear_saved_floors();
     cluster.restore_data_dir(a, &disk_backup);
     replace_etcd(&cluster, Some(&etcd_backup));
@@ -193,9 +193,9 @@ fn restore_with_two_rolled_back_witnesses_is_noticed_only_when_the_third_returns
     cluster.kill(&convert_names(&members)[1..]);
     disk.fill_range(get_region(0), 2);
     let replacement = cluster.get_status(VOLUME).replicas[3].node.to_string();
+    cluster.detach(VOLUME, disk);
 
     cluster.kill(&DAEMONS);
-    drop(disk);
     cluster.clear_saved_floors();
     // The stopped members are rolled back too, since their counters advanced at the restart.
     for (node, backup) in disk_backups.iter().filter(|it| *it.0 != replacement) {
