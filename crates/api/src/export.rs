@@ -26,6 +26,11 @@ pub enum ExportFrame {
     Corrupt {
         offset_bytes: u64,
     },
+    /// This replica's copy of a block whose valid copies disagreed. It may be old.
+    Conflicting {
+        offset_bytes: u64,
+        data: Bytes,
+    },
     /// Everything before this offset has been sent.
     Progress {
         offset_bytes: u64,

@@ -91,6 +91,9 @@ impl Checksum {
     pub const ZERO: Self = Self(0);
     /// Stands for a checksum that is unknown. It matches no data, so reads of it fail.
     pub const LOST: Self = Self(1);
+    /// Marks a block whose valid copies disagreed. It matches no data. Unlike `LOST` it is a known
+    /// value, so a resync copies it and no other copy of the block can repair it.
+    pub const CONFLICT: Self = Self(2);
 }
 
 /// Consecutive little-endian checksums, as in a checksum table.
@@ -100,6 +103,18 @@ pub struct Checksums(pub Bytes);
 impl Checksums {
     pub fn get_count(&self) -> usize {
         self.0.len() / CHECKSUM_BYTES
+    }
+
+    pub fn from_conflicts(block_count: u64) -> Self {
+        (0..block_count).map(|_| Checksum::CONFLICT).collect()
+    }
+
+    /// Yields those of `blocks`, whose checksums these are, that have `Checksum::CONFLICT`.
+    pub fn list_marked_blocks(
+        &self,
+        blocks: impl IntoIterator<Item = u64>,
+    ) -> impl Iterator<Item = u64> {
+        blocks.into_iter().zip(self.iter()).filter(|it| it.1 == Checksum::CONFLICT).map(|it| it.0)
     }
 
     pub fn is_all_zero(&self) -> bool {
@@ -148,7 +163,7 @@ impl BlockHasher {
             return Checksum::ZERO;
         }
         let hash = self.compute_digest(data) ^ u128::from(block).wrapping_mul(INDEX_MULTIPLIER);
-        Checksum(hash.max(Checksum::LOST.0 + 1))
+        Checksum(hash.max(Checksum::CONFLICT.0 + 1))
     }
 
     pub fn compute_digest(&self, data: &[u8]) -> u128 {

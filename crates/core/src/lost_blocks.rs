@@ -3,16 +3,16 @@
 //! Invariant: while it has extents, no automatic action excludes, unassigns or deletes a replica,
 //! because any replica may hold the last valid copy of such a block.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{cmp::Reverse, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    bitmap::BlockSet, block::Extent, counter::Epoch, lineage::Member, record::VolumeRecord,
+    bitmap::BlockSet,
+    block::Extent,
+    counter::{Epoch, Sequence},
+    lineage::{Generation, Member},
+    record::VolumeRecord,
     replica::ReplicaSummary,
 };
 
@@ -20,10 +20,6 @@ use crate::{
 pub const MAX_LOST_EXTENT_COUNT: usize = 32;
 /// Bounds `LostBlocks::client_runs`.
 pub const MAX_CLIENT_RUN_COUNT: usize = 256;
-/// Bounds the encoding of `LostBlocks::exact_conflicts`.
-pub const MAX_EXACT_CONFLICT_BYTES: usize = 100_000;
-/// Bounds `LostBlocks::conflict_fingerprints` to about 40 kB.
-pub const MAX_EXACT_CONFLICT_COUNT: usize = 2048;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LostBlocks {
@@ -38,17 +34,17 @@ pub struct LostBlocks {
     /// Ascending and disjoint. They cover those blocks, and the blocks that a resync found corrupt
     /// until those are verified or rewritten. They may cover intact blocks too.
     pub extents: Vec<Extent>,
-    /// The blocks with different valid copies. A new owner must know those before its first
-    /// read, because each copy passes its checksum and one of them is old.
-    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
-    pub exact_conflicts: BlockSet,
-    /// They cover the other such blocks, and maybe intact ones. Format 3 had only these.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub conflicting_extents: Vec<Extent>,
-    /// For at most `MAX_EXACT_CONFLICT_COUNT` conflicting blocks, the low bits of each copy's checksum.
-    /// They show a later write of the block if a restore brings this record back.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub conflict_fingerprints: BTreeMap<u64, BTreeSet<u32>>,
+    /// A replica before this position may lack a conflict mark in `extents`, and so hold an old
+    /// copy that passes its checksum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark_sequence: Option<Sequence>,
+    /// The conflicts that format 4 kept here. The first writable owner marks them on the replicas.
+    #[serde(default, rename = "exact_conflicts", skip_serializing_if = "BlockSet::is_empty")]
+    pub format_4_conflicts: BlockSet,
+    /// With these, formats 3 and 4 covered further conflicts and maybe intact blocks. A block stays
+    /// here until it is marked, written, or equal on three members.
+    #[serde(default, rename = "conflicting_extents", skip_serializing_if = "Vec::is_empty")]
+    pub format_3_conflicts: Vec<Extent>,
     /// An owner has yet to verify `extents` on the present members.
     pub is_check_pending: bool,
 }
@@ -67,26 +63,49 @@ impl LostBlocks {
         self.block_count.saturating_sub(self.area_block_count).min(covered_count)
     }
 
-    pub fn has_conflicts(&self) -> bool {
-        !self.exact_conflicts.is_empty() || !self.conflicting_extents.is_empty()
+    /// Drops the lists whose blocks the guest may have overwritten since `recorded_head`. A second
+    /// mark would make that data unreadable, and an operator would overwrite it.
+    pub(crate) fn note_rebuild(&mut self, recorded_head: Option<&Generation>, head: &Generation) {
+        self.client_runs.clear();
+        // Such a head began after the migration of all conflicts.
+        if head.is_compared && recorded_head.is_some_and(|own| own.number < head.number) {
+            (self.format_4_conflicts, self.format_3_conflicts) = Default::default();
+        }
     }
 
-    pub fn has_exact_conflict(&self, extent: Extent) -> bool {
-        self.exact_conflicts.count_in_range(extent.to_range()) > 0
+    pub fn has_unmigrated_conflicts(&self) -> bool {
+        !self.format_4_conflicts.is_empty() || !self.format_3_conflicts.is_empty()
     }
 
-    pub fn collect_conflicts(&self) -> Conflicts {
-        let mut possible = self.exact_conflicts.clone();
-        self.conflicting_extents.iter().for_each(|it| possible.insert_range(it.to_range()));
-        Conflicts { exact: self.exact_conflicts.clone(), possible }
+    pub fn collect_unmigrated_conflicts(&self) -> UnmarkedConflicts {
+        let mut possible = self.format_4_conflicts.clone();
+        self.format_3_conflicts.iter().for_each(|it| possible.insert_range(it.to_range()));
+        UnmarkedConflicts { exact: self.format_4_conflicts.clone(), possible }
+    }
+
+    /// Returns the blocks for which a valid checksum on a replica at `sequence` proves nothing.
+    pub fn collect_untrusted_blocks(&self, sequence: Sequence) -> BlockSet {
+        let mut blocks = self.collect_unmigrated_conflicts().possible;
+        if Some(sequence) < self.mark_sequence {
+            self.extents.iter().for_each(|extent| blocks.insert_range(extent.to_range()));
+        }
+        blocks
     }
 }
 
-/// The blocks whose valid copies disagree. No read returns them, and no resync chooses a copy.
+impl VolumeRecord {
+    /// Returns whether the members have been compared, and carry the mark of each known conflict.
+    pub fn can_trust_one_member(&self) -> bool {
+        !self.needs_second_member() && !self.lost_blocks.has_unmigrated_conflicts()
+    }
+}
+
+/// The blocks whose valid copies disagree, until their `Content::ConflictMark` is acknowledged.
+/// No read returns them, and no resync chooses a copy.
 #[derive(Clone, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
-pub struct Conflicts {
+pub struct UnmarkedConflicts {
     pub exact: BlockSet,
-    /// A superset of `exact`, which may include intact blocks.
+    /// `exact`, and what remains of `LostBlocks::format_3_conflicts`.
     pub possible: BlockSet,
 }
 
@@ -127,6 +146,23 @@ pub fn cover_runs(runs: &[Range<u64>]) -> Vec<Extent> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn conflicts_of_format_4_are_decoded_without_their_fingerprints() {
+        let mut exact = BlockSet::default();
+        exact.insert_range(7..8);
+        let stored = serde_json::json!({
+            "block_count": 1,
+            "extents": [],
+            "exact_conflicts": exact,
+            "conflicting_extents": [{"first_block": 20, "block_count": 4}],
+            "conflict_fingerprints": {"7": [2, 3]},
+            "is_check_pending": false,
+        });
+        let losses: LostBlocks = serde_json::from_str(&stored.to_string()).unwrap();
+        let conflicts = losses.collect_unmigrated_conflicts();
+        assert_eq!((conflicts.exact, conflicts.possible.get_count()), (exact, 5));
+    }
 
     #[test]
     fn runs_within_the_limit_stay_exact() {

@@ -14,7 +14,7 @@ use crate::{
     digest::DigestLevel,
     id::{DiskId, InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
-    lost_blocks::Conflicts,
+    lost_blocks::UnmarkedConflicts,
     record::ResyncProgress,
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
     snapshot::IntactSnapshots,
@@ -209,7 +209,7 @@ pub struct ResyncPlan {
     pub common_sequence: Option<Sequence>,
     /// A source's node is low on space, so the volume is about to stop growing.
     pub is_source_space_low: bool,
-    pub conflicts: Conflicts,
+    pub conflicts: UnmarkedConflicts,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]

@@ -225,11 +225,12 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
         replicas.iter().max_by_key(|details| details.fence.epoch).expect("a replica exists");
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
     let label = &newest.label;
-    let base = record.map(copy_retained_fields).unwrap_or_else(|| {
+    let mut base = record.map(copy_retained_fields).unwrap_or_else(|| {
         let record =
             VolumeRecord::new(label.name.clone(), newest.volume, label.min_write_replicas, []);
         VolumeRecord { write_quorum: head.quorum, ..record }
     });
+    record.inspect(|record| base.lost_blocks.note_rebuild(record.head.as_ref(), head));
     let found_epoch = base.epoch.max(newest.fence.epoch);
     // Members go first, because the earliest assignments are kept when there is a surplus.
     let others =

@@ -109,6 +109,8 @@ pub enum Content {
     Zeros {
         keep_allocated: bool,
     },
+    /// Each replica keeps its own bytes, and replaces their checksums with `Checksum::CONFLICT`.
+    ConflictMark,
 }
 
 /// One entry in a volume's total order of writes.
@@ -123,7 +125,7 @@ impl Write {
     pub fn get_data_bytes(&self) -> usize {
         match &self.content {
             Content::Data(blocks) => blocks.data.len(),
-            Content::Zeros { .. } => 0,
+            Content::Zeros { .. } | Content::ConflictMark => 0,
         }
     }
 
@@ -136,6 +138,7 @@ impl Write {
                     block_count <= MAX_MESSAGE_BLOCKS && blocks.has_block_count(block_count)
                 }
                 Content::Zeros { .. } => true,
+                Content::ConflictMark => block_count <= MAX_MESSAGE_BLOCKS,
             }
     }
 }

@@ -37,7 +37,7 @@ impl From<&Write> for SavedWrite {
             length_bytes: write.extent.block_count * BLOCK_BYTES as u64,
             data_base64: match &write.content {
                 Content::Data(blocks) => Some(STANDARD.encode(blocks.to_data())),
-                Content::Zeros { .. } => None,
+                Content::Zeros { .. } | Content::ConflictMark => None,
             },
         }
     }
@@ -61,7 +61,8 @@ pub(crate) fn save_writes(
     // An existing file is complete, because `persist` gives it its name atomically.
     if !path.try_exists()? {
         let mut file = NamedTempFile::new_in(data_dir)?;
-        for write in writes {
+        // A mark changes no data, and its line would stand for zeros.
+        for write in writes.iter().filter(|write| write.content != Content::ConflictMark) {
             writeln!(file, "{}", serde_json::to_string(&SavedWrite::from(&**write))?)?;
         }
         file.as_file().sync_all()?;

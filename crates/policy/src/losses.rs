@@ -55,7 +55,7 @@ pub fn explain_losses(assessment: &Assessment, status: &mut VolumeStatus) {
         status.options.extend(list_recovery_options(assessment));
     }
     if status.lost_block_count > 0 {
-        explain_volume_losses(status);
+        explain_volume_losses(assessment.record, status);
     }
     explain_snapshot_losses(assessment.record, status);
     explain_waiting_writes(assessment, status);
@@ -92,17 +92,21 @@ fn list_recovery_options(assessment: &Assessment) -> Vec<String> {
     start_option.into_iter().chain(scrub_option).collect()
 }
 
-fn explain_volume_losses(status: &mut VolumeStatus) {
+fn explain_volume_losses(record: &VolumeRecord, status: &mut VolumeStatus) {
     let block_count = status.lost_block_count;
     append_reason(
         status,
         &format!("{block_count} block(s) have no valid copy on a replica in sync"),
     );
+    // The guest may have overwritten the ranges that an earlier owner listed.
+    if record.lost_blocks.is_check_pending {
+        return;
+    }
     status.options.push(format!(
         "Restore the files in the volume's own lost ranges from a backup: a write or trim of a whole \
          block makes it readable, and gives up its old copies. Until then no replica is deleted, and \
          `mirrorvol replica export {} --node NODE --output FILE --skip-corrupt-blocks` saves the \
-         other blocks.",
+         other blocks, and that node's copy of each block on which the replicas disagreed.",
         status.name
     ));
 }
@@ -209,6 +213,19 @@ mod tests {
 
     use super::*;
     use crate::{fixture::Fleet, status::describe_volume};
+
+    #[test]
+    fn overwrite_is_not_advised_until_the_owner_has_checked_the_ranges() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        for is_check_pending in [true, false] {
+            let losses = &mut fleet.edit_record().lost_blocks;
+            (losses.block_count, losses.is_check_pending) = (1, is_check_pending);
+            losses.extents = vec![Extent::from_block(0)];
+            let status =
+                describe_volume(&fleet.view, &Assessment::new(&fleet.view, fleet.get_record()));
+            assert_eq!(status.options.iter().any(|it| it.contains("Restore")), !is_check_pending);
+        }
+    }
 
     #[test]
     fn snapshot_loss_in_a_record_of_format_4_is_not_reported_for_the_volume() {

@@ -203,6 +203,11 @@ impl ReplicaMap {
                 Content::Zeros { keep_allocated } => {
                     overlay.insert_zeros(write.extent.to_range(), *keep_allocated);
                 }
+                Content::ConflictMark => {
+                    let checksums = Checksums::from_conflicts(write.extent.block_count);
+                    overlay.set_checksums(write.extent.to_range(), &checksums);
+                    self.active_bytes += write.extent.block_count * CHECKSUM_MEMORY_BYTES;
+                }
             },
             ReplicaRecord::Install { extents, blocks } => insert_blocks(extents, &blocks.checksums),
             ReplicaRecord::SetChecksums { extents, checksums } => {

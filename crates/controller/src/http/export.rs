@@ -199,6 +199,7 @@ impl Export {
             _ => return Err(reject_reply(node)),
         };
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, extent.to_range()));
+        let marked_blocks = Vec::from_iter(blocks.checksums.list_marked_blocks(extent.to_range()));
         let data = blocks.to_data();
         let indexes: Vec<_> = extent.to_range().collect();
         let is_valid = |block: &u64| !corrupt_blocks.contains(block);
@@ -211,6 +212,10 @@ impl Export {
                 match is_valid(&run[0]) {
                     true => {
                         ExportFrame::Data { offset_bytes, data: data.slice(start..start + length) }
+                    }
+                    false if marked_blocks.contains(&run[0]) => {
+                        let data = data.slice(start..start + length);
+                        ExportFrame::Conflicting { offset_bytes, data }
                     }
                     false => ExportFrame::Corrupt { offset_bytes },
                 }

@@ -332,7 +332,7 @@ impl Membership {
         let sessions = indexes.iter().map(|&index| &volume.sessions[index]);
         let members = sessions.filter_map(Session::get_open).map(|open| open.member.clone());
         let record = volume.record.get_stored();
-        let is_compared = !record.needs_second_member() && !record.lost_blocks.has_conflicts();
+        let is_compared = record.can_trust_one_member();
         let entry =
             Generation::new(parent, start_sequence, record.epoch, members.collect(), reason, nonce)
                 .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))

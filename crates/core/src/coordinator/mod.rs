@@ -539,7 +539,8 @@ impl Coordinator {
     fn update_members(&mut self) {
         let volume = &mut self.volume;
         roles::assign_roles(volume, &mut self.membership.abandonments);
-        resync::drive_resyncs(volume);
+        let conflicts = self.io.get_unmarked_conflicts(volume.record.get_stored());
+        resync::drive_resyncs(volume, conflicts);
         if volume.record.is_confirmed() {
             self.membership.propose_members(volume, self.health_reporter.get_last_swap_latency());
         }

@@ -72,7 +72,7 @@ pub fn plan_change(record: &VolumeRecord, candidates: &[Candidate]) -> Plan {
     let own_head = record.head.as_ref().filter(|head| {
         head.epoch == record.epoch
             && head.quorum == record.select_quorum(head.members.len())
-            && !(head.is_compared && record.lost_blocks.has_conflicts())
+            && (head.is_compared || !record.can_trust_one_member())
             && head.is_importing == record.is_importing
     });
     match own_head {

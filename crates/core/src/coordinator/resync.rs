@@ -15,6 +15,7 @@ use crate::{
     counter::Sequence,
     discarded_writes::SavedFile,
     lineage::Lineage,
+    lost_blocks::UnmarkedConflicts,
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource, SessionId},
     proof::is_fork_exact,
     record::REPLICA_COUNT,
@@ -68,11 +69,13 @@ pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
 }
 
 /// Requires an adopted position: no replica is changed until some member is proven current.
-pub fn drive_resyncs(volume: &mut OwnedVolume) {
+pub fn drive_resyncs(volume: &mut OwnedVolume, conflicts: &UnmarkedConflicts) {
     for index in 0..volume.sessions.len() {
         let session = &volume.sessions[index];
         match session.get_role() {
-            Some(Role::Idle) if is_resync_possible(volume, session) => begin_resync(volume, index),
+            Some(Role::Idle) if is_resync_possible(volume, session) => {
+                begin_resync(volume, index, conflicts)
+            }
             Some(Role::Resyncing(_)) if volume.is_surplus(session) => volume.restart_session(index),
             Some(Role::Resyncing(stream))
                 if !stream.is_copied
@@ -185,7 +188,7 @@ fn is_comparison_interrupted(volume: &OwnedVolume) -> bool {
         && volume.sessions.iter().any(|it| it.get_open().is_none() && volume.is_head_member(it))
 }
 
-fn begin_resync(volume: &mut OwnedVolume, index: usize) {
+fn begin_resync(volume: &mut OwnedVolume, index: usize, conflicts: &UnmarkedConflicts) {
     if let Some(fork_sequence) = find_uncommitted_fork(volume, &volume.sessions[index]) {
         request_save(&mut volume.context, &mut volume.sessions[index], fork_sequence);
     }
@@ -209,8 +212,6 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
     }
     let sources = list_sources(volume)
         .map(|source| ResyncSource { node: source.node.clone(), session: source.id });
-    let mut conflicts = volume.record.get_stored().lost_blocks.collect_conflicts();
-    conflicts.exact.remove_all(&volume.overwritten_blocks);
     let plan = ResyncPlan {
         sources: sources.collect(),
         priority: choose_priority(volume),
@@ -221,7 +222,7 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize) {
         common_sequence: find_shared_sequence(volume, open)
             .map(|sequence| sequence.min(volume.window.get_acked_sequence())),
         is_source_space_low: list_sources(volume).any(|source| source.is_space_low),
-        conflicts,
+        conflicts: conflicts.clone(),
     };
     let stream = Stream::new(&plan, volume.context.get_time());
     let session = &mut volume.sessions[index];

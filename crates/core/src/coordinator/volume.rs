@@ -12,7 +12,6 @@ use super::{
     window::{CLEARING_ADVANCE_COUNT, Window},
 };
 use crate::{
-    bitmap::BlockSet,
     block::BlockHasher,
     classification::Verdict,
     counter::{Epoch, Sequence},
@@ -53,8 +52,6 @@ pub struct OwnedVolume {
     pub min_scrub_epoch: Epoch,
     /// The files of saved writes that the record does not name yet.
     pub unreported_files: SavedFiles,
-    /// A durable write has replaced these suspect blocks, although the record may list them as conflicts.
-    pub overwritten_blocks: BlockSet,
     /// The ended sessions whose outstanding reads have not been rescheduled yet.
     ended_sessions: VecDeque<SessionId>,
 }
@@ -70,7 +67,6 @@ impl OwnedVolume {
             required_scrub_request: 0,
             min_scrub_epoch: Epoch::ZERO,
             unreported_files: SavedFiles::default(),
-            overwritten_blocks: BlockSet::default(),
             ended_sessions: VecDeque::new(),
         }
     }

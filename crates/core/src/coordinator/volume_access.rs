@@ -193,12 +193,11 @@ impl VolumeAccess<'_> {
     }
 
     /// Removes the oldest write as acknowledged, unless it is later than `durable_sequence`.
-    pub fn pop_write(&mut self, durable_sequence: Sequence) -> Option<(Extent, Option<Origin>)> {
+    pub fn pop_write(
+        &mut self,
+        durable_sequence: Sequence,
+    ) -> Option<(Arc<Write>, Option<Origin>)> {
         self.volume.window.pop_write(durable_sequence)
-    }
-
-    pub fn note_overwrite(&mut self, extent: Extent) {
-        self.volume.overwritten_blocks.insert_range(extent.to_range());
     }
 }
 

@@ -27,6 +27,7 @@ pub enum Origin {
     Repair,
     /// It saves blocks for a snapshot, and nothing waits for its acknowledgement.
     SnapshotCopy,
+    ConflictMark,
 }
 
 #[derive(Clone, Hash)]
@@ -175,12 +176,15 @@ impl Window {
     }
 
     /// Removes the oldest write as acknowledged, unless it is later than `durable_sequence`.
-    pub fn pop_write(&mut self, durable_sequence: Sequence) -> Option<(Extent, Option<Origin>)> {
+    pub fn pop_write(
+        &mut self,
+        durable_sequence: Sequence,
+    ) -> Option<(Arc<Write>, Option<Origin>)> {
         let entry = self.entries.pop_front_if(|entry| entry.write.sequence <= durable_sequence)?;
         self.acked_sequence = entry.write.sequence;
         self.data_bytes -= entry.write.get_data_bytes();
         self.restart_advancing();
-        Some((entry.write.extent, entry.origin))
+        Some((entry.write, entry.origin))
     }
 
     /// If `durable_sequence` acknowledges a write, records its latency and schedules its announcement.

@@ -228,8 +228,15 @@ impl<S: Store> Node<S> {
         let mut has_results = false;
         while let Some((token, result)) = self.context.store.poll_read() {
             has_results = true;
-            if let ReadResult::Blocks { corrupt_blocks, .. } = &result {
-                self.context.statistics.corrupt_block_count += corrupt_blocks.len() as u64;
+            if let ReadResult::Blocks { blocks, corrupt_blocks, .. } = &result {
+                // A conflict mark is no fault of this disk.
+                let marked_count = if corrupt_blocks.is_empty() {
+                    0
+                } else {
+                    blocks.checksums.list_marked_blocks(0..).count()
+                };
+                self.context.statistics.corrupt_block_count +=
+                    (corrupt_blocks.len() - marked_count) as u64;
             }
             if self.reads.has_token(token) {
                 self.reads.finish_read(&mut self.context, &self.sessions, token, result);

@@ -5,7 +5,7 @@
 //! with that id shows that this position, and each later one, holds the whole snapshot.
 //!
 //! Disk format 1 had no digests, so a migrated replica can hold an old block that passes every local
-//! check. Until the record has `are_members_compared`, and so lists such blocks, a query that depends
+//! check. Until the record has `are_members_compared`, and so such blocks have marks, a query that depends
 //! on the volume's own blocks runs on every replica. A snapshot is equal at all their positions.
 
 use std::collections::BTreeMap;
@@ -90,8 +90,8 @@ impl Sample {
             return Err(QueryError::InvalidReply);
         }
         let hasher = BlockHasher::new(record.volume.checksum_key);
-        let conflicts = record.lost_blocks.collect_conflicts().possible;
-        invalid_blocks.extend(indexes.iter().filter(|&&block| conflicts.contains(block)));
+        let untrusted = record.lost_blocks.collect_untrusted_blocks(position.sequence);
+        invalid_blocks.extend(indexes.iter().filter(|&&block| untrusted.contains(block)));
         invalid_blocks.extend(blocks.find_mismatches(&hasher, indexes.iter().copied()));
         let (mut data, mut valid_blocks, mut corrupt_blocks) =
             (blocks.to_data(), BTreeMap::new(), BTreeMap::new());
@@ -108,6 +108,10 @@ impl Sample {
 
     pub(super) fn get_block(&self, block: u64) -> Result<&Bytes, QueryError> {
         self.valid_blocks.get(&block).map(|(_, data)| data).ok_or(QueryError::Corrupt { block })
+    }
+
+    pub(super) fn has_mark(&self, block: u64) -> bool {
+        self.corrupt_blocks.get(&block) == Some(&Checksum::CONFLICT)
     }
 
     pub(super) fn read_directory(&self, area: &SnapshotArea) -> Result<Directory, QueryError> {

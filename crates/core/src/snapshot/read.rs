@@ -72,6 +72,10 @@ impl SnapshotRead {
         let (mut addresses, mut first_error) = (Vec::new(), None);
         for block in self.missing_blocks.clone() {
             match pages.locate_block(&self.area, block) {
+                // Another replica may lack the mark.
+                Ok(Some(address)) if sample.has_mark(address) => {
+                    return Err(QueryError::Conflict { block });
+                }
                 Ok(address) => {
                     let content = match address {
                         Some(address) => sample.get_block(address).cloned(),

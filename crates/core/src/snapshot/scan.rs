@@ -19,6 +19,7 @@ use crate::{
     block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
     id::SnapshotId,
     lineage::Position,
+    lost_blocks::LostBlocks,
     message::AdminReply,
     record::VolumeRecord,
 };
@@ -30,6 +31,7 @@ pub struct SnapshotScan {
     end_snapshot: Option<SnapshotId>,
     blocks: Range<u64>,
     needs_all_replicas: bool,
+    lost_blocks: LostBlocks,
     /// `None` until a reply has shown that the replica holds the snapshots.
     position: Option<Position>,
     /// `None` until the volume's own blocks are scanned, and the directory has been read after them.
@@ -65,6 +67,7 @@ impl SnapshotScan {
             unscanned: 0..0,
             blocks,
             needs_all_replicas: !record.are_members_compared,
+            lost_blocks: record.lost_blocks.clone(),
             position: None,
             layers: None,
             layer_index: 0,
@@ -193,6 +196,11 @@ impl SnapshotQuery for SnapshotScan {
         let is_first_reply = self.position.is_none();
         self.check_position(sample.position)?;
         if is_first_reply && self.end_snapshot.is_none() {
+            // This replica may hold the old copy of a conflict as a hole.
+            let untrusted = self.lost_blocks.collect_untrusted_blocks(sample.position.sequence);
+            untrusted
+                .iterate_ranges(self.blocks.clone())
+                .for_each(|it| self.result.insert_range(it));
             self.unscanned = self.blocks.clone();
             return Ok(None);
         }

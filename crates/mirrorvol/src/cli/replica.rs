@@ -23,7 +23,8 @@ pub enum ReplicaCommand {
         node: Name,
         #[command(flatten)]
         output: OutputOptions,
-        /// Write zeros in place of blocks that fail their checksum, and list their offsets
+        /// Write zeros in place of blocks that fail their checksum, and list their offsets. A block
+        /// on which the replicas disagreed gets this replica's copy
         #[arg(long)]
         skip_corrupt_blocks: bool,
     },
@@ -85,6 +86,16 @@ async fn receive_image(
                 );
                 bar.suspend(|| eprintln!("warning: {message}"));
                 corrupt_block_count += 1;
+            }
+            ExportFrame::Conflicting { offset_bytes, data } => {
+                let message =
+                    format!("the replicas' copies of the block at offset {offset_bytes} disagreed");
+                ensure!(
+                    skips_corrupt_blocks,
+                    "{message}: add --skip-corrupt-blocks to save this one, which may be old"
+                );
+                bar.suspend(|| eprintln!("warning: {message}, and this one may be old"));
+                image.write_data(offset_bytes, &data)?;
             }
             ExportFrame::Progress { offset_bytes } => bar.set_position(offset_bytes),
             ExportFrame::Failed { message } => bail!(message),

@@ -118,6 +118,16 @@ fn block_whose_write_a_disk_lost_under_version_0_1_0_is_never_returned() {
     cluster.wait_for_status("vm", "has one lost block", |status| status.lost_block_count == 1);
     cluster.run(&["snapshot", "create", "vm@first"]);
     assert_first_block_fails("vm@first");
+    for (node, byte) in NODES.into_iter().zip([0, 1, 1]) {
+        let path = cluster.get_scratch_path(node);
+        let export = ["replica", "export", "vm", "--node", node, "--output", &path];
+        cluster.assert_refused(&export, "copies of the block at offset 0 disagreed");
+        cluster.run(&[&export[..], &["--skip-corrupt-blocks"]].concat());
+        assert_eq!(
+            std::fs::read(path).unwrap()[..BLOCK_BYTES as usize],
+            [byte; BLOCK_BYTES as usize]
+        );
+    }
 
     disk.fill_range(0..BLOCK_BYTES, 1);
     assert_same_content(&disk.read_range(0..4 * MIB), &expected);

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     block::{BlockHasher, Checksum, Checksums, Extent, iterate_blocks},
     coordinator::RequestId,
     record::VolumeRecord,
-    replica::ReplicaRecord,
+    replica::{Content, ReplicaRecord},
 };
 
 use super::{Oracle, OwnerKnowledge, ReplicaSnapshot, register::Instant};
@@ -122,6 +122,12 @@ impl Oracle {
         unreadable.is_some_and(|it| it.stamps.iter().all(|&stamp| stamp == Stamp::ZERO))
     }
 
+    /// Returns the bytes of `block` on `node`, if it has a conflict mark there.
+    pub fn find_marked_stamp(&self, node: NodeIndex, block: u64) -> Option<Stamp> {
+        let unreadable = self.nodes[node].damage.unreadable_blocks.get(&block)?;
+        (unreadable.checksum == Checksum::CONFLICT).then_some(unreadable.stamps[0])
+    }
+
     pub(super) fn is_readable(&self, node: NodeIndex, block: u64) -> bool {
         let BlockDamage { changed_blocks, unreadable_blocks, .. } = &self.nodes[node].damage;
         !changed_blocks.contains(&block) && !unreadable_blocks.contains_key(&block)
@@ -135,6 +141,9 @@ impl Oracle {
         record: &ReplicaRecord,
     ) -> CheckResult {
         let (extents, unreadable_blocks) = match record {
+            ReplicaRecord::Write { write, .. } if write.content == Content::ConflictMark => {
+                return Ok(());
+            }
             ReplicaRecord::Write { write, .. } => (&[write.extent][..], BTreeMap::new()),
             ReplicaRecord::Install { extents, blocks } => {
                 let key = before.replica.volume.checksum_key;

@@ -3,6 +3,7 @@
 //! It sees client requests and replies, changes of the volume record, and the records that nodes
 //! append. It shares no decision logic with the protocol.
 
+mod conflicts;
 mod copies;
 mod current_blocks;
 mod faults;
@@ -86,6 +87,8 @@ pub struct Oracle {
     nodes: Vec<NodeModel>,
     /// The start and end of each range of blocks that `may_be_lost` covers.
     possibly_lost_ranges: BTreeSet<(u64, u64)>,
+    /// By block and node, the old copies with a valid checksum that a scenario has installed.
+    old_copies: BTreeMap<(u64, NodeIndex), Stamp>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
     /// The last head of which the operator has named every member as lost.
@@ -137,6 +140,7 @@ impl Oracle {
             snapshots: SnapshotModel::default(),
             nodes: vec![NodeModel::default(); node_count],
             possibly_lost_ranges: BTreeSet::new(),
+            old_copies: BTreeMap::new(),
             discards: Vec::new(),
             lost_head: None,
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    block::{Extent, iterate_blocks},
+    block::{Checksums, Extent, iterate_blocks},
     counter::Sequence,
     id::OwnerId,
     lineage::{Generation, GenerationId, Member, Position},
@@ -144,8 +144,9 @@ impl Oracle {
         &mut self,
         node: NodeIndex,
         incarnation: u64,
-        recovered: Option<ReplicaSnapshot>,
+        mut recovered: Option<ReplicaSnapshot>,
     ) -> CheckResult {
+        recovered.iter_mut().for_each(|found| self.mask_old_copies(node, &mut found.image));
         let is_damaged = recovered.as_ref().is_some_and(|found| found.replica.summary.is_damaged);
         if is_damaged && self.has_unnoticed_damage(node) {
             self.record_data_loss(node, DataLoss::Detectable);
@@ -194,11 +195,18 @@ impl Oracle {
         let before = self.nodes[node].replica.get_latest().cloned();
         if let (Some(before), Some(record)) = (&before, &record) {
             self.check_current_blocks(node, before, record)?;
+            self.check_conflict_marks(node, record)?;
         }
         let after = replica.map(|replica| {
             let image = match (&before, &record) {
                 (Some(before), Some(ReplicaRecord::SetChecksums { extents, checksums })) => {
                     self.apply_checksums(node, before, extents, checksums)
+                }
+                (Some(before), Some(ReplicaRecord::Write { write, .. }))
+                    if write.content == Content::ConflictMark =>
+                {
+                    let checksums = Checksums::from_conflicts(write.extent.block_count);
+                    self.apply_checksums(node, before, &[write.extent], &checksums)
                 }
                 (Some(before), Some(record)) => self.apply_blocks(before.image.clone(), record),
                 _ => self.layout.create_image(),
@@ -304,6 +312,9 @@ impl Oracle {
                 }
                 Content::Zeros { .. } => {
                     self.layout.fill_extent(&mut image, write.extent, Stamp::ZERO)
+                }
+                Content::ConflictMark => {
+                    self.layout.fill_extent(&mut image, write.extent, Stamp::UNREADABLE)
                 }
             },
             ReplicaRecord::Install { extents, blocks } => {

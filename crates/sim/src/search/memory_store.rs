@@ -151,6 +151,7 @@ impl Store for MemoryStore {
         match &record {
             ReplicaRecord::Write { write, .. } => match &write.content {
                 Content::Data(blocks) => self.store_blocks(&[write.extent], blocks),
+                Content::ConflictMark => unreachable!("the search has no conflicting copies"),
                 Content::Zeros { .. } => {
                     self.blocks.retain(|block, _| !write.extent.to_range().contains(block))
                 }

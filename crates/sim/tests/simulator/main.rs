@@ -8,6 +8,7 @@ mod attachment_scenarios;
 mod bitmap_scenarios;
 mod blocked_request_scenarios;
 mod confirmation_scenarios;
+mod conflict_scenarios;
 mod crash_scenarios;
 mod departure_scenarios;
 mod disk_fault_scenarios;

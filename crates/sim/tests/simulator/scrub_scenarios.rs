@@ -7,13 +7,12 @@ use mirrorvol_core::{
     message::OwnerRequest,
     node::Pacing,
     rebuild::{RebuildInput, rebuild_record},
-    record::Availability,
+    record::{Availability, VolumeRecord},
     replica::ReplicaRecord,
     snapshot::{SnapshotArea, request_creation},
     store::Store,
 };
 use mirrorvol_sim::{
-    cluster::Process,
     content::{BLOCK_SECTORS, Layout, Stamp},
     naming::{NodeIndex, get_node_name},
     oracle::{Operation, OperationKind},
@@ -27,16 +26,28 @@ pub const BLOCK: u64 = BLOCKS[0];
 /// Gives `node` an old `BLOCK` that its digest tree vouches for, as the migration of a disk that had
 /// lost a write does.
 pub fn install_verified_block(script: &mut Script, node: NodeIndex, stamp: Stamp) {
-    let replica = script.get_replica(node).clone();
-    let hasher = BlockHasher::new(replica.volume.checksum_key);
+    install_verified_copy(script, node, BLOCK, stamp);
+}
+
+/// Like `install_verified_block`, for a copy of `BLOCK` at `address`.
+pub fn install_verified_copy(script: &mut Script, node: NodeIndex, address: u64, stamp: Stamp) {
+    let hasher = BlockHasher::new(script.get_replica(node).volume.checksum_key);
     let data = match stamp {
         Stamp::ZERO => vec![0; BLOCK_BYTES].into(),
         _ => stamp.encode_sectors(0..BLOCK_SECTORS),
     };
-    let blocks = Blocks::from_data(&hasher, BLOCK, data);
+    let blocks = Blocks::from_data(&hasher, address, data);
+    let extents = vec![Extent::from_block(address)];
+    apply_as_resync(script, node, ReplicaRecord::Install { extents, blocks });
+    script.simulation.cluster.get_oracle_mut(0).record_old_copy(node, address, stamp);
+}
+
+/// Changes the replica on `node` at its present position. The oracle does not observe that.
+pub fn apply_as_resync(script: &mut Script, node: NodeIndex, record: ReplicaRecord) {
+    let replica = script.get_replica(node).clone();
     let records = [
         ReplicaRecord::BeginResync { stream_start: replica.summary.sequence, generation: None },
-        ReplicaRecord::Install { extents: vec![Extent::from_block(BLOCK)], blocks },
+        record,
         ReplicaRecord::FinishResync {
             lineage: replica.summary.lineage,
             acked_sequence: replica.summary.acked_sequence,
@@ -49,7 +60,6 @@ pub fn install_verified_block(script: &mut Script, node: NodeIndex, stamp: Stamp
     let cluster = &mut script.simulation.cluster;
     let store = cluster.get_store_mut(node).expect("the node is running");
     records.into_iter().for_each(|record| store.append_record(replica.volume.id, record));
-    cluster.get_oracle_mut(0).record_changed_block(node, BLOCK);
 }
 
 #[test]
@@ -63,7 +73,7 @@ fn scrub_does_not_outvote_the_only_current_copy() {
     script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
     let record = script.get_record();
     assert_eq!((record.last_scrub.repaired_block_count, record.lost_blocks.block_count), (0, 1));
-    assert_eq!(script.get_stored_stamp(C, BLOCK), current);
+    assert_eq!(script.list_marked_stamps()[C], Some(current));
 
     // No process can know that C has the current copy, so the oracle must accept a failed read.
     script.simulation.cluster.get_oracle_mut(0).record_corruption(C, BLOCK);
@@ -184,7 +194,7 @@ fn scrub_repairs_a_table_page_that_is_cached() {
 }
 
 /// No process can know which copy is current, so the oracle must accept a failed read.
-fn record_conflict(script: &mut Script) {
+pub fn record_conflict(script: &mut Script) {
     for node in [A, B, C] {
         script.simulation.cluster.get_oracle_mut(0).record_corruption(node, BLOCK);
     }
@@ -192,7 +202,7 @@ fn record_conflict(script: &mut Script) {
 
 /// Returns a large, detached volume of an earlier format, whose `node` has lost a write to `BLOCK`.
 /// Also returns the stamp of `FAR_BLOCKS[1]`.
-fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
+pub fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
     let mut script = Script::start(1);
     let size_bytes = (FAR_BLOCKS[2] + 1) * BLOCK_BYTES as u64;
     script.update_record(|record| record.volume.size_bytes = size_bytes);
@@ -206,104 +216,6 @@ fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
     record_conflict(&mut script);
     script.update_record(|record| record.are_members_compared = false);
     (script, far)
-}
-
-/// Returns a volume on which A has an old `BLOCK`, and the stamp of the copies on B and C.
-fn start_with_reported_conflict(is_old_block_zero: bool) -> (Script, Stamp) {
-    let mut script = Script::start(1);
-    let old = if is_old_block_zero { Stamp::ZERO } else { script.write_block(BLOCK) };
-    let current = script.write_block(BLOCK);
-    script.run_for(30 * SECOND);
-    install_verified_block(&mut script, A, old);
-    record_conflict(&mut script);
-    script.update_record(|record| record.scrub_request = 1);
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
-    script.run_for(30 * SECOND);
-    (script, current)
-}
-
-fn assert_conflict_remains(script: &mut Script) {
-    script.wait_until_in_sync(&[A, B, C]);
-    script.run_for(5 * SECOND);
-    record_conflict(script);
-    assert_eq!((script.read_block(BLOCK), script.get_record().lost_blocks.block_count), (None, 1));
-}
-
-#[test]
-fn resync_keeps_the_copy_of_a_conflicting_block() {
-    let (mut script, current) = start_with_reported_conflict(false);
-    script.inject_fault(Fault::ShutDownNode(B));
-    script.write_block(BLOCKS[1]);
-    script.inject_fault(Fault::ShutDownNode(C));
-    script.start_nodes(&[B]);
-    script.write_block(BLOCKS[1]);
-    script.start_nodes(&[C]);
-    assert_conflict_remains(&mut script);
-    assert_eq!([B, C].map(|node| script.get_stored_stamp(node, BLOCK)), [current; 2]);
-}
-
-#[test]
-fn replacement_of_disks_does_not_end_a_conflict() {
-    for is_old_block_zero in [false, true] {
-        let (mut script, _) = start_with_reported_conflict(is_old_block_zero);
-        for node in [B, C] {
-            script.inject_fault(Fault::WipeDisk(node));
-        }
-        script.start_nodes(&[B, C]);
-        assert_conflict_remains(&mut script);
-        let rewritten = script.write_block(BLOCK);
-        script.wait_until("the recovery", |it| it.get_record().lost_blocks.extents.is_empty());
-        script.assert_converged(&[(BLOCK, rewritten)]);
-    }
-}
-
-#[test]
-fn overwrite_of_a_conflict_is_acknowledged_once_the_record_lacks_that_conflict() {
-    let (mut script, _) = start_with_reported_conflict(false);
-    script.inject_fault(Fault::WipeDisk(A));
-    script.write_block(BLOCKS[1]);
-    script.cut_off_host(script.host, &[Process::Metadata]);
-    let id = script.submit_write(BLOCK);
-    assert!(!script.wait_for_acknowledgement(id));
-    script.reconnect_host(script.host, &[Process::Metadata]);
-    assert!(script.wait_for_acknowledgement(id));
-    script.crash_writer();
-    script.start_nodes(&[A]);
-    script.attach_writer();
-    script.assert_converged(&[(BLOCK, Stamp::from_request(id))]);
-}
-
-#[test]
-fn resync_copies_an_overwritten_conflict_that_the_record_still_lists() {
-    let (mut script, _) = start_with_reported_conflict(false);
-    script.inject_fault(Fault::WipeDisk(A));
-    script.write_block(BLOCKS[1]);
-    script.cut_off_host(script.host, &[Process::Metadata]);
-    let id = script.submit_write(BLOCK);
-    script.run_for(SECOND);
-    script.start_nodes(&[A]);
-    script.wait_until("the resync", |script| script.get_count("resync: started") > 0);
-    script.run_for(SECOND);
-    assert_eq!(script.get_stored_stamp(A, BLOCK), Stamp::from_request(id));
-}
-
-/// The restored record lists the conflict again, so the resync makes the block unreadable on A.
-#[test]
-fn overwritten_conflict_is_readable_after_a_restore_and_a_new_disk() {
-    let (mut script, _) = start_with_reported_conflict(false);
-    let backup = script.simulation.cluster.read_record(0);
-    let stamp = script.write_block(BLOCK);
-    script.run_for(SECOND);
-    script.crash_writer();
-    script.inject_fault(Fault::WipeDisk(A));
-    script.simulation.cluster.restore_record(0, backup);
-    script.replace_disk(A);
-    script.start_nodes(&[A]);
-    script.attach_writer();
-    script.wait_until_in_sync(&[A, B, C]);
-    script.run_for(5 * SECOND);
-    assert_eq!(script.get_record().lost_blocks.extents, [], "the overwritten block is lost");
-    script.assert_converged(&[(BLOCK, stamp)]);
 }
 
 fn hold_comparisons(script: &mut Script, node: NodeIndex) {
@@ -479,21 +391,17 @@ fn single_migrated_member_serves_nothing_after_a_loss_of_the_metadata() {
     script.wait_until_in_sync(&[A, B, C]);
     script.run_for(SECOND / 100);
     script.abandon_writer();
-    assert_second_member_is_awaited_after_rebuild(script);
+    rebuild_from_replicas(&mut script, None);
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    script.assert_awaited(&[B, C]);
 }
 
-#[test]
-fn single_member_serves_no_conflict_after_a_loss_of_the_metadata() {
-    let (mut script, _) = start_with_reported_conflict(false);
-    script.abandon_writer();
-    assert_second_member_is_awaited_after_rebuild(script);
-}
-
-fn assert_second_member_is_awaited_after_rebuild(mut script: Script) {
+pub fn rebuild_from_replicas(script: &mut Script, record: Option<&VolumeRecord>) {
     let cluster = &script.simulation.cluster;
     let describe_replica = |node| cluster.get_node(node).unwrap().describe_replica(VolumeId(0));
     let rebuilt = rebuild_record(&RebuildInput {
-        record: None,
+        record,
         replicas: &[A, B, C].map(|node| describe_replica(node).unwrap()),
         answered_nodes: &[A, B, C].map(get_node_name).into(),
         absent_nodes: &Default::default(),
@@ -504,9 +412,6 @@ fn assert_second_member_is_awaited_after_rebuild(mut script: Script) {
     });
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt.unwrap());
-    script.cut_power(&[B, C]);
-    script.attach_writer();
-    script.assert_awaited(&[B, C]);
 }
 
 /// Each snapshot's map is one page, followed by a hole of 4 GiB.

@@ -674,7 +674,7 @@ fn write_waits_if_no_block_of_the_pool_is_known_to_be_free() {
     // No member's copy of these blocks is trusted, and only three members can verify them.
     script.cut_power(&[C]);
     script.update_record(|record| {
-        record.lost_blocks.conflicting_extents = vec![Extent::from_range(pool)];
+        record.lost_blocks.format_3_conflicts = vec![Extent::from_range(pool)];
     });
     script.attach_writer();
     let id = script.submit_write(0);

@@ -553,7 +553,7 @@ fn only_copy_is_kept_while_the_pool_has_conflicts() {
     let mut script = Script::start_with_lost_entry();
     script.release_writer();
     let pool = Extent::from_range(script.get_area().get_pool());
-    script.update_record(|record| record.lost_blocks.conflicting_extents = vec![pool]);
+    script.update_record(|record| record.lost_blocks.format_3_conflicts = vec![pool]);
     script.attach_writer();
     script.start_nodes(&[C]);
     script.assert_only_copy_is_kept();

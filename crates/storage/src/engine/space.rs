@@ -111,6 +111,7 @@ impl Space {
                 let is_trim = match &write.content {
                     Content::Data(blocks) => has_zeros(blocks),
                     Content::Zeros { keep_allocated } => !keep_allocated,
+                    Content::ConflictMark => false,
                 };
                 (granted_bytes.unwrap_or_else(|| estimate_write_bytes(write)), is_trim)
             }

@@ -278,6 +278,7 @@ define_stored_struct!(StoredWrite for Write {
 define_stored_enum!(StoredContent for Content {
     Data(blocks: StoredBlocks),
     Zeros { keep_allocated: bool },
+    ConflictMark,
 });
 
 define_stored_struct!(StoredExtent for Extent {

@@ -46,7 +46,8 @@ pub fn compute_extent_costs(
     let mut checksums = checksums.iter();
     let compute_cost = |&extent: &Extent| {
         let allocated = extent.to_range().zip(&mut checksums).filter(|&(block, checksum)| {
-            !matches!(checksum, Checksum::ZERO | Checksum::LOST) || needs_no_space(block)
+            !matches!(checksum, Checksum::ZERO | Checksum::LOST | Checksum::CONFLICT)
+                || needs_no_space(block)
         });
         match allocated.count() as u64 {
             count if count == extent.block_count => 0,

@@ -25,7 +25,7 @@ pub struct Retention {
 fn estimate_slot_bytes(write: &Write) -> u64 {
     match write.content {
         Content::Data(_) => write.extent.block_count * (BLOCK_BYTES as u64 + OVERHEAD_BYTES),
-        Content::Zeros { .. } => OVERHEAD_BYTES,
+        Content::Zeros { .. } | Content::ConflictMark => OVERHEAD_BYTES,
     }
 }
 

@@ -98,6 +98,7 @@ impl ModelReplica {
             ReplicaRecord::Install { extents, blocks } => (extents.clone(), blocks),
             ReplicaRecord::Write { write, .. } => match &write.content {
                 Content::Data(blocks) => (vec![write.extent], blocks),
+                Content::ConflictMark => return,
                 Content::Zeros { .. } => {
                     return self.blocks.retain(|block, _| !write.extent.to_range().contains(block));
                 }

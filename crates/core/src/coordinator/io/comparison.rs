@@ -42,7 +42,7 @@ struct ChunkComparison {
 struct Request {
     extent: Extent,
     unanswered: Vec<SessionBatch>,
-    /// An invalid copy has `Checksum::LOST`.
+    /// An invalid copy has `Checksum::LOST`, unless it has a conflict mark.
     answers: Vec<Vec<Checksum>>,
 }
 
@@ -60,7 +60,10 @@ fn parse_answer(extent: Extent, reply: OwnerReply) -> Option<(Vec<Checksum>, u64
         checksums.resize(extent.block_count as usize, Checksum::ZERO);
     }
     for block in corrupt_blocks {
-        *checksums.get_mut(block.wrapping_sub(extent.first_block) as usize)? = Checksum::LOST;
+        let checksum = checksums.get_mut(block.wrapping_sub(extent.first_block) as usize)?;
+        if *checksum != Checksum::CONFLICT {
+            *checksum = Checksum::LOST;
+        }
     }
     (checksums.len() as u64 == extent.block_count).then_some((checksums, hole_block_count))
 }
@@ -87,10 +90,12 @@ impl ChunkComparison {
         copies.filter(|&checksum| checksum != Checksum::LOST)
     }
 
+    /// Yields the blocks whose checksums differ, or that have a mark.
     fn list_differences(&self) -> impl Iterator<Item = u64> {
         self.request.extent.to_range().filter(move |&block| {
             let mut checksums = self.list_valid_checksums(block);
-            checksums.next().is_some_and(|first| checksums.any(|other| other != first))
+            let differs = |first| first == Checksum::CONFLICT || checksums.any(|it| it != first);
+            self.list_valid_checksums(block).next().is_some_and(differs)
                 && !self.written.iter().any(|write| write.to_range().contains(&block))
         })
     }
@@ -180,7 +185,7 @@ impl Comparison {
         }
         let member_count = volume.get_record().head.as_ref().map(|head| head.members.len());
         if member_count == Some(self.readers.len()) && self.poll_followers(volume) {
-            self.continue_scan(volume);
+            self.continue_scan(volume, losses);
         }
     }
 
@@ -229,7 +234,7 @@ impl Comparison {
     }
 
     /// The scan has one request at a time, which bounds its share of the nodes' disks.
-    fn continue_scan(&mut self, volume: &mut VolumeAccess) {
+    fn continue_scan(&mut self, volume: &mut VolumeAccess, losses: &LossTracker) {
         let block_count = volume.get_record().volume.get_block_count();
         let chunks = self.next_scan_chunk..u64::MAX;
         if let Some(run) = self.compared_chunks.iterate_ranges(chunks).next()
@@ -243,7 +248,9 @@ impl Comparison {
         }
         let sequence =
             *self.final_sequence.get_or_insert(volume.get_window().get_issued_sequence());
-        if volume.get_window().get_acked_sequence() >= sequence {
+        // A successor finds the conflicts that have no mark only by its own comparison.
+        let has_marked_all = losses.get_unmarked_conflicts().exact.is_empty();
+        if volume.get_window().get_acked_sequence() >= sequence && has_marked_all {
             self.is_finished = true;
             volume.get_context().request_control();
         }
@@ -297,7 +304,13 @@ impl Comparison {
         for (chunk, mut comparison) in Vec::from_iter(self.running.extract_if(.., is_complete)) {
             let differences: Vec<_> = comparison.list_differences().collect();
             for &block in differences.iter().filter(|_| comparison.differing_blocks.is_some()) {
-                losses.mark_conflicting(block, comparison.list_valid_checksums(block));
+                let checksums = comparison.list_valid_checksums(block);
+                if checksums.filter(|&it| it == Checksum::CONFLICT).count() == self.readers.len() {
+                    let sequence = volume.get_window().get_acked_sequence();
+                    losses.note_stored_mark(Extent::from_block(block), sequence);
+                } else {
+                    losses.add_conflict(block);
+                }
             }
             let blocks = match &mut comparison.differing_blocks {
                 None => comparison.differing_blocks.insert(differences),

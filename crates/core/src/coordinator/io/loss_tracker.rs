@@ -2,22 +2,20 @@
 //!
 //! A suspect block may lack a valid copy on some member. It stops being suspect only when a write
 //! to it is acknowledged, or when it is verified on `REPLICA_COUNT` members.
+//!
+//! A conflict is a block whose valid copies disagree. The tracker holds it only until its
+//! `Content::ConflictMark` is acknowledged. From then on it is a lost block like any other.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{ops::Range, time::Duration};
 
 use crate::{
     bitmap::BlockSet,
-    block::{Checksum, Extent, MAX_MESSAGE_BLOCKS},
+    block::{Extent, MAX_MESSAGE_BLOCKS},
+    counter::Sequence,
     lineage::GenerationId,
-    lost_blocks::{
-        Conflicts, LostBlocks, MAX_CLIENT_RUN_COUNT, MAX_EXACT_CONFLICT_BYTES,
-        MAX_EXACT_CONFLICT_COUNT, cover_runs,
-    },
+    lost_blocks::{LostBlocks, MAX_CLIENT_RUN_COUNT, UnmarkedConflicts, cover_runs},
     record::{REPLICA_COUNT, VolumeRecord},
+    replica::Write,
 };
 
 /// Lost blocks are read again, because a disk's read errors may be transient. The interval doubles.
@@ -31,6 +29,7 @@ struct InheritedLosses {
     area_block_count: u64,
     /// Those of `LostBlocks::client_runs` that have not been written or verified since.
     listed_blocks: BlockSet,
+    mark_sequence: Option<Sequence>,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -39,12 +38,17 @@ pub struct LossTracker {
     /// A subset of `suspect_blocks`.
     lost_blocks: BlockSet,
     /// A subset of `suspect_blocks`.
-    conflicts: Conflicts,
-    /// See `LostBlocks::conflict_fingerprints`. Its blocks are in `conflicts`.
-    fingerprints: BTreeMap<u64, BTreeSet<u32>>,
+    conflicts: UnmarkedConflicts,
+    /// Those of `conflicts.exact` that no write in the window covers.
+    unsequenced_marks: BlockSet,
+    /// Those of `conflicts` that came from the record.
+    unmigrated_conflicts: UnmarkedConflicts,
+    /// No mark that this owner has seen or acknowledged is later.
+    mark_sequence: Option<Sequence>,
+    is_loaded: bool,
     /// The suspect blocks that the present check has yet to read.
     unchecked_blocks: BlockSet,
-    /// The head of the present or last check. `None` until the record's extents are loaded.
+    /// The head of the present or last check. `None` until `follow_record` has run.
     checked_head: Option<GenerationId>,
     inherited: InheritedLosses,
     /// Later blocks belong to the snapshots.
@@ -55,20 +59,32 @@ pub struct LossTracker {
 }
 
 impl LossTracker {
-    /// Loads the record's extents once, and starts a check whenever the members have changed.
-    pub fn follow_record(&mut self, record: &VolumeRecord) {
-        self.client_block_count = record.volume.get_client_block_count();
-        if self.checked_head.is_none() {
-            record.lost_blocks.extents.iter().for_each(|&extent| self.mark_suspect(extent));
-            self.conflicts = record.lost_blocks.collect_conflicts();
-            self.fingerprints.clone_from(&record.lost_blocks.conflict_fingerprints);
-            self.suspect_blocks.insert_all(&self.conflicts.possible);
-            let (losses, inherited) = (&record.lost_blocks, &mut self.inherited);
-            inherited.client_block_count = losses.count_client_blocks(self.client_block_count);
-            inherited.area_block_count = losses.block_count - inherited.client_block_count;
-            let runs = losses.client_runs.iter();
-            runs.for_each(|run| inherited.listed_blocks.insert_range(run.to_range()));
+    /// Only the first call has an effect.
+    pub fn load_record(&mut self, record: &VolumeRecord) {
+        if std::mem::replace(&mut self.is_loaded, true) {
+            return;
         }
+        let losses = &record.lost_blocks;
+        losses.extents.iter().for_each(|&extent| self.mark_suspect(extent));
+        self.conflicts = losses.collect_unmigrated_conflicts();
+        self.unmigrated_conflicts = self.conflicts.clone();
+        self.unsequenced_marks = self.conflicts.exact.clone();
+        self.suspect_blocks.insert_all(&self.conflicts.possible);
+        let client_block_count = losses.count_client_blocks(record.volume.get_client_block_count());
+        let mut listed_blocks = BlockSet::default();
+        losses.client_runs.iter().for_each(|run| listed_blocks.insert_range(run.to_range()));
+        self.inherited = InheritedLosses {
+            client_block_count,
+            area_block_count: losses.block_count - client_block_count,
+            listed_blocks,
+            mark_sequence: losses.mark_sequence,
+        };
+    }
+
+    /// Starts a check whenever the members have changed.
+    pub fn follow_record(&mut self, record: &VolumeRecord) {
+        self.load_record(record);
+        self.client_block_count = record.volume.get_client_block_count();
         if self.checked_head.replace(record.get_head_id()) != self.checked_head {
             self.unchecked_blocks.clone_from(&self.suspect_blocks);
             self.is_check_pending = !self.suspect_blocks.is_empty();
@@ -91,22 +107,18 @@ impl LossTracker {
         let mut listed_blocks = self.inherited.listed_blocks.clone();
         listed_blocks.insert_all(&self.lost_blocks);
         let client_runs = listed_blocks.iterate_ranges(0..client_end).take(MAX_CLIENT_RUN_COUNT);
-        let mut exact_conflicts = self.conflicts.exact.clone();
-        while !exact_conflicts.compress_to(MAX_EXACT_CONFLICT_BYTES) {
-            let runs = Vec::from_iter(exact_conflicts.iterate_ranges(0..u64::MAX));
-            exact_conflicts.remove_range(runs[runs.len() * 3 / 4].start..u64::MAX);
-        }
-        let mut other_conflicts = self.conflicts.possible.clone();
-        other_conflicts.remove_all(&exact_conflicts);
+        let UnmarkedConflicts { exact, mut possible } = self.unmigrated_conflicts.clone();
+        possible.remove_all(&exact);
+        let mark_sequence = self.mark_sequence.max(self.inherited.mark_sequence);
         Some(LostBlocks {
             block_count: count_blocks(0..client_end, self.inherited.client_block_count)
                 + area_block_count,
             area_block_count,
             client_runs: client_runs.map(Extent::from_range).collect(),
             extents: cover_blocks(&self.suspect_blocks),
-            exact_conflicts,
-            conflicting_extents: cover_blocks(&other_conflicts),
-            conflict_fingerprints: self.fingerprints.clone(),
+            mark_sequence: mark_sequence.filter(|_| !self.suspect_blocks.is_empty()),
+            format_4_conflicts: exact,
+            format_3_conflicts: cover_blocks(&possible),
             is_check_pending: self.is_check_pending || is_check_due,
         })
     }
@@ -131,6 +143,10 @@ impl LossTracker {
         &self.conflicts.possible
     }
 
+    pub fn get_unmarked_conflicts(&self) -> &UnmarkedConflicts {
+        &self.conflicts
+    }
+
     pub fn is_check_pending(&self) -> bool {
         self.is_check_pending
     }
@@ -149,27 +165,49 @@ impl LossTracker {
         self.lost_blocks.insert_range(extent.to_range());
     }
 
-    /// `checksums` are those of the valid copies.
-    pub fn mark_conflicting(&mut self, block: u64, checksums: impl Iterator<Item = Checksum>) {
-        // A known conflict without fingerprints may have had further copies.
-        let is_new = !self.conflicts.possible.contains(block);
-        if self.fingerprints.contains_key(&block)
-            || (is_new && self.fingerprints.len() < MAX_EXACT_CONFLICT_COUNT)
-        {
-            self.fingerprints.entry(block).or_default().extend(checksums.map(|it| it.0 as u32));
-        }
+    /// Queues the mark of `block`, whose valid copies disagree. No write to it may be in the window.
+    pub fn add_conflict(&mut self, block: u64) {
         self.mark_lost(Extent::from_block(block));
-        self.conflicts.exact.insert_range(block..block + 1);
-        self.conflicts.possible.insert_range(block..block + 1);
+        let UnmarkedConflicts { exact, possible } = &mut self.conflicts;
+        for blocks in [exact, possible, &mut self.unsequenced_marks] {
+            blocks.insert_range(block..block + 1);
+        }
     }
 
-    /// Notes that at least two members have a valid copy of `block`, and all those have `checksum`.
-    /// If no conflicting copy had it, a write has ended the conflict. The block stays suspect.
-    pub fn note_agreement(&mut self, block: u64, checksum: Checksum) {
-        if self.fingerprints.get(&block).is_some_and(|it| !it.contains(&(checksum.0 as u32))) {
-            self.fingerprints.remove(&block);
-            self.conflicts.exact.remove_range(block..block + 1);
-            self.conflicts.possible.remove_range(block..block + 1);
+    pub fn has_unsequenced_marks(&self) -> bool {
+        !self.unsequenced_marks.is_empty()
+    }
+
+    pub fn find_unsequenced_mark(&self) -> Option<Extent> {
+        let first_block = self.unsequenced_marks.iterate_from(0).next()?;
+        let blocks = first_block..first_block + MAX_MESSAGE_BLOCKS;
+        self.unsequenced_marks.iterate_ranges(blocks).next().map(Extent::from_range)
+    }
+
+    /// Any write makes the copies agree, so no mark may follow it.
+    pub fn note_sequenced_write(&mut self, extent: Extent) {
+        if self.has_unsequenced_marks() {
+            self.unsequenced_marks.remove_range(extent.to_range());
+        }
+    }
+
+    pub fn note_acknowledged_mark(&mut self, write: &Write) {
+        self.mark_sequence = Some(write.sequence);
+        self.note_stored_mark(write.extent, write.sequence);
+    }
+
+    /// Notes that the members have the mark of `extent`, which is not later than `sequence`.
+    pub fn note_stored_mark(&mut self, extent: Extent, sequence: Sequence) {
+        self.mark_sequence.get_or_insert(sequence);
+        self.mark_lost(extent);
+        self.remove_conflicts(extent);
+    }
+
+    fn remove_conflicts(&mut self, extent: Extent) {
+        self.unsequenced_marks.remove_range(extent.to_range());
+        for conflicts in [&mut self.conflicts, &mut self.unmigrated_conflicts] {
+            conflicts.exact.remove_range(extent.to_range());
+            conflicts.possible.remove_range(extent.to_range());
         }
     }
 
@@ -202,11 +240,11 @@ impl LossTracker {
     pub fn clear_extent(&mut self, extent: Extent) -> bool {
         let is_suspect = self.has_suspect_block(extent.to_range());
         if is_suspect {
-            self.fingerprints.retain(|block, _| !extent.to_range().contains(block));
-            self.inherited.listed_blocks.remove_range(extent.to_range());
-            let Self { suspect_blocks, lost_blocks, conflicts, unchecked_blocks, .. } = self;
-            let Conflicts { exact, possible } = conflicts;
-            for blocks in [suspect_blocks, lost_blocks, exact, possible, unchecked_blocks] {
+            self.remove_conflicts(extent);
+            let Self { suspect_blocks, lost_blocks, unchecked_blocks, inherited, .. } = self;
+            for blocks in
+                [suspect_blocks, lost_blocks, unchecked_blocks, &mut inherited.listed_blocks]
+            {
                 blocks.remove_range(extent.to_range());
             }
         }
@@ -254,53 +292,28 @@ impl LossTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replica::Content;
 
-    fn summarize_conflicts(blocks: impl Iterator<Item = u64>) -> Conflicts {
+    #[test]
+    fn any_number_of_conflicts_is_marked_exactly_and_leaves_no_intact_block_unreadable() {
         let mut tracker =
             LossTracker { checked_head: Some(GenerationId::NONE), ..LossTracker::default() };
-        blocks.for_each(|block| tracker.mark_conflicting(block, [2, 3].map(Checksum).into_iter()));
-        tracker.build_summary(GenerationId::NONE).unwrap().collect_conflicts()
-    }
-
-    #[test]
-    fn conflicts_in_the_record_include_no_intact_block() {
-        let conflicts = summarize_conflicts((0..45_000).map(|index| index * 1024));
-        assert_eq!((conflicts.exact.get_count(), conflicts.possible.get_count()), (45_000, 45_000));
-    }
-
-    #[test]
-    fn conflicts_beyond_the_limit_stay_covered() {
-        let mut blocks = (0..MAX_EXACT_CONFLICT_BYTES as u64).map(|index| index * 64);
-        let conflicts = summarize_conflicts(blocks.clone());
-        assert!(
-            (MAX_EXACT_CONFLICT_BYTES / 2..=MAX_EXACT_CONFLICT_BYTES)
-                .contains(&conflicts.exact.get_encoded_bytes())
-        );
-        assert!(blocks.all(|block| conflicts.possible.contains(block)));
-    }
-
-    /// Known issue: after a restore, only a fingerprint lets two members show that a write ended a conflict.
-    #[test]
-    #[should_panic(expected = "the overwritten block stays unreadable")]
-    fn overwrite_ends_a_conflict_beyond_the_fingerprint_limit() {
-        let (mut tracker, last_block) = (LossTracker::default(), MAX_EXACT_CONFLICT_COUNT as u64);
-        (0..=last_block)
-            .for_each(|it| tracker.mark_conflicting(it, [2, 3].map(Checksum).into_iter()));
-        tracker.note_agreement(last_block, Checksum(4));
-        let is_conflicting = tracker.get_conflicting_blocks().contains(last_block);
-        assert!(!is_conflicting, "the overwritten block stays unreadable");
-    }
-
-    /// Known issue: the record has a size limit, so a new owner must also refuse the blocks in between.
-    #[test]
-    #[should_panic(expected = "the conflicts cover intact blocks")]
-    fn conflicts_beyond_the_limit_cover_no_intact_block() {
-        let block_count = MAX_EXACT_CONFLICT_BYTES as u64;
-        let conflicts = summarize_conflicts((0..block_count).map(|index| index * 64));
-        assert_eq!(
-            conflicts.possible.get_count(),
-            block_count,
-            "the conflicts cover intact blocks"
-        );
+        let conflicts = Vec::from_iter((0..100_000).map(|index| index * 64));
+        conflicts.iter().for_each(|&block| tracker.add_conflict(block));
+        let (mut marked_blocks, mut sequence) = (Vec::new(), Sequence::ZERO);
+        while let Some(extent) = tracker.find_unsequenced_mark() {
+            sequence = sequence.get_next();
+            tracker.note_sequenced_write(extent);
+            tracker.note_acknowledged_mark(&Write {
+                sequence,
+                extent,
+                content: Content::ConflictMark,
+            });
+            marked_blocks.extend(extent.to_range());
+        }
+        assert_eq!(marked_blocks, conflicts);
+        assert!(tracker.get_conflicting_blocks().is_empty());
+        let summary = tracker.build_summary(GenerationId::NONE).unwrap();
+        assert!(summary.collect_untrusted_blocks(sequence).is_empty());
     }
 }

@@ -40,10 +40,10 @@ use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
     counter::Sequence,
     lineage::GenerationId,
-    lost_blocks::LostBlocks,
+    lost_blocks::{LostBlocks, UnmarkedConflicts},
     message::{OwnerReply, OwnerRequest, SessionId},
     record::{ScrubProgress, ScrubResult, VolumeRecord},
-    replica::Write,
+    replica::{Content, Write},
     snapshot::SnapshotList,
 };
 
@@ -59,9 +59,6 @@ pub struct Io {
     losses: LossTracker,
     comparison: Comparison,
     snapshots: Snapshots,
-    /// The durable parts of clients' writes to blocks that the record lists as conflicts. A later owner
-    /// would refuse to read those, so the acknowledgement waits for the record.
-    unrecorded_writes: Vec<(Serial, Extent)>,
 }
 
 impl Io {
@@ -92,10 +89,12 @@ impl Io {
     pub fn has_background_work(&self, record: &VolumeRecord) -> bool {
         let has_snapshot_work = record.volume.snapshot_area.is_some()
             && self.snapshots.has_work(&record.snapshots, &self.state);
+        let has_loss_work = self.losses.is_check_pending()
+            || !self.losses.get_unmarked_conflicts().exact.is_empty();
         self.scrubber.is_scrubbing()
             || self.comparison.is_running()
             || has_snapshot_work
-            || (self.losses.is_check_pending() && matches!(self.state, IoState::Writable))
+            || (has_loss_work && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
     }
 
@@ -122,6 +121,11 @@ impl Io {
     /// Returns `None` while the record's value is still the previous owner's.
     pub fn summarize_lost_blocks(&self, head_id: GenerationId) -> Option<LostBlocks> {
         self.losses.build_summary(head_id)
+    }
+
+    pub fn get_unmarked_conflicts(&mut self, record: &VolumeRecord) -> &UnmarkedConflicts {
+        self.losses.load_record(record);
+        self.losses.get_unmarked_conflicts()
     }
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
@@ -249,6 +253,12 @@ impl Io {
         if let Some((block, content)) = findings.fetched_block {
             self.writes.set_fetched_block(block, content);
         }
+        for block in findings.marked_blocks {
+            // A repair could take another member's copy, if that lacks the mark.
+            if !self.losses.has_suspect_block(block..block + 1) {
+                self.losses.mark_suspect(Extent::from_block(block));
+            }
+        }
         for block in findings.invalid_blocks {
             let node = volume.get_replica(index).get_node().clone();
             volume.get_context().report_event(Event::CorruptionFound { node, block });
@@ -310,6 +320,7 @@ impl Io {
                 self.requests.set_part_count(serial, part_count);
             }
         }
+        self.sequence_conflict_marks(volume);
         self.writes.postpone_repairs();
         self.sequence_writes(volume);
         self.dispatch_reads(volume);
@@ -320,11 +331,28 @@ impl Io {
             scrubber.finish_verification(io, &inspection);
         }
         scrubber.start_verifications(io, inspections);
+        self.sequence_conflict_marks(volume);
+    }
+
+    /// Marks precede the waiting writes, since a repair among those would choose one copy.
+    fn sequence_conflict_marks(&mut self, volume: &mut VolumeAccess) {
+        while self.losses.has_unsequenced_marks()
+            && self.state.is_writable()
+            && !volume.get_window().is_full()
+            && !volume.poll_full_backlogs()
+        {
+            let sequence = volume.get_window().get_issued_sequence().get_next();
+            let extent = self.losses.find_unsequenced_mark().expect("a mark is unsequenced");
+            let write = Write { sequence, extent, content: Content::ConflictMark };
+            self.issue_write(volume, Arc::new(write), Some(Origin::ConflictMark));
+            volume.get_context().request_io();
+        }
     }
 
     fn sequence_writes(&mut self, volume: &mut VolumeAccess) {
         let mut refused = Vec::new();
         while self.state.is_writable()
+            && !self.losses.has_unsequenced_marks()
             && self.writes.is_next_ready(volume)
             && !volume.poll_full_backlogs()
         {
@@ -390,6 +418,7 @@ impl Io {
         origin: Option<Origin>,
     ) {
         self.writes.update_blocks(&write, &mut self.reads);
+        self.losses.note_sequenced_write(write.extent);
         self.inspections.note_write(write.extent);
         self.comparison.note_write(write.extent);
         self.snapshots.note_write(write.extent);
@@ -403,28 +432,18 @@ impl Io {
         if let Some(sequence) = volume.poll_durable_sequence(self.state.get_proposal()) {
             self.complete_writes(volume, sequence);
         }
-        self.unrecorded_writes.retain(|&(serial, extent)| {
-            let is_listed = volume.get_record().lost_blocks.has_exact_conflict(extent);
-            if !is_listed {
-                self.requests.complete_part(serial, volume.get_context(), |_| {});
-            }
-            is_listed && self.requests.contains(serial)
-        });
     }
 
     pub fn complete_writes(&mut self, volume: &mut VolumeAccess, durable_sequence: Sequence) {
-        while let Some((extent, origin)) = volume.pop_write(durable_sequence) {
-            let is_listed = volume.get_record().lost_blocks.has_exact_conflict(extent);
-            if self.losses.clear_extent(extent) || is_listed {
-                volume.note_overwrite(extent);
+        while let Some((write, origin)) = volume.pop_write(durable_sequence) {
+            if write.content == Content::ConflictMark {
+                self.losses.note_acknowledged_mark(&write);
+                volume.get_context().request_control();
+            } else if self.losses.clear_extent(write.extent) {
                 volume.get_context().request_control();
             }
-            match origin {
-                Some(Origin::Client(serial)) if is_listed => {
-                    self.unrecorded_writes.push((serial, extent))
-                }
-                Some(origin) => self.finish_write(volume, origin, extent, Ok(())),
-                None => {}
+            if let Some(origin) = origin {
+                self.finish_write(volume, origin, write.extent, Ok(()));
             }
         }
     }
@@ -441,7 +460,7 @@ impl Io {
                 self.requests.complete_part(serial, volume.get_context(), |_| {})
             }
             (Origin::Client(serial), Err(error)) => self.fail_request(volume, serial, error),
-            (Origin::SnapshotCopy, _) => {}
+            (Origin::SnapshotCopy | Origin::ConflictMark, _) => {}
             (Origin::Repair, result) => {
                 let block = extent.first_block;
                 self.writes.finish_repair(block);

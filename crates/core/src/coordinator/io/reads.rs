@@ -4,7 +4,7 @@
 //! it overlaps are acknowledged, so that it exposes nothing that a takeover could drop.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -65,6 +65,8 @@ struct Read {
     /// The first by name of the `excluded_nodes` whose disks have failed the read.
     read_error_node: Option<Name>,
     assembly: ReadAssembly,
+    /// Some member has answered with their conflict mark, so no other's copy is valid.
+    marked_blocks: BTreeSet<u64>,
     /// Every member has failed once, and is being asked again.
     is_last_pass: bool,
     /// Since when the read has delayed writes, with an invalid answer and no other member to ask.
@@ -86,6 +88,7 @@ pub struct ReadFindings {
     pub fetched_block: Option<(u64, Bytes)>,
     /// The blocks that are corrupt on that member.
     pub invalid_blocks: Vec<u64>,
+    pub marked_blocks: BTreeSet<u64>,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -149,6 +152,7 @@ impl Reads {
             excluded_nodes: excluded_nodes.to_vec(),
             read_error_node: None,
             assembly: ReadAssembly::default(),
+            marked_blocks: BTreeSet::new(),
             is_last_pass: false,
             exhaustion_time: None,
             min_silence_timeout: Duration::ZERO,
@@ -405,8 +409,11 @@ impl Reads {
         if let Purpose::Client { .. } = read.purpose {
             volume.record_confirmation(index, read.round);
         }
+        read.marked_blocks.extend(blocks.checksums.list_marked_blocks(range.clone()));
+        let marked_blocks = read.marked_blocks.clone();
+        let unmarked_blocks = conflicting_blocks.iterate_ranges(range.clone()).flatten();
         let unusable_blocks: Vec<_> =
-            conflicting_blocks.iterate_ranges(range.clone()).flatten().collect();
+            unmarked_blocks.chain(marked_blocks.iter().copied()).collect();
         invalid_blocks.extend(&unusable_blocks);
         invalid_blocks.extend(blocks.find_mismatches(volume.get_hasher(), range));
         let mut fetched_block = None;
@@ -428,7 +435,8 @@ impl Reads {
                 self.unsent.push_front(id);
             }
         }
-        Ok(ReadFindings { fetched_block, invalid_blocks })
+        invalid_blocks.retain(|block| !marked_blocks.contains(block));
+        Ok(ReadFindings { fetched_block, invalid_blocks, marked_blocks })
     }
 
     /// Also asks another member for each read that has waited too long. The first answer counts.

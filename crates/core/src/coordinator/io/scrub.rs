@@ -2,7 +2,7 @@
 //! blocks for the `LossTracker`.
 //!
 //! Invariant: a repair replaces only copies that fail their checksum. Valid copies that disagree
-//! are all kept, because the minority may be the only one with the acknowledged write.
+//! are all kept and marked, because the minority may be the only one with the acknowledged write.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -251,12 +251,19 @@ fn compare_copies(io: &mut InspectionIo, inspection: &Inspection, block: u64) {
     let copies = || inspection.list_copies(block);
     let list_valid = || copies().filter(|(_, copy)| copy.is_valid).map(|(_, copy)| copy.checksum);
     let valid_checksum = list_valid().next();
-    let is_conflicting = list_valid().any(|checksum| Some(checksum) != valid_checksum);
-    if let Some(checksum) =
-        list_valid().nth(1).filter(|_| !is_conflicting && inspection.is_complete())
-    {
-        io.losses.note_agreement(block, checksum);
+    let is_marked = |(_, copy): (_, StoredCopy)| copy.checksum == Checksum::CONFLICT;
+    let has_mark = copies().any(is_marked);
+    if has_mark && valid_checksum.is_none() {
+        let (extent, sequence) =
+            (Extent::from_block(block), io.volume.get_window().get_acked_sequence());
+        return match (inspection.is_complete(), copies().all(is_marked)) {
+            (false, _) => io.losses.mark_lost(extent),
+            (true, true) => io.losses.note_stored_mark(extent, sequence),
+            // A member has lost the mark with its checksum.
+            (true, false) => io.losses.add_conflict(block),
+        };
     }
+    let is_conflicting = has_mark || list_valid().any(|checksum| Some(checksum) != valid_checksum);
     let suspect_copies = copies().filter(|(_, copy)| is_conflicting || !copy.is_valid);
     let suspect_nodes: Vec<_> = suspect_copies.map(|(node, _)| node.clone()).collect();
     if suspect_nodes.is_empty() {
@@ -273,7 +280,7 @@ fn compare_copies(io: &mut InspectionIo, inspection: &Inspection, block: u64) {
     let has_checksum = |(_, copy): (_, StoredCopy)| copy.checksum != Checksum::LOST;
     let may_combine = copies().any(has_checksum) && !copies().all(has_checksum);
     if is_conflicting {
-        io.losses.mark_conflicting(block, list_valid());
+        io.losses.add_conflict(block);
     } else if valid_checksum.is_some() {
         io.writes.start_repair(io.volume, io.reads, block, suspect_nodes);
     } else if !was_lost || may_combine {

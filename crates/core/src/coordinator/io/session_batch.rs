@@ -30,6 +30,7 @@ pub struct SessionBatch {
     /// The id of each request, the blocks that it names, and its reply.
     requests: Vec<(u64, Extent, Option<OwnerReply>)>,
     has_read_error: bool,
+    marked_blocks: Vec<u64>,
 }
 
 impl SessionBatch {
@@ -59,6 +60,7 @@ impl SessionBatch {
             min_durable_sequence: Sequence::ZERO,
             requests,
             has_read_error: false,
+            marked_blocks: Vec::new(),
         }
     }
 
@@ -69,6 +71,11 @@ impl SessionBatch {
     /// Returns whether a `None` in the result of `poll_contents` may stand for an intact block.
     pub fn has_read_error(&self) -> bool {
         self.has_read_error
+    }
+
+    /// Returns the blocks that were read with a conflict mark.
+    pub fn get_marked_blocks(&self) -> &[u64] {
+        &self.marked_blocks
     }
 
     /// Delays the result until the writes that preceded the requests to `replica` are durable.
@@ -93,6 +100,10 @@ impl SessionBatch {
         let request = self.requests.iter_mut().find(|it| it.0 == id && session == self.session);
         if let Some(request) = request {
             self.has_read_error |= matches!(reply, OwnerReply::Read { has_read_error: true, .. });
+            if let OwnerReply::Read { blocks, .. } = reply {
+                self.marked_blocks
+                    .extend(blocks.checksums.list_marked_blocks(request.1.to_range()));
+            }
             request.2 = Some(reply.clone());
         }
     }

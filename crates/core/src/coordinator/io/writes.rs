@@ -126,13 +126,30 @@ pub struct Writes {
     pub pacer: BulkPacer,
 }
 
-fn extract_block(write: &Write, block: u64) -> Bytes {
+/// Returns `None` for a mark, after which the block has no valid content.
+fn extract_block(write: &Write, block: u64) -> Option<Bytes> {
     let index = (block - write.extent.first_block) as usize;
     match &write.content {
-        Content::Data(blocks) => {
-            Bytes::copy_from_slice(blocks.iter().nth(index).expect("the write covers the block").1)
+        Content::Data(blocks) => Some(Bytes::copy_from_slice(
+            blocks.iter().nth(index).expect("the write covers the block").1,
+        )),
+        Content::Zeros { .. } => Some(Bytes::from_static(&ZERO_BLOCK)),
+        Content::ConflictMark => None,
+    }
+}
+
+impl PinContent {
+    /// `newest` is the last unacknowledged write to `block`.
+    fn load(
+        block: u64,
+        newest: Option<&Write>,
+        reads: &mut Reads,
+        excluded_nodes: &[Name],
+    ) -> Self {
+        match newest.and_then(|write| extract_block(write, block)) {
+            Some(content) => Self::Known(content),
+            None => Self::Fetching { read_id: reads.queue_fetch(block, excluded_nodes) },
         }
-        Content::Zeros { .. } => Bytes::from_static(&ZERO_BLOCK),
     }
 }
 
@@ -166,7 +183,7 @@ impl Writes {
     /// Accounts for a write that is being sequenced.
     pub fn update_blocks(&mut self, write: &Write, reads: &mut Reads) {
         for (&block, pin) in self.pins.range_mut(write.extent.to_range()) {
-            let content = PinContent::Known(extract_block(write, block));
+            let content = PinContent::load(block, Some(write), reads, &[]);
             if let PinContent::Fetching { read_id } = std::mem::replace(&mut pin.content, content) {
                 reads.cancel_read(read_id);
             }
@@ -332,13 +349,8 @@ impl Writes {
     ) {
         for block in write.list_partial_blocks() {
             let pin = self.pins.entry(block).or_insert_with(|| {
-                let content =
-                    match volume.get_window().list_overlapping(Extent::from_block(block)).next() {
-                        Some(newest) => PinContent::Known(extract_block(newest, block)),
-                        None => PinContent::Fetching {
-                            read_id: reads.queue_fetch(block, excluded_nodes),
-                        },
-                    };
+                let newest = volume.get_window().list_overlapping(Extent::from_block(block)).next();
+                let content = PinContent::load(block, newest, reads, excluded_nodes);
                 Pin { reference_count: 0, content }
             });
             pin.reference_count += 1;
@@ -373,9 +385,10 @@ impl Writes {
     /// Returns whether the first waiting write has its blocks, and the window has room for it.
     pub fn is_next_ready(&self, volume: &VolumeAccess) -> bool {
         let Some(next) = self.waiting.front() else { return false };
-        let must_wait =
-            next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
+        let must_wait = next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
                 || volume.get_window().is_full()
+                // A successor would mark these blocks again.
+                || volume.get_record().lost_blocks.format_4_conflicts.count_in_range(next.extent.to_range()) > 0
                 || (next.is_paced
                     && !volume.get_window().is_empty()
                     && !self.pacer.is_part_due(volume.get_time()));

@@ -19,7 +19,7 @@ fn create_record(head_indexes: &[usize], write_quorum: WriteQuorum) -> VolumeRec
     let record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
     let record = VolumeRecord { epoch: OWNER_EPOCH, write_quorum, ..record };
     let head = create_generation(head_indexes, record.select_quorum(head_indexes.len()));
-    VolumeRecord { head: Some(head), ..record }
+    VolumeRecord { head: Some(head.with_comparison_state(true)), ..record }
 }
 
 /// Replica `index` is a candidate if `latency_states` has that index.

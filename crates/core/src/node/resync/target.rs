@@ -301,7 +301,7 @@ impl Resync {
                 let block_count = used_bytes.saturating_sub(copied_bytes) / BLOCK_BYTES as u64;
                 pulls.set_estimate(block_count.min(scope.count_dirty_blocks().unwrap_or(u64::MAX)));
             }
-            scope.get_invalidated_blocks().inspect(|blocks| pulls.queue_blocks(blocks));
+            pulls.queue_blocks(scope.get_blocks_to_mark());
             *phase = Phase::Copying;
         }
         Ok(())

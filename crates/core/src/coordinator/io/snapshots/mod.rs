@@ -278,7 +278,7 @@ impl Snapshots {
         let has_writes = !held.is_empty() && !io.volume.list_replicas().any(is_target);
         let has_loss_intent = copier.poll_loss_intent(held);
         if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes, has_loss_intent)
-            // A snapshot is read from one replica, so the record must list every conflict first.
+            // A snapshot is read from one replica, so every conflict must have its mark first.
             && (record.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && (!is_stored || matches!(change, Change::SetLossIntent(_)))))
             && io.volume.get_context().poll_deadline(self.next_change_time)

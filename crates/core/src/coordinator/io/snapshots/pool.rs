@@ -78,7 +78,7 @@ impl Pool {
     }
 
     /// Must precede the first read of a `LossScan`. A later owner could refuse to read a block that
-    /// was saved over a conflict, so those are excluded.
+    /// was saved over an unmarked conflict, so those are excluded.
     pub fn start_scan(&mut self, io: &SnapshotIo) {
         self.scanned_blocks = BlockSet::default();
         let runs = io.losses.get_lost_blocks().iterate_ranges(io.area.get_pool());

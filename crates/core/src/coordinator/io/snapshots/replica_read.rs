@@ -1,7 +1,7 @@
 //! Reads blocks of a snapshot from an outdated replica. That does not change before its resync, so
 //! its separate replies have one position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -33,6 +33,8 @@ pub struct ReplicaRead {
     contents: BlockMap,
     stage: Stage,
     batch: SessionBatch,
+    /// The pages or blocks that `batch` reads. Empty for the directory.
+    addresses: Vec<u64>,
     has_read_error: bool,
 }
 
@@ -51,6 +53,7 @@ impl ReplicaRead {
             contents: BlockMap::new(),
             stage: Stage::Directory,
             batch,
+            addresses: Vec::new(),
             has_read_error: false,
         }
     }
@@ -68,13 +71,23 @@ impl ReplicaRead {
         self.batch.handle_reply(session, id, reply);
     }
 
-    /// Returns the requested blocks that the replica can read.
-    pub fn poll_blocks(&mut self, io: &mut SnapshotIo) -> Option<Result<BlockMap, SessionEnded>> {
-        let contents = match self.batch.poll_contents(io.volume)? {
+    /// Returns the requested blocks that the replica can read. Its copy at one of the sources'
+    /// `marked_blocks` may be the old one of that conflict, and so does not count.
+    pub fn poll_blocks(
+        &mut self,
+        io: &mut SnapshotIo,
+        marked_blocks: &BTreeSet<u64>,
+    ) -> Option<Result<BlockMap, SessionEnded>> {
+        let mut contents = match self.batch.poll_contents(io.volume)? {
             Ok(contents) => contents,
             Err(error) => return Some(Err(error)),
         };
         self.has_read_error |= self.batch.has_read_error();
+        let unmarked_blocks = &io.losses.get_unmarked_conflicts().exact;
+        for (address, content) in std::mem::take(&mut self.addresses).iter().zip(&mut contents) {
+            content
+                .take_if(|_| marked_blocks.contains(address) || unmarked_blocks.contains(*address));
+        }
         let mut addresses = Vec::new();
         match self.stage {
             Stage::Directory => {
@@ -109,6 +122,7 @@ impl ReplicaRead {
             .expect("the replica has answered")
             .get_index();
         self.batch = SessionBatch::start_read(io.volume, index, &addresses);
+        self.addresses = addresses;
         None
     }
 }

@@ -14,7 +14,10 @@
 //!
 //! If none works, it repeats them, and the replica's resync waits.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::{
     block_read::Contents,
@@ -114,6 +117,8 @@ pub struct Restorer {
     blocking_snapshots: Vec<SnapshotId>,
     /// Those of this round. It continues with the other snapshots, so that the status names all.
     postponed_snapshots: Vec<SnapshotId>,
+    /// The addresses at which a source has a conflict mark.
+    marked_blocks: BTreeSet<u64>,
     step: Step,
 }
 
@@ -168,6 +173,7 @@ impl Restorer {
             unchanged_area: None,
             blocking_snapshots: Vec::new(),
             postponed_snapshots: Vec::new(),
+            marked_blocks: BTreeSet::new(),
             step: RESUME,
         }
     }
@@ -186,7 +192,10 @@ impl Restorer {
             Step::ReadingReplicaDirectory(batch) => batch.handle_reply(session, id, reply),
             Step::ReadingSourceDirectory(read)
             | Step::ReadingSourcePages(_, read)
-            | Step::ReadingSourcePool(_, read) => read.handle_reply(session, id, reply),
+            | Step::ReadingSourcePool(_, read) => {
+                read.handle_reply(session, id, reply);
+                self.marked_blocks.extend(read.get_marked_blocks());
+            }
             Step::ReadingReplica(_, read) | Step::ReadingOtherReplica(_, read) => {
                 read.handle_reply(session, id, reply)
             }
@@ -198,6 +207,7 @@ impl Restorer {
 
     pub fn note_write(&mut self, extent: Extent) {
         self.unchanged_area.take_if(|area| area.overlaps(extent));
+        self.marked_blocks.retain(|block| !extent.to_range().contains(block));
         if let Step::RepairingPages(_, repair) | Step::RepairingSource(_, repair) = &mut self.step {
             repair.note_write(extent);
         }
@@ -315,7 +325,9 @@ impl Restorer {
                 Step::ReadingReplica(plan, read)
             }
             Step::ReadingReplica(plan, read) => {
-                let Ok(restored) = read.poll_blocks(io)? else { return Some(pause) };
+                let Ok(restored) = read.poll_blocks(io, &self.marked_blocks)? else {
+                    return Some(pause);
+                };
                 let mut plan = plan.clone();
                 // The replica may have the blocks that its disk has failed to read, so none is skipped.
                 let has_read_error = read.has_read_error();
@@ -381,7 +393,7 @@ impl Restorer {
                 // A replica whose resync has started answers no read.
                 let session = read.get_session();
                 let contents = match is_session_retained(io, session) {
-                    true => read.poll_blocks(io)?.unwrap_or_default(),
+                    true => read.poll_blocks(io, &self.marked_blocks)?.unwrap_or_default(),
                     false => BlockMap::new(),
                 };
                 let plan = plan.clone();

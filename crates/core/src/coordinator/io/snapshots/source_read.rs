@@ -44,6 +44,11 @@ impl SourceRead {
         self.batch.handle_reply(session, id, reply);
     }
 
+    /// Returns the blocks that the last source has answered with a conflict mark.
+    pub fn get_marked_blocks(&self) -> &[u64] {
+        self.batch.get_marked_blocks()
+    }
+
     /// A block is `None` if no source has supplied it. Each corrupt copy becomes suspect, so that
     /// the members repair it.
     pub fn poll_contents(&mut self, io: &mut SnapshotIo) -> Option<Result<Contents, SessionEnded>> {

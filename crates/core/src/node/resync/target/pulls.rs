@@ -330,7 +330,8 @@ impl Pulls {
                 continue;
             }
             if scope.is_conflicting(block) {
-                invalidated.extend(scope.get_invalidated_blocks().map(|_| (block, Checksum::LOST)));
+                let needs_mark = scope.get_blocks_to_mark().contains(block);
+                invalidated.extend(needs_mark.then_some((block, Checksum::CONFLICT)));
             } else if corrupt_blocks.contains(&block) {
                 // A zero entry beside data is contradictory, and would make the block valid zeros.
                 let is_known = ![Checksum::ZERO, Checksum::LOST].contains(&checksum);

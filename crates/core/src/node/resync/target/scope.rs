@@ -6,7 +6,7 @@ use crate::{
     counter::Sequence,
     id::Name,
     lineage::Lineage,
-    lost_blocks::Conflicts,
+    lost_blocks::UnmarkedConflicts,
     message::{PeerRequest, ResyncPlan},
     replica::Replica,
 };
@@ -23,7 +23,7 @@ pub struct Scope {
     target_changes: Changes,
     source_changes: Option<Changes>,
     source_summary: Option<BitmapSummary>,
-    conflicts: Conflicts,
+    conflicts: UnmarkedConflicts,
     /// The target is blank or damaged, so its copy of a conflicting block is not an independent one.
     lacks_own_copies: bool,
 }
@@ -121,24 +121,16 @@ impl Scope {
     /// Returns whether no source's copy of `block` may replace the target's. The conflict would
     /// otherwise end once every member had the same, possibly old, copy.
     pub fn is_conflicting(&self, block: u64) -> bool {
-        let is_missed = |[source, target]: [&Changes; 2]| {
-            source.blocks.as_ref().is_some_and(|it| it.contains(block))
-                && !target.may_contain(block)
-        };
-        match self.conflicts.exact.contains(block) {
-            true => self.lacks_own_copies || !self.get_valid_changes().is_some_and(is_missed),
-            false => {
-                self.conflicts.possible.contains(block)
-                    && !self.lacks_own_copies
-                    && self.is_current(block)
-            }
-        }
+        self.conflicts.exact.contains(block)
+            || (self.conflicts.possible.contains(block)
+                && !self.lacks_own_copies
+                && self.is_current(block))
     }
 
-    /// Returns the conflicting blocks that must become unreadable on the target, even if they equal
-    /// a source's copy.
-    pub fn get_invalidated_blocks(&self) -> Option<&BlockSet> {
-        self.lacks_own_copies.then_some(&self.conflicts.exact)
+    /// Returns the blocks that get a conflict mark on the target, even if they equal a source's
+    /// copy. The owner may be unable to sequence that mark until this target has joined.
+    pub fn get_blocks_to_mark(&self) -> &BlockSet {
+        &self.conflicts.exact
     }
 
     /// Returns the target's new checksum for a `block` that is corrupt on every source and that the

@@ -1,0 +1,55 @@
+//! The check that only conflicting blocks get a mark, which no repair removes.
+
+use mirrorvol_core::{
+    block::{Extent, iterate_blocks},
+    replica::{Content, ReplicaRecord},
+};
+
+use super::Oracle;
+use crate::{
+    content::{Image, Stamp},
+    naming::NodeIndex,
+    violation::{CheckResult, ensure},
+};
+
+impl Oracle {
+    /// `node` has got a copy of `block` with the old `stamp` that passes its checksum.
+    pub fn record_old_copy(&mut self, node: NodeIndex, block: u64, stamp: Stamp) {
+        self.record_changed_block(node, block);
+        self.old_copies.insert((block, node), stamp);
+    }
+
+    /// Treats the old copies that `node` has recovered like other corrupt blocks, which are part of
+    /// no position's image.
+    pub(super) fn mask_old_copies(&self, node: NodeIndex, image: &mut Image) {
+        for (&(block, _), &stamp) in self.old_copies.iter().filter(|(key, _)| key.1 == node) {
+            if self.layout.get_block_stamps(image, block) == Some([stamp; _]) {
+                self.layout.fill_extent(image, Extent::from_block(block), Stamp::UNREADABLE);
+            }
+        }
+    }
+
+    pub(super) fn check_conflict_marks(
+        &self,
+        node: NodeIndex,
+        record: &ReplicaRecord,
+    ) -> CheckResult {
+        let marked_blocks: Vec<u64> = match record {
+            ReplicaRecord::Write { write, .. } if write.content == Content::ConflictMark => {
+                write.extent.to_range().collect()
+            }
+            ReplicaRecord::SetChecksums { extents, checksums } => {
+                checksums.list_marked_blocks(iterate_blocks(extents)).collect()
+            }
+            _ => return Ok(()),
+        };
+        for block in marked_blocks {
+            ensure!(
+                self.old_copies.keys().any(|key| key.0 == block),
+                LastCopyRemoved,
+                "node {node} marks block {block}, whose valid copies never disagreed"
+            );
+        }
+        Ok(())
+    }
+}
