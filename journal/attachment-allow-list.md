@@ -36,7 +36,8 @@ overwrote data. A model-labelled review counted 8,386 source lines of client han
 - A rebuild first intersected the newest list with that of any later fence. A takeover of a restored record fences a stale replica in just that way, so valid attachments were lost.
 - A higher epoch alone first made a list the successor. One seed in 600,000 showed an owner that a restore had erased before it reached any node. It arrived later with its higher epoch,
   and replaced the list. That could revert a detach, so each entry now has the epoch of its addition: a list that is as recent and lacks the entry has ended it. Such an owner can still
-  drop a later attachment, or bring sharing back.
+  drop a later attachment, or bring sharing back. If an owner from before a rebuild stores its list after it, the replicas refuse the rebuilt record and the operator
+  rebuilds again (7 of 200,000 seeds). Giving rebuilt entries the new epoch would avoid that, but would let an erased rebuild revert a detach.
 
 ## What users lose
 

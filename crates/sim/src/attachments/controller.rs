@@ -24,7 +24,7 @@ use crate::{
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a gateway's takeover gets to store the list before the controller starts another.
 const TAKEOVER_INTERVAL: Duration = Duration::from_millis(500);
-const REBUILD_EPOCH_STEP: u64 = 1_000_000;
+pub const REBUILD_EPOCH_STEP: u64 = 1_000_000;
 
 /// A command that has not returned yet.
 pub struct PendingCommand {
@@ -180,11 +180,13 @@ pub fn create_volume(world: &mut World) {
 
 /// `lost_index` is a replica that the operator gives up.
 pub fn rebuild_volume(world: &mut World, lost_index: Option<usize>) -> CheckResult {
+    let is_refused = world.has_missed_list && world.read_current_record().is_none();
     let metadata = &mut world.metadata;
-    let Some(mut record) = metadata.get_record().cloned() else { return Ok(()) };
-    if !metadata.is_lost && !metadata.is_restored {
+    let is_needed = metadata.is_lost || metadata.is_restored || is_refused;
+    let Some(mut record) = metadata.get_record().filter(|_| is_needed).cloned() else {
         return Ok(());
-    }
+    };
+    world.has_missed_list = false;
     let replicas = world.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
     world.rebuild_count += 1;
     record.epoch.0 = world.rebuild_count * REBUILD_EPOCH_STEP;

@@ -26,7 +26,7 @@ use mirrorvol_core::{
 };
 
 use self::{
-    controller::Controller,
+    controller::{Controller, REBUILD_EPOCH_STEP, rebuild_volume},
     gateway::Gateway,
     guest::Guest,
     metadata::Metadata,
@@ -60,6 +60,9 @@ struct World {
     /// The explicit attachments that a command has confirmed, and that none has tried to end.
     attached_ids: BTreeSet<AttachmentId>,
     rebuild_count: u64,
+    /// An owner from before the last rebuild has stored its list after it. If that ends an attachment,
+    /// the replicas refuse the rebuilt record, and the operator has to rebuild again.
+    has_missed_list: bool,
     last_id: u64,
 }
 
@@ -83,7 +86,12 @@ impl World {
     /// Returns whether replica `index` accepts the owner of `record`.
     fn open_session(&mut self, index: usize, record: &VolumeRecord) -> bool {
         let replicas = self.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
-        replicas.open_session(index, record)
+        let former_list = replicas.0[index].label.attachments.clone();
+        let is_accepted = replicas.open_session(index, record);
+        self.has_missed_list |= record.epoch.0 < self.rebuild_count * REBUILD_EPOCH_STEP
+            && self.metadata.get_record().is_some_and(|it| it.epoch > record.epoch)
+            && replicas.0[index].label.attachments != former_list;
+        is_accepted
     }
 
     /// Sharing and a migration last from the command that starts them until a replica has their end.
@@ -137,6 +145,7 @@ impl Run {
             host_bindings: Default::default(),
             attached_ids: BTreeSet::new(),
             rebuild_count: 0,
+            has_missed_list: false,
             last_id: 0,
         };
         let gateways = (0..GATEWAY_COUNT).map(Gateway::new).collect();
@@ -201,6 +210,7 @@ impl Run {
         while !condition(self) {
             step_count += 1;
             ensure!(step_count < MAX_RECOVERY_STEP_COUNT, NoConvergence, "expected: {description}");
+            rebuild_volume(&mut self.world, None)?;
             self.run_step()?;
         }
         Ok(())
