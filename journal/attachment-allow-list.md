@@ -25,8 +25,10 @@ overwrote data. A model-labelled review counted 8,386 source lines of client han
   the writer's gateway. Implicit readers are only in the record: `qemu-img info` must not cause a takeover.
 - **An exited writer is marked, and stays listed** until the next change. Removing it would cost a second takeover for each `qemu-img`, or give one epoch two lists.
 - **`volume takeover` moves an implicit attachment** instead of ending it. Nobody has written since, so its process may continue on the new gateway, and a takeover back reverses it.
-- **A rebuild that gives up a replica keeps no attachment.** A detach needs only one member, which may be the lost one. The former design kept the clients if another member had not
-  restarted, and so could revert a detach that succeeded during a partition.
+  A test with QEMU then overwrote a successor's block on a shared volume, where no writer replaces another. So sharing ends such an attachment.
+- **A rebuild that gives up a member keeps the attachments only if two others have not restarted.** A detach needs only one member, which may be the lost one. Keeping none was tried, and ended the
+  guests of every volume on a dead node. Requiring two members for a detach makes it fail below `min_write_replicas`. What remains is a detach while two running members were unreachable, followed by
+  the loss of etcd and of the third. No surviving write is at risk there: a successor's list reaches a replica before its writes.
 
 ## Wrong guesses
 

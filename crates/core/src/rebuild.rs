@@ -134,7 +134,9 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     if has_given_up_writes {
         rebuilt.min_floor_epoch = Some(rebuilt.epoch);
     }
-    rebuilt.rebuild_attachments(input.replicas, has_given_up_writes);
+    let is_complete = rebuilt.has_running_members(input.replicas)
+        && !input.kept_generations.contains(&head.entry.id);
+    rebuilt.rebuild_attachments(input.replicas, has_given_up_writes && !is_complete);
     Ok(rebuilt)
 }
 

@@ -159,6 +159,7 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
             && (!record.is_sealed()
                 || !view.continuity.covers_record(record)
                 || has_replica_work
+                || record.attachments.is_converted
                 || !record.saved_floors.is_empty()
                 || record
                     .head
@@ -231,6 +232,15 @@ mod tests {
             }
         }
         attempt_count
+    }
+
+    #[test]
+    fn converted_attachments_are_sent_to_the_replicas() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 0);
+        fleet.edit_record().attachments.is_converted = true;
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
 
     #[test]

@@ -336,8 +336,10 @@ fn describe_rebuild(
     let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
     let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
     if has_given_up_writes(rebuilt) {
-        description += "; other histories and writes that only its lost nodes hold are given up, \
-                        and its attachments have ended";
+        description += "; other histories and writes that only its lost nodes hold are given up";
+        if rebuilt.attachments.is_empty() {
+            description += ", and its attachments have ended";
+        }
     }
     if is_head_quarantined(rebuilt, replicas) {
         description += &format!(

@@ -9,6 +9,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     attachment::{Attachment, AttachmentList, Command, CommandError},
+    continuity::Continuity,
     coordinator::CloseReason,
     id::{Name, join_names},
     message::AdminRequest,
@@ -37,7 +38,8 @@ pub async fn execute_command(
     name: &Name,
     command: &Command,
 ) -> Result<(), Failure> {
-    let gap_id = context.metadata.check_cluster().await?.gap_id;
+    let get_history_id = |it: Continuity| (it.gap_id, it.terms.last.rebuilt_at_ms);
+    let history_id = get_history_id(context.metadata.check_cluster().await?);
     write_command(context, name, command).await?;
     wait_for_stored_list(context, name).await?;
     // Absent nodes may have a later generation, and with it a list, that a restored record lacks.
@@ -45,8 +47,8 @@ pub async fn execute_command(
     let cause = loop {
         let record = context.read_volume(name).await?.record;
         let continuity = context.metadata.check_cluster().await?;
-        if continuity.gap_id != gap_id {
-            break "etcd has restarted meanwhile";
+        if get_history_id(continuity) != history_id {
+            break "etcd was restarted or rebuilt meanwhile";
         } else if continuity.covers_record(&record) {
             return Ok(());
         } else if Instant::now() >= deadline {

@@ -1,8 +1,8 @@
 //! What operators' commands change in a volume's attachments.
 //!
 //! Every command has one path. It reads the record and calls `apply_command`. A takeover's first swap
-//! writes a result that `has_list_change`. That repeats until the command changes nothing in a
-//! confirmed record whose list `is_list_stored`.
+//! writes a result that `has_list_change`. The command succeeds once the record is confirmed and its
+//! list `is_list_stored`, unless the metadata store was restarted or rebuilt meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -154,8 +154,11 @@ impl VolumeRecord {
     fn set_shared(&mut self, is_shared: bool) {
         let attachments = &mut self.attachments;
         let was_shared = std::mem::replace(&mut attachments.is_shared, is_shared);
-        self.writer_permit_count += u64::from(is_shared && !was_shared);
-        if was_shared && !is_shared {
+        if is_shared && !was_shared {
+            self.writer_permit_count += 1;
+            // No later writer would replace them, and a takeover may have moved them.
+            attachments.remove_entries(|entry| entry.is_writer() && entry.is_disconnected());
+        } else if was_shared && !is_shared {
             // A disconnected writer would resend writes that another may have replaced since.
             let mut gateways = BTreeSet::new();
             attachments.entries.retain(|entry| {
@@ -167,13 +170,15 @@ impl VolumeRecord {
     }
 
     /// No other client has written since an implicit attachment that moves to an unused `gateway`.
-    /// So its process may continue there, until a new client replaces it.
+    /// So its process may continue there, until a new client replaces it. On a shared volume none would.
     fn reserve_for_gateway(&mut self, gateway: &Name) {
         let attachments = &mut self.attachments;
         let is_in_use = attachments.iter_on_gateway(gateway).any(|entry| !entry.is_disconnected());
         self.reserved_gateway = (!is_in_use).then(|| gateway.clone());
         self.handover_request = None;
-        let can_move = !attachments.has_gateway(gateway) && !attachments.is_migrating();
+        let can_move = !attachments.has_gateway(gateway)
+            && !attachments.is_migrating()
+            && !attachments.is_shared;
         attachments.remove_entries(|entry| {
             let is_movable = !entry.is_explicit() && entry.state != AttachmentState::Ended;
             entry.gateway != *gateway && !(can_move && is_movable)

@@ -81,6 +81,8 @@ pub struct DecodedAttachments {
     detached_ids: Vec<AttachmentId>,
     #[serde(default, alias = "unconfirmed_size_gateways")]
     unconfirmed_gateways: BTreeSet<Name>,
+    #[serde(default)]
+    is_converted: bool,
 }
 
 impl From<DecodedAttachments> for Attachments {
@@ -91,10 +93,12 @@ impl From<DecodedAttachments> for Attachments {
             is_shared,
             detached_ids,
             unconfirmed_gateways,
+            is_converted,
         } = decoded;
         entries.retain(|entry| epoch.is_some() || entry.state != AttachmentState::Ended);
+        let is_converted = is_converted || (epoch.is_none() && (is_shared || !entries.is_empty()));
         let epoch = epoch.unwrap_or(CONVERTED_LIST_EPOCH);
-        Self { epoch, entries, is_shared, detached_ids, unconfirmed_gateways }
+        Self { epoch, entries, is_shared, detached_ids, unconfirmed_gateways, is_converted }
     }
 }
 
@@ -132,6 +136,7 @@ mod tests {
             let entry = attachments.find_by_id(AttachmentId(7)).unwrap();
             assert_eq!((&entry.principal, entry.access), (&principal, Access::ReadWrite));
             assert_eq!(entry.format_export_name(&"volume".parse().unwrap()), export_name);
+            assert!(attachments.is_converted);
             assert!(attachments.build_list().can_follow(&AttachmentList::default()));
             let text = serde_json::to_string(&attachments).unwrap();
             assert_eq!(serde_json::from_str::<Attachments>(&text).unwrap(), attachments);

@@ -120,9 +120,20 @@ impl VolumeRecord {
         stored.count() >= quorum.min(nodes.len())
     }
 
-    /// Replaces the attachments of a rebuilt record by the newest list of `replicas`. If the rebuild
-    /// `has_given_up_replicas`, none remains: those may have held a later detach, or writes that a
-    /// client has seen.
+    /// Returns whether `replicas` have every write that the head has acknowledged, whichever nodes are
+    /// lost: all members, or all but one of three or more, have not restarted, and so were not rolled
+    /// back. They have every detach too, unless it succeeded while they were running and unreachable.
+    pub fn has_running_members(&self, replicas: &[ReplicaDetails]) -> bool {
+        self.head.as_ref().is_some_and(|head| {
+            let is_running =
+                |it: &&ReplicaDetails| head.members.contains(&it.member) && it.summary.is_intact();
+            let required_count = head.members.len().min(2).max(head.members.len() - 1);
+            replicas.iter().filter(is_running).count() >= required_count
+        })
+    }
+
+    /// Replaces the attachments of a rebuilt record by the newest list of `replicas`. None remains if
+    /// the rebuild `has_given_up_replicas` that may hold a later detach, or writes that a client has seen.
     pub fn rebuild_attachments(
         &mut self,
         replicas: &[ReplicaDetails],

@@ -147,6 +147,9 @@ pub struct Attachments {
     /// A command waits until each of these has read the record, and has removed its name.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub unconfirmed_gateways: BTreeSet<Name>,
+    /// The entries are from format 4 or earlier, and no takeover has sent them to the replicas yet.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_converted: bool,
 }
 
 impl Attachments {

@@ -582,6 +582,7 @@ impl RecordAccess {
                 record.owner = Some(context.owner.clone());
                 record.report = OwnerReport::default();
                 record.handover_request = None;
+                record.attachments.is_converted = false;
                 if context.owner.kind == OwnerKind::Gateway
                     && record.reserved_gateway.as_ref() == Some(&context.owner.name)
                 {

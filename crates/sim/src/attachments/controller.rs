@@ -5,6 +5,7 @@ use std::time::Duration;
 use mirrorvol_core::{
     attachment::{Command, CommandError},
     block::ChecksumKey,
+    continuity::Term,
     id::{Incarnation, Name, OwnerId, VolumeId},
     record::{Owner, OwnerKind, VolumeRecord},
     replica::VolumeDescriptor,
@@ -32,6 +33,9 @@ pub struct PendingCommand {
     /// Once the command has succeeded, these guests never reach the volume again.
     detached_guests: Vec<GuestId>,
     probed_gateway: Option<Name>,
+    /// The term and the count of rebuilds at its start. It fails if either changes.
+    history_id: (Term, u64),
+    is_written: bool,
     takeover_time: Duration,
     deadline: Duration,
 }
@@ -58,15 +62,25 @@ impl Controller {
     ) {
         world.record_line(format_args!("{command:?}"));
         let (takeover_time, deadline) = (world.now, world.now + COMMAND_TIMEOUT);
-        let probed_gateway = None;
-        let pending =
-            PendingCommand { command, detached_guests, probed_gateway, takeover_time, deadline };
+        let (probed_gateway, is_written) = (None, false);
+        let history_id = (world.metadata.term, world.rebuild_count);
+        let pending = PendingCommand {
+            command,
+            detached_guests,
+            probed_gateway,
+            history_id,
+            is_written,
+            takeover_time,
+            deadline,
+        };
         self.commands.push(pending);
     }
 
     pub fn run_step(&mut self, world: &mut World) {
         for mut pending in std::mem::take(&mut self.commands) {
-            if world.now >= pending.deadline {
+            if world.now >= pending.deadline
+                || pending.history_id != (world.metadata.term, world.rebuild_count)
+            {
                 world.coverage.count_state("controller: command unconfirmed");
             } else if self.continue_command(&mut pending, world) {
                 self.commands.push(pending);
@@ -79,8 +93,12 @@ impl Controller {
         let Some(record) = world.read_current_record() else { return false };
         let is_confirmed = world.metadata.is_confirmed();
         let changed = match record.apply_command(&pending.command, is_confirmed) {
+            _ if pending.is_written => record.clone(),
             Ok(changed) => changed,
-            Err(CommandError::Unconfirmed) => record.clone(),
+            Err(CommandError::Unconfirmed) => {
+                self.repeat_takeover(pending, record, world);
+                return true;
+            }
             Err(_) => return false,
         };
         if let Some(gateway) = record.needs_owner_probe(&changed) {
@@ -92,6 +110,7 @@ impl Controller {
                 return true;
             }
         }
+        pending.is_written = true;
         if changed.has_list_change() {
             pending.takeover_time = world.now + TAKEOVER_INTERVAL;
             let is_kept = |id| is_confirmed && changed.attachments.find_by_id(id).is_some();
@@ -102,11 +121,22 @@ impl Controller {
         } else if is_confirmed && self.is_list_stored(&record, world) {
             finish_command(pending, world);
             return false;
-        } else if world.now >= pending.takeover_time {
+        } else {
+            self.repeat_takeover(pending, record, world);
+        }
+        true
+    }
+
+    fn repeat_takeover(
+        &self,
+        pending: &mut PendingCommand,
+        record: VolumeRecord,
+        world: &mut World,
+    ) {
+        if world.now >= pending.takeover_time {
             pending.takeover_time = world.now + TAKEOVER_INTERVAL;
             self.take_over_volume(record, world);
         }
-        true
     }
 
     fn is_list_stored(&self, record: &VolumeRecord, world: &World) -> bool {
@@ -160,9 +190,15 @@ impl Controller {
 fn finish_command(pending: &PendingCommand, world: &mut World) {
     world.record_line(format_args!("success: {:?}", pending.command));
     world.oracle.note_detach(&pending.detached_guests);
+    // A later command may have reverted this one.
+    let attachments = &world.metadata.get_record().expect("the volume exists").attachments;
     match &pending.command {
-        Command::Attach { attachment, .. } => _ = world.attached_ids.insert(attachment.id),
-        Command::Share(false) if !world.has_had_migration => world.oracle.forget_permits(),
+        Command::Attach { attachment, .. } => {
+            world.attached_ids.extend(attachments.find_by_id(attachment.id).map(|entry| entry.id))
+        }
+        Command::Share(false) if !attachments.is_shared() && !world.has_had_migration => {
+            world.oracle.forget_permits()
+        }
         _ => {}
     }
 }

@@ -244,3 +244,21 @@ fn new_writer_is_listed_only_after_the_nodes_have_confirmed_the_record() {
     fixture.availability = Availability::Writable;
     assert_eq!(fixture.connect_by_name(0, 2), WRITABLE);
 }
+
+#[test]
+fn sharing_does_not_let_a_writer_outlast_its_successor_after_a_takeover() {
+    for is_shared_first in [true, false] {
+        let mut fixture = Fixture::start();
+        fixture.run_command(Command::Share(is_shared_first)).unwrap();
+        fixture.open_by_name(0, 1, WRITABLE);
+        fixture.run_command(Command::TakeOver(get_gateway_name(1))).unwrap();
+        fixture.run_command(Command::Share(true)).unwrap();
+        let successor = fixture.open_by_name(1, 2, WRITABLE);
+        fixture.close_connection(successor, CloseCause::Client);
+        assert_eq!(
+            [0, 1].map(|it| fixture.connect_by_name(it, 1)),
+            [FENCED; 2],
+            "{is_shared_first}"
+        );
+    }
+}
