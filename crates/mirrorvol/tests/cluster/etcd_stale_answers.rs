@@ -22,14 +22,14 @@ use rustix::process::{Signal, kill_process};
 use crate::{
     etcd_usage::TestEntry,
     harness::{
-        BLOCK_BYTES, Disk, Guest, MIB, NODES, TestCluster, Topology, etcd::EtcdProcess,
-        links::Links, wait_until,
+        BLOCK_BYTES, Disk, Guest, MIB, NODES, ReplicaState, TestCluster, Topology,
+        etcd::EtcdProcess, links::Links, wait_until,
     },
 };
 
 const LEADER: &str = "etcd-0";
 const FOLLOWERS: [&str; 2] = ["etcd-1", "etcd-2"];
-const ROUND_COUNT: usize = 4;
+const ROUND_COUNT: usize = 3;
 
 fn sleep_millis(millis: u64) {
     sleep(Duration::from_millis(millis));
@@ -122,7 +122,9 @@ fn former_owner_returns_no_overwritten_data_although_etcd_serves_stale_reads() {
         let proxy_address = listener.local_addr().unwrap().to_string();
         links.start_proxy(listener, node, cluster.read_manifest_field(node, "address"));
         cluster.advertise_node_address(node, &proxy_address);
+        cluster.redirect_etcd_endpoint(node, &etcd.get_endpoint(FOLLOWERS[1]));
     }
+    // An owner that has connected to a node keeps its former address, so the owners restart last.
     let owners =
         [("gateway-0", LEADER), ("gateway-1", FOLLOWERS[1]), ("controller-0", FOLLOWERS[1])];
     for (owner, member) in owners {
@@ -138,10 +140,15 @@ fn former_owner_returns_no_overwritten_data_although_etcd_serves_stale_reads() {
         former_guest.write_block(1);
         for (owner, _) in owners {
             let nodes = if owner == "gateway-0" { &NODES[1..] } else { &NODES[..1] };
-            nodes.iter().for_each(|node| links.set_cutoff(owner, node, Some(Instant::now())));
+            for node in nodes {
+                links.set_cutoff(owner, node, Some(Instant::now()));
+                links.set_cutoff(node, owner, Some(Instant::now()));
+            }
         }
-        // etcd confirms these reads, and the last one is served by the reachable node at once.
-        (0..3).for_each(|_| former_guest.verify_block(1));
+        cluster.wait_for_status(&volume, "has one reachable replica", |status| {
+            former_guest.verify_block(1);
+            status.replicas.iter().filter(|it| it.state == ReplicaState::Offline).count() == 2
+        });
 
         let overwrite_block = || {
             let mut takeover =

@@ -5,7 +5,7 @@ use std::{
     fs,
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     thread,
     time::Instant,
 };
@@ -53,12 +53,18 @@ impl Links {
                 let Ok(outbound) = TcpStream::connect(&address) else { continue };
                 let (links, server) = (links.clone(), server.clone());
                 thread::spawn(move || {
-                    let client = links.find_client(&inbound).unwrap_or_default();
-                    let (request_link, reply_link) =
-                        ((client.clone(), server.clone()), (server, client));
+                    // A process can connect before `add_process`, so the search waits for the first cutoff.
+                    let client = OnceLock::new();
+                    let get_client = || {
+                        client
+                            .get_or_init(|| links.find_client(&inbound).unwrap_or_default())
+                            .clone()
+                    };
+                    let get_request_link = || (get_client(), server.clone());
+                    let get_reply_link = || (server.clone(), get_client());
                     thread::scope(|scope| {
-                        scope.spawn(|| links.forward_bytes(&inbound, &outbound, &request_link));
-                        links.forward_bytes(&outbound, &inbound, &reply_link).ok();
+                        scope.spawn(|| links.forward_bytes(&inbound, &outbound, get_request_link));
+                        links.forward_bytes(&outbound, &inbound, get_reply_link).ok();
                     })
                 });
             }
@@ -88,7 +94,7 @@ impl Links {
         &self,
         mut source: &TcpStream,
         mut target: &TcpStream,
-        link: &Link,
+        get_link: impl Fn() -> Link,
     ) -> io::Result<()> {
         target.set_nodelay(true)?;
         let (sender, chunks) = mpsc::channel();
@@ -100,9 +106,12 @@ impl Links {
                 }
             });
             for (arrival_time, chunk) in chunks {
-                self.cutoff_change.wait_while(&mut self.cutoff_times.lock(), |cutoff_times| {
-                    cutoff_times.get(link).is_some_and(|&time| arrival_time >= time)
-                });
+                if !self.cutoff_times.lock().is_empty() {
+                    let link = get_link();
+                    self.cutoff_change.wait_while(&mut self.cutoff_times.lock(), |cutoff_times| {
+                        cutoff_times.get(&link).is_some_and(|&time| arrival_time >= time)
+                    });
+                }
                 if target.write_all(&chunk).is_err() {
                     break;
                 }
