@@ -4,6 +4,8 @@ use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::AwaitedMachine;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     pub volumes: VolumeCounts,
@@ -28,6 +30,9 @@ pub struct ClusterStatus {
     pub latency_target_micros: Option<u64>,
     /// The builds that the live daemons run, oldest first.
     pub versions: Vec<VersionStatus>,
+    /// The machines that unavailable volumes wait for, those with the most volumes first.
+    #[serde(default)]
+    pub awaited: Vec<AwaitedMachine>,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
 }
@@ -119,8 +124,6 @@ pub struct RebuildCluster {
     pub is_dry_run: bool,
     /// etcd was restored from a backup. No record is trusted, even if no process has noticed that.
     pub is_restored: bool,
-    /// etcd has only restarted. Volumes stop waiting for the absent nodes that hold none of their replicas.
-    pub is_not_restored: bool,
     /// Nodes whose former data is lost for good. The rebuild does not wait for them, and any
     /// writes that only they held are given up.
     #[schema(value_type = Vec<String>)]

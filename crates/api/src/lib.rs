@@ -13,11 +13,12 @@ mod graph;
 mod lineage;
 mod load;
 mod node;
+mod recovery;
 pub mod routes;
 mod snapshot;
 mod volume;
 
 pub use self::{
     access::*, attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*,
-    snapshot::*, volume::*,
+    recovery::*, snapshot::*, volume::*,
 };

@@ -105,7 +105,6 @@ define_routes! {
     GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;
     /// Declares the node lost for good. Refused while it is up.
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
-    REMOVE_GATEWAY = Delete "/v1/gateways/{gateway}", Empty => RemovedNode;
     /// Returns when no client of that gateway can read or write.
     EVACUATE_GATEWAY = Delete "/v1/gateways/{gateway}/attachments", Empty => EvacuatedGateway;
     /// Declares the disks lost that a running node had before its present one.
@@ -124,6 +123,9 @@ define_routes! {
     LIST_CLUSTER_EVENTS = Get "/v1/cluster/events", EventQuery => Vec<ClusterEvent>;
     GET_REVOCATIONS = Get "/v1/cluster/revocations", Empty => Revocations;
     SET_REVOCATIONS = Put "/v1/cluster/revocations", SetRevocations => Empty;
+    GET_RECOVERY_PLAN = Get "/v1/cluster/recovery", Empty => RecoveryReport;
+    /// Returns when each volume that waited for the named machines is served or refused.
+    RECOVER_CLUSTER = Post "/v1/cluster/recovery", RecoverCluster => RecoveryReport;
     REBUILD_CLUSTER = Post "/v1/cluster/rebuild", RebuildCluster => RebuildReport;
 }
 

@@ -62,7 +62,7 @@ pub struct VolumeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// Why the volume needs attention.
     pub reason: Option<String>,
-    /// The nodes whose return would make an unavailable or read-only volume writable.
+    /// The nodes and the gateway whose return would make an unavailable or read-only volume writable.
     #[schema(value_type = Vec<String>)]
     pub waiting_for: Vec<Name>,
     /// What the operator can do, one sentence each, the safest first.

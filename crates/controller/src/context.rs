@@ -7,6 +7,7 @@ use mirrorvol_core::{
     continuity::Continuity,
     id::{Incarnation, Name, VolumeId},
     record::{StoredRecord, VolumeRecord},
+    witness::WitnessCheck,
 };
 use mirrorvol_metadata::{self as metadata, Client, Event, EventLevel, Leadership};
 use mirrorvol_owner::OwnerPool;
@@ -80,6 +81,13 @@ impl Context {
         };
         if self.watcher.read_state().view.outdated_reason != outdated_reason {
             self.watcher.edit_state(|state| state.view.outdated_reason = outdated_reason);
+        }
+        let waived_witnesses = match continuity.witness_check {
+            WitnessCheck::Complete => Default::default(),
+            _ => self.metadata.list_waived_witnesses().await?,
+        };
+        if self.watcher.read_state().view.waived_witnesses != waived_witnesses {
+            self.watcher.edit_state(|state| state.view.waived_witnesses = waived_witnesses);
         }
         if self.watcher.read_state().view.continuity != continuity {
             self.watcher.edit_state(|state| state.view.continuity = continuity);

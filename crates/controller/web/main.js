@@ -3,7 +3,7 @@
 import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
 import { trackDataAge } from "./data-age.js";
 import { createElement, createNotice, getElement, updateContent } from "./dom.js";
-import { renderOverview } from "./overview.js";
+import { renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
 import { loadVolumeEvents, loadVolumeLineage, loadVolumeStatus } from "./volume-detail.js";
@@ -61,6 +61,7 @@ function showDashboard([cluster, nodes, volumes]) {
   const clearLink = createElement("a", { href: buildFragment("node", "") }, "show all");
   updateContent("controller", [`elected controller: ${cluster.elected_controller ?? "none"}`]);
   updateContent("warnings", cluster.warnings.map(createNotice));
+  updateContent("awaited", renderAwaitedMachines(cluster.awaited));
   updateContent("overview", renderOverview(cluster));
   updateContent("rack-map", renderRackMap(nodes));
   updateContent("node-filter", node ? [`on ${node}: `, clearLink] : []);

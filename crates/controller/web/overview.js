@@ -1,6 +1,12 @@
 // The summary panels. Their charts show what this page has sampled since it was opened.
 
-import { createBadge, createElement, createMutedText, createProgressBar } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createMutedText,
+  createProgressBar,
+  createTable,
+} from "./dom.js";
 import {
   formatBytes,
   formatCount,
@@ -86,6 +92,29 @@ export function renderOverview(cluster) {
       ...createChart("resyncing", (sample) => sample.outOfSyncCount, formatNumber),
     ),
     createLoadPanel(cluster),
+  ];
+}
+
+/**
+ * Returns nothing if no volume waits.
+ * @param {ClusterStatus["awaited"]} machines
+ */
+export function renderAwaitedMachines(machines) {
+  if (machines.length === 0) return [];
+  const title = "Awaited machines";
+  const rows = machines.map(({ name, kind, rack, volume_count }) => [
+    name,
+    formatState(kind),
+    rack ?? "",
+    formatNumber(volume_count),
+  ]);
+  return [
+    createElement(
+      "section",
+      { class: "panel", "aria-label": title },
+      createElement("h2", {}, title),
+      createTable(["Name", "Kind", "Rack", "Volumes waiting"], rows),
+    ),
   ];
 }
 

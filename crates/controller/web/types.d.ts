@@ -39,6 +39,7 @@ interface ClusterStatus {
   used_bytes: number;
   free_bytes: number;
   latency_target_micros: number | null;
+  awaited: { name: string; kind: string; rack: string | null; volume_count: number }[];
   warnings: string[];
 }
 

@@ -275,7 +275,11 @@ impl<'a> NodeSurvey<'a> {
         let is_given_up = |node: &&Name| {
             is_waived(node) || (members.contains(node) && record.is_member_removed(node))
         };
+        // A blank copy target cannot have continued without a node that the operator proceeds without.
+        let has_sufficient_waiver = !self.waived_nodes.is_empty()
+            && uncertain_nodes.intersection(&continuing_nodes).all(is_given_up);
         let is_confirmed = has_all_members
+            || has_sufficient_waiver
             || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
             || uncertain_nodes.iter().all(is_given_up);
         if is_confirmed {

@@ -29,4 +29,5 @@ pub mod replica;
 pub mod saved_floor;
 pub mod snapshot;
 pub mod store;
+pub mod waiver;
 pub mod witness;

@@ -1,12 +1,23 @@
-//! Proofs that a member of the head generation holds every acknowledged write.
+//! The decision which replica is current, or why a volume waits.
 //!
 //! A disk restored from a copy taken inside the head generation has the right lineage and old data.
 //! So holding the head proves nothing without further evidence that excludes such a rollback.
 //! A proof that is not exact needs an answer from every replica that could know of a later write,
 //! and the saved floor of the head's gateway.
+//!
+//! Owners, status and `cluster recover` all call `find_current_replica`.
 
+mod evidence;
+mod wait;
+
+use std::collections::BTreeSet;
+
+pub use self::{
+    evidence::{Answer, HeadState, ReplicaEvidence, ReportedEvidence},
+    wait::{MissingProof, Unconfirmed, Wait},
+};
 use crate::{
-    classification::{Verdict, is_member_at_head, list_stream_successors},
+    classification::{Verdict, list_stream_successors},
     counter::Sequence,
     id::Name,
     lineage::{Generation, Lineage, Member},
@@ -14,25 +25,24 @@ use crate::{
     replica::ReplicaSummary,
 };
 
-/// What a fenced replica reported, and its classification.
+/// Everything that the decision may rely on.
 #[derive(Clone, Copy)]
-pub struct Answer<'a> {
-    pub member: &'a Member,
-    pub summary: &'a ReplicaSummary,
-    pub verdict: Verdict,
-    /// The owner asked for its unacknowledged writes, and they did not reach its position.
-    pub lacks_retained_writes: bool,
-}
-
-/// Everything that a proof may rely on.
 pub struct Evidence<'a> {
     pub record: &'a VolumeRecord,
+    /// Whether the record is known not to come from a restored copy of etcd.
+    pub confirmation: Result<(), Unconfirmed>,
     /// One for each assigned replica that has answered.
-    pub answers: &'a [Answer<'a>],
+    pub replicas: &'a [ReplicaEvidence],
+    /// See `VolumeRecord::list_waived_nodes`.
+    pub waived_nodes: &'a BTreeSet<Name>,
+    /// The gateway that may have acknowledged writes above `floor_sequence`.
+    pub awaited_gateway: Option<&'a Name>,
     /// The owner committed the head, or has already proved a member.
     pub is_floor_known_to_owner: bool,
     /// The highest sequence that is known to be acknowledged. See `compute_floor`.
     pub floor_sequence: Sequence,
+    /// A saved floor is `FloorVerdict::Lost`.
+    pub has_lost_floor: bool,
 }
 
 /// Why a member at or above the recorded floor cannot have lost an acknowledged write.
@@ -45,88 +55,141 @@ pub enum Proof {
     ExactFloor,
     /// A second member that holds the head has answered, and none has a higher position.
     HighestOfSeveral,
-    /// An operator has removed every other member.
+    /// An operator has removed or waived every other member.
     SoleSurvivor,
 }
 
-/// Returns the first kind of proof that applies to `candidate`.
-///
-/// A damaged member with a higher position shows that `candidate` may have been rolled back. The
-/// proof then holds only if the caller replays that member's retained writes to `candidate`.
-pub fn find_proof(evidence: &Evidence, candidate: Answer) -> Option<Proof> {
-    let Evidence { record, answers, .. } = *evidence;
-    let head = record.head.as_ref()?;
-    let sequence = candidate.summary.sequence;
-    if candidate.verdict != Verdict::HoldsHead || sequence < evidence.floor_sequence {
-        return None;
+/// The replica whose position a new owner adopts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Source<'a> {
+    pub node: &'a Name,
+    pub sequence: Sequence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Current<'a> {
+    /// The volume has no generation, so no write was acknowledged.
+    Empty,
+    /// A member has `proof`. It is current once it has the retained writes of `source`.
+    Member { proof: Proof, source: Source<'a> },
+}
+
+/// Returns the position that includes every acknowledged write, or the reason why none is known to.
+pub fn find_current_replica<'a>(evidence: &Evidence<'a>) -> Result<Current<'a>, Wait> {
+    match evidence.prove_position() {
+        Ok(current) if evidence.confirmation.is_ok() => Ok(current),
+        result => Err(Wait::new(evidence, result.err())),
     }
-    let find_answer = |node: &Name| answers.iter().find(|answer| answer.member.node == *node);
-    let has_returned = |node| find_answer(node).is_some_and(|it| it.verdict == Verdict::HoldsHead);
-    let others = (head.members.iter().map(|member| &member.node))
-        .filter(|&node| *node != candidate.member.node)
-        .filter(|&node| !record.is_member_removed(node) || has_returned(node))
-        .map(find_answer);
-    let have_all_answered = record.iterate_evidence_nodes().all(|node| {
-        find_answer(node).is_some_and(|it| !record.awaits_former_disk(node, it.member.disk_id))
-    });
-    let find_max_sequence = |is_selected: &dyn Fn(&Answer) -> bool| {
-        let selected = others.clone().flatten().filter(|other| is_selected(other));
-        selected.map(|other| other.summary.sequence).max()
-    };
-    // A member whose resync was interrupted keeps its position, which is the evidence that it
-    // was before. No write is acknowledged under the head meanwhile.
-    let is_interrupted = |other: &Answer| {
-        matches!(other.verdict, Verdict::Behind { .. })
-            && !other.summary.is_damaged
-            && is_member_at_head(record, other.member, other.summary)
-    };
-    let second_sequence = find_max_sequence(&|other| other.verdict == Verdict::HoldsHead)
-        .or_else(|| find_max_sequence(&is_interrupted));
-    let is_later_write_unavailable = find_max_sequence(&|other| {
-        other.lacks_retained_writes && is_member_at_head(record, other.member, other.summary)
-    }) > Some(sequence);
+}
 
-    let position_holders = others
-        .clone()
-        .flatten()
-        .chain([&candidate])
-        .filter(|answer| answer.verdict == Verdict::HoldsHead || is_interrupted(answer));
-    let running_count = position_holders
-        .clone()
-        .filter(|answer| {
-            head.members.contains(answer.member) && answer.summary.sequence <= sequence
-        })
-        .count();
+impl<'a> Evidence<'a> {
+    fn prove_position(&self) -> Result<Current<'a>, MissingProof> {
+        if self.has_lost_floor {
+            return Err(MissingProof::LostFloor);
+        }
+        let Some(head) = &self.record.head else { return Ok(Current::Empty) };
+        // Every proof of a member also holds for one with a higher position.
+        let members = self.replicas.iter().filter(|it| it.head_state == HeadState::Intact);
+        let candidate = members.max_by_key(|it| it.sequence);
+        let proof = self.find_proof(head, candidate.ok_or(MissingProof::NoMemberAtFloor)?)?;
+        let source = self.select_source().ok_or(MissingProof::LaterWriteUnavailable)?;
+        Ok(Current::Member { proof, source })
+    }
 
-    // Only a second member shows an old block that passes every check of disk format 1.
-    let awaits_comparison = record.needs_second_member()
-        && others.clone().flatten().all(|other| other.verdict != Verdict::HoldsHead)
-        && others.clone().any(|other| other.is_none());
+    /// Returns the replica with the last write in the head. It may be damaged or partly resynced.
+    pub fn select_source(&self) -> Option<Source<'a>> {
+        (self.replicas.iter())
+            .filter_map(|replica| Some((replica, replica.loadable_sequence?)))
+            .filter(|&(_, sequence)| Some(sequence) >= self.record.get_min_takeover_sequence())
+            .max_by_key(|&(replica, sequence)| (sequence, replica.is_intact))
+            .map(|(replica, sequence)| Source { node: &replica.node, sequence })
+    }
 
-    if awaits_comparison {
-        None
-    } else if running_count >= head.count_takeover_quorum() {
-        Some(Proof::NotRestarted)
-    } else if record.is_sealed() || evidence.is_floor_known_to_owner {
-        Some(Proof::ExactFloor)
-    } else if is_later_write_unavailable
-        || !have_all_answered
-        || record.find_awaited_gateway().is_some()
-    {
-        None
-    } else if head.has_majority_quorum() {
-        // A write may be on two members only. If one of them was rolled back, the other must still
-        // have its position, and no answer shows which member that is. So all must have theirs.
-        let is_highest = position_holders.clone().all(|answer| answer.summary.sequence <= sequence);
-        let have_all_positions = position_holders.count() == others.clone().count() + 1;
-        (second_sequence.is_some() && is_highest && have_all_positions)
-            .then_some(Proof::HighestOfSeveral)
-    } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
-        Some(Proof::HighestOfSeveral)
-    } else if others.count() == 0 {
-        Some(Proof::SoleSurvivor)
-    } else {
-        None
+    fn find_replica(&self, node: &Name) -> Option<&'a ReplicaEvidence> {
+        self.replicas.iter().find(|replica| replica.node == *node)
+    }
+
+    fn has_former_disk(&self, replica: &ReplicaEvidence) -> bool {
+        self.record.awaits_former_disk(&replica.node, replica.disk_id)
+    }
+
+    /// Returns whether `node` has answered from the disk that the record names for it.
+    fn has_answered(&self, node: &Name) -> bool {
+        self.find_replica(node).is_some_and(|replica| !self.has_former_disk(replica))
+    }
+
+    fn is_waived(&self, node: &Name) -> bool {
+        self.waived_nodes.contains(node) && !self.has_answered(node)
+    }
+
+    /// Returns the first kind of proof that applies to `candidate`.
+    ///
+    /// A damaged member with a higher position shows that `candidate` may have been rolled back. The
+    /// proof then holds only if the owner replays that member's retained writes to `candidate`.
+    fn find_proof(
+        &self,
+        head: &Generation,
+        candidate: &ReplicaEvidence,
+    ) -> Result<Proof, MissingProof> {
+        let (record, sequence) = (self.record, candidate.sequence);
+        let is_intact = |replica: &ReplicaEvidence| replica.head_state == HeadState::Intact;
+        if !is_intact(candidate) || sequence < self.floor_sequence {
+            return Err(MissingProof::NoMemberAtFloor);
+        }
+        let has_returned = |node| self.find_replica(node).is_some_and(is_intact);
+        let others = (head.members.iter().map(|member| &member.node))
+            .filter(|&node| *node != candidate.node && !self.is_waived(node))
+            .filter(|&node| !record.is_member_removed(node) || has_returned(node))
+            .map(|node| self.find_replica(node));
+        let have_all_answered = record
+            .iterate_evidence_nodes()
+            .all(|node| self.has_answered(node) || self.is_waived(node));
+        let find_max_sequence = |is_selected: &dyn Fn(&ReplicaEvidence) -> bool| {
+            let selected = others.clone().flatten().filter(|other| is_selected(other));
+            selected.map(|other| other.sequence).max()
+        };
+        let second_sequence = find_max_sequence(&is_intact)
+            .or_else(|| find_max_sequence(&|other| other.head_state == HeadState::Interrupted));
+        let is_later_write_unavailable =
+            find_max_sequence(&|other| other.lacks_retained_writes) > Some(sequence);
+
+        let position_holders = (others.clone().flatten().chain([candidate]))
+            .filter(|replica| replica.head_state != HeadState::Missing);
+        let is_running = |replica: &ReplicaEvidence| {
+            head.find_member(&replica.node).is_some_and(|it| it.incarnation == replica.incarnation)
+        };
+        let running_count =
+            position_holders.clone().filter(|it| is_running(it) && it.sequence <= sequence).count();
+
+        let awaits_comparison = record.needs_second_member()
+            && !others.clone().flatten().any(is_intact)
+            && others.clone().any(|other| other.is_none());
+
+        if awaits_comparison {
+            Err(MissingProof::UncomparedMember)
+        } else if running_count >= head.count_takeover_quorum() {
+            Ok(Proof::NotRestarted)
+        } else if record.is_sealed() || self.is_floor_known_to_owner {
+            Ok(Proof::ExactFloor)
+        } else if is_later_write_unavailable {
+            Err(MissingProof::LaterWriteUnavailable)
+        } else if self.awaited_gateway.is_some() || !have_all_answered {
+            Err(MissingProof::MissingAnswers)
+        } else if head.has_majority_quorum() {
+            // A write may be on two members only. If one of them was rolled back, the other must still
+            // have its position, and no answer shows which member that is. So all must have theirs.
+            let is_highest = position_holders.clone().all(|replica| replica.sequence <= sequence);
+            let have_all_positions = position_holders.count() == others.clone().count() + 1;
+            (second_sequence.is_some() && is_highest && have_all_positions)
+                .then_some(Proof::HighestOfSeveral)
+                .ok_or(MissingProof::TooFewMembers)
+        } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
+            Ok(Proof::HighestOfSeveral)
+        } else if others.count() == 0 {
+            Ok(Proof::SoleSurvivor)
+        } else {
+            Err(MissingProof::TooFewMembers)
+        }
     }
 }
 

@@ -15,9 +15,11 @@ use crate::{
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
     lost_blocks::LostBlocks,
+    proof::ReportedEvidence,
     replica::{ReplicaSummary, VolumeDescriptor},
     saved_floor::SavedFloor,
     snapshot::{Snapshot, SnapshotList},
+    waiver::Waiver,
 };
 
 /// The number of replicas that a healthy volume has.
@@ -205,6 +207,9 @@ pub enum Availability {
 pub struct OwnerReport {
     pub availability: Availability,
     pub replicas: Vec<ReplicaReport>,
+    /// Set while the volume is unavailable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub evidence: Option<ReportedEvidence>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -267,6 +272,9 @@ pub struct VolumeRecord {
     /// Those members stay given up if their nodes are assigned again. A commit clears this.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed_members: BTreeSet<Name>,
+    /// Set by `cluster recover`. The owner ends it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waiver: Option<Waiver>,
     pub limits: IoLimits,
     /// A client that was told a smaller size is disconnected at its next request, so that it
     /// reconnects and learns the present size.
@@ -380,6 +388,7 @@ impl VolumeRecord {
             racks: BTreeMap::new(),
             assignments: assignments.collect(),
             removed_members: BTreeSet::new(),
+            waiver: None,
             limits: IoLimits::default(),
             min_connection_bytes: 0,
             reserved_gateway: None,
@@ -561,14 +570,6 @@ impl VolumeRecord {
                 || self.quarantined.iter().all(|branch| branch.node != *node)
                 || self.discards.iter().any(|branch| branch.node == *node)
         })
-    }
-
-    /// Returns whether the return of the absent `node` can help to end a refusal of I/O. A replica outside
-    /// the head can only complete the proof of a candidate member, or the confirmation after a gap.
-    pub fn is_node_awaited(&self, node: &Name, has_candidate: bool, is_confirmed: bool) -> bool {
-        self.head.as_ref().is_none_or(|head| head.find_member(node).is_some())
-            || (has_candidate
-                && (!is_confirmed || self.iterate_evidence_nodes().any(|it| it == node)))
     }
 
     pub fn find_assignment(&self, node: &Name) -> Option<&Assignment> {

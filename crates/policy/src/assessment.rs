@@ -6,14 +6,13 @@
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
-    continuity::{NodeHistory, NodeSurvey},
     id::Name,
-    lineage::Member,
+    proof::Wait,
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
-    witness::WitnessCheck,
 };
 
 use crate::{
+    prediction::{find_wait, predict_proof},
     space::is_node_full,
     view::{DiskState, View},
 };
@@ -24,6 +23,8 @@ pub struct Assessment<'a> {
     /// One per assignment, in order.
     pub replica_states: Vec<ReplicaState>,
     pub has_live_owner: bool,
+    /// Why the volume is unavailable, unless its record is outdated or only an owner is missing.
+    pub wait: Option<Wait>,
 }
 
 impl<'a> Assessment<'a> {
@@ -45,9 +46,12 @@ impl<'a> Assessment<'a> {
         });
         let state = VolumeState::Unavailable;
         let mut assessment =
-            Self { record, state, replica_states: states.collect(), has_live_owner };
+            Self { record, state, replica_states: states.collect(), has_live_owner, wait: None };
         if !is_outdated {
             assessment.state = assessment.derive_volume_state(view);
+            if assessment.state == VolumeState::Unavailable {
+                assessment.wait = find_wait(view, record);
+            }
         }
         assessment
     }
@@ -166,11 +170,7 @@ impl<'a> Assessment<'a> {
                 usable_count += self.iter_replicas().filter(is_lagging).count();
                 true
             }
-            _ => {
-                can_confirm_record(view, record)
-                    && !awaits_absent_node(view, record)
-                    && (in_sync_count > 0 || has_witness(view, record))
-            }
+            _ => predict_proof(view, record).is_ok(),
         };
         match usable_count {
             count if count == 0 || !has_proof => VolumeState::Unavailable,
@@ -289,80 +289,6 @@ fn assess_replica(
         _ if member.is_some() || record.head.is_none() => ReplicaState::Unproven,
         _ => ReplicaState::Behind,
     }
-}
-
-/// Returns whether a member has restarted, and a node that is down may have to check its witness counter.
-fn awaits_absent_node(view: &View, record: &VolumeRecord) -> bool {
-    let has_restarted = |member: &Member| {
-        view.find_live_process(&member.node).is_none_or(|it| it.incarnation != member.incarnation)
-    };
-    may_await_node_checks(view, record)
-        && record.head.as_ref().is_none_or(|head| head.members.iter().any(has_restarted))
-        && iter_absent_nodes(view).next().is_some()
-}
-
-pub fn may_await_node_checks(view: &View, record: &VolumeRecord) -> bool {
-    view.continuity.witness_check != WitnessCheck::Complete
-        && !view.continuity.covers_record(record)
-}
-
-/// Yields the nodes that are down and not removed. A hung disk stops a node's witness check too.
-pub fn iter_absent_nodes(view: &View) -> impl Iterator<Item = &Name> {
-    let absent =
-        view.nodes.iter().filter(|(_, node)| node.get_live_process().is_none() && !node.is_removed);
-    absent.map(|(name, _)| name)
-}
-
-/// Returns whether the volume's own nodes can show that the record is not from a restored etcd.
-pub fn can_confirm_record(view: &View, record: &VolumeRecord) -> bool {
-    if view.continuity.covers_record(record) {
-        return true;
-    }
-    let mut survey = NodeSurvey::new(record);
-    let nodes = record.assignments.iter().map(|assignment| &assignment.node);
-    for node in nodes {
-        let Some(process) = view.find_live_process(node) else { continue };
-        let is_lost = has_changed_disk(view, record, node);
-        survey.add_history(node, if is_lost { NodeHistory::Lost } else { NodeHistory::Intact });
-        survey.check_disk(node, process.disk_id);
-    }
-    survey.confirm_record().is_ok()
-}
-
-/// Returns whether the next owner can expect to prove one of the head's members current.
-fn has_witness(view: &View, record: &VolumeRecord) -> bool {
-    let Some(head) = &record.head else { return true };
-    let members = head.members.iter().filter(|member| !record.is_member_removed(&member.node));
-    let is_running = |member: &&Member| {
-        view.find_live_process(&member.node).is_some_and(|it| it.incarnation == member.incarnation)
-    };
-    let have_all_answered = record.iterate_evidence_nodes().all(|node| {
-        view.find_live_process(node).is_some_and(|it| !record.awaits_former_disk(node, it.disk_id))
-    });
-    record.is_sealed()
-        || members.clone().filter(is_running).count() >= head.count_takeover_quorum()
-        || (have_all_answered
-            && members.count() >= head.count_takeover_quorum()
-            && find_absent_gateway(view, record).is_none())
-}
-
-/// Returns the gateway whose saved floor a proof needs, since too many members have restarted, if it
-/// is stopped or runs without that floor's file.
-pub fn find_absent_gateway<'a>(view: &View, record: &'a VolumeRecord) -> Option<&'a Name> {
-    let gateway = record.find_awaited_gateway().filter(|&name| {
-        view.gateways.get(name).is_none_or(|it| !record.matches_floor_file(it.floor_file_id))
-    })?;
-    let head = record.head.as_ref()?;
-    let may_be_running = |member: &&Member| {
-        let process = view.find_live_process(&member.node);
-        !record.is_member_removed(&member.node)
-            && process.is_none_or(|it| {
-                it.incarnation == member.incarnation
-                    && find_current_report(view, record, &member.node).is_none_or(|it| !it.is_mixed)
-            })
-    };
-    (head.members.iter().filter(may_be_running).count() < head.count_takeover_quorum())
-        .then_some(gateway)
 }
 
 #[cfg(test)]

@@ -238,8 +238,11 @@ fn seal_record(record: &mut VolumeRecord, head: Generation) {
         may_have_diverged: false,
         is_mixed: false,
     });
-    record.report =
-        OwnerReport { availability: Availability::Writable, replicas: replicas.collect() };
+    record.report = OwnerReport {
+        availability: Availability::Writable,
+        replicas: replicas.collect(),
+        evidence: None,
+    };
     let position = Position { generation: head.id, sequence: head.start_sequence };
     (record.floor, record.head) = (Floor { position, is_sealed: true }, Some(head));
 }

@@ -23,6 +23,7 @@ use crate::{
     losses::explain_losses,
     space::{get_volume_bytes, is_node_full, lacks_space},
     view::{DiskState, View},
+    wait_status::explain_wait,
 };
 
 /// Sets the `reason`, `waiting_for` and `options` of `status`.
@@ -30,18 +31,11 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     let record = assessment.record;
     status.reason = Some(match assessment.state {
         VolumeState::Unavailable => {
-            let has_candidate = assessment.count_replicas(ReplicaState::Unproven) > 0;
-            let is_confirmed = view.continuity.covers_record(record);
-            status.waiting_for = list_nodes(assessment, |node, state| {
-                state == ReplicaState::Offline
-                    && record.is_node_awaited(node, has_candidate, is_confirmed)
-            });
-            status.options = list_unavailable_options(view, assessment, &status.waiting_for);
-            status.waiting_for.extend(list_changed_nodes(view, assessment));
-            match join_names(&status.waiting_for).as_str() {
-                "" => "no replica is proven current".into(),
-                nodes => format!("no reachable replica is proven current; waiting for {nodes}"),
+            let (reason, can_proceed) = explain_wait(view, assessment, status);
+            if !can_proceed {
+                status.options.extend(list_promotion_options(view, assessment));
             }
+            reason
         }
         VolumeState::ReadOnly => {
             status.waiting_for = list_unwritable_nodes(view, assessment);
@@ -320,7 +314,7 @@ fn is_usable(state: ReplicaState) -> bool {
 }
 
 /// Returns one option for each reason why `nodes` take no writes.
-fn list_remedies(view: &View, assessment: &Assessment, nodes: &[Name]) -> Vec<String> {
+pub fn list_remedies(view: &View, assessment: &Assessment, nodes: &[Name]) -> Vec<String> {
     let get_instruction = |node| match view.get_disk_state(node) {
         _ if needs_space(view, assessment, node) => "Free some space on",
         Some(DiskState::Failed) => "Fix the disk errors and restart",
@@ -352,56 +346,8 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     options
 }
 
-/// Returns the running nodes whose former disk the volume waits for.
-fn list_changed_nodes(view: &View, assessment: &Assessment) -> Vec<Name> {
-    list_nodes(assessment, |node, state| {
-        let disk_id = view.find_live_process(node).map(|process| process.disk_id);
-        state != ReplicaState::Offline
-            && disk_id.is_some_and(|id| assessment.record.awaits_former_disk(node, id))
-    })
-}
-
-fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {
-    let (record, mut options) = (assessment.record, list_remedies(view, assessment, awaited));
-    let volume = &record.name;
-    let changed_nodes = list_changed_nodes(view, assessment);
-    if !changed_nodes.is_empty() {
-        let option = format!(
-            "Mount the former disk at the data_dir of {}, and restart each node. If a node ran \
-             before its disk was mounted, its former disk is the directory below the mount point: \
-             stop the node, unmount data_dir, and start it. This loses no data.",
-            join_names(&changed_nodes)
-        );
-        options.insert(0, option);
-    }
-    let commands: Vec<_> = (awaited.iter().map(|node| format!("`mirrorvol node remove {node}`")))
-        .chain(
-            changed_nodes
-                .iter()
-                .map(|node| format!("`mirrorvol node remove {node} --former-disk`")),
-        )
-        .collect();
-    // Under `majority`, one remaining member may lack an acknowledged write.
-    let have_remaining_members_proof = record.head.as_ref().is_none_or(|head| {
-        let remaining = head.members.iter().map(|member| &member.node).filter(|node| {
-            !record.is_member_removed(node)
-                && !awaited.contains(node)
-                && !changed_nodes.contains(node)
-        });
-        remaining.count() >= head.count_takeover_quorum()
-    });
-    if !commands.is_empty()
-        && have_remaining_members_proof
-        && assessment.count_replicas(ReplicaState::Unproven) > 0
-    {
-        options.push(format!(
-            "If those nodes' disks are lost for good, remove them, once for all their volumes. Any \
-             write that only those disks hold is then lost. If the remaining replicas are damaged or \
-             rolled back, or too few for a majority, the volume still needs a promotion. \
-             To see the risk and how to confirm it, run {}.",
-            commands.join(" and ")
-        ));
-    }
+fn list_promotion_options(view: &View, assessment: &Assessment) -> Vec<String> {
+    let (record, volume, mut options) = (assessment.record, &assessment.record.name, Vec::new());
     let snapshot_risk = match join_names(record.snapshots.published.iter().map(|it| &it.name)) {
         names if names.is_empty() => names,
         names => format!(" It also names which of these snapshots are lost: {names}."),
@@ -443,7 +389,8 @@ fn list_unavailable_options(view: &View, assessment: &Assessment, awaited: &[Nam
              force-promote {volume} --node {node}` shows the loss, and how to confirm it.{precondition}"
         )
     }));
-    if candidates.is_empty() && awaited.is_empty() && !assessment.has_quarantined_replica() {
+    let awaits_node = assessment.wait.as_ref().is_some_and(|wait| !wait.nodes.is_empty());
+    if candidates.is_empty() && !awaits_node && !assessment.has_quarantined_replica() {
         options.push(format!(
             "If its disks are lost for good, and `mirrorvol volume lineage {volume}` shows that no \
              replica holds its data, delete the volume and restore it from a backup."
@@ -492,7 +439,7 @@ mod tests {
             assert_eq!(status.state, VolumeState::Unavailable);
             assert_eq!(join_names(&status.waiting_for), "node-2-0");
             let command = format!("`mirrorvol node remove {arguments}`");
-            assert!(status.options[1].contains(&command), "{:?}", status.options);
+            assert!(status.options[2].contains(&command), "{:?}", status.options);
         };
         fleet.edit_record().head.as_mut().unwrap().members[2].disk_id.0 += 1;
         assert_awaited(&fleet, "node-2-0 --former-disk");

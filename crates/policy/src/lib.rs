@@ -16,11 +16,13 @@ pub mod maintenance;
 pub mod ownership;
 pub mod placement;
 pub mod planner;
+mod prediction;
 pub mod reachability;
 mod rebalance;
 pub mod rebuild_plan;
 #[cfg(test)]
 mod rebuild_tests;
+pub mod recovery;
 pub mod repair;
 pub mod resync_meter;
 #[cfg(test)]
@@ -34,3 +36,4 @@ pub mod status;
 pub mod summary;
 mod verification;
 pub mod view;
+pub mod wait_status;

@@ -199,8 +199,8 @@ fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
     (&record.discards, record.scrub_request, record.volume).hash(&mut hasher);
     (&record.snapshots.requests, &record.removed_members, &record.saved_floors).hash(&mut hasher);
-    record.find_awaited_gateway().hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.witness_check).hash(&mut hasher);
+    (record.find_awaited_gateway(), &record.waiver).hash(&mut hasher);
     for assignment in &record.assignments {
         // Each owner that starts a resync changes `stream_origin`.
         Assignment { stream_origin: None, ..assignment.clone() }.hash(&mut hasher);

@@ -299,7 +299,7 @@ fn build_step(
             let node = fallback.assignments.first().map_or(&volume, |entry| &entry.node).clone();
             let availability = Availability::MetadataOutdated { node };
             (fallback.owner, fallback.report) =
-                (None, OwnerReport { availability, replicas: Vec::new() });
+                (None, OwnerReport { availability, ..Default::default() });
             (Some(fallback), Err(cause))
         }
     };

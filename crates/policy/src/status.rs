@@ -6,17 +6,16 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     attachment::{Attachment, Principal, SocketState},
-    id::{Name, join_names},
-    record::{self, Assignment, VolumeRecord},
+    id::Name,
+    record::{self, Assignment},
 };
 use mirrorvol_storage::get_image_path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{
-        Assessment, can_confirm_record, find_absent_gateway, find_current_report, find_report,
-        find_unanswered_report, has_changed_disk, is_discarded, is_metadata_outdated,
-        is_quarantined, is_scrub_pending, iter_absent_nodes, may_await_node_checks,
+        Assessment, find_current_report, find_report, find_unanswered_report, has_changed_disk,
+        is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
         may_have_unreported_lag,
     },
     guidance::explain_state,
@@ -52,43 +51,6 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
     }
     let page = assessments.iter().take(query.limit.unwrap_or(usize::MAX));
     (page.map(|assessment| describe_volume(view, assessment)).collect(), assessments.len())
-}
-
-/// Puts the wait for the other nodes first, and omits the options that lose data if no other wait remains.
-fn explain_node_checks(view: &View, record: &VolumeRecord, status: &mut VolumeStatus) {
-    let unassigned = iter_absent_nodes(view).filter(|node| record.find_assignment(node).is_none());
-    let mut nodes = Vec::from_iter(unassigned.cloned());
-    nodes.sort();
-    let names = if nodes.is_empty() { "every node".into() } else { join_names(&nodes) };
-    if can_confirm_record(view, record) {
-        status.reason = Some(format!("all of etcd has restarted; waiting for {names}"));
-        (status.waiting_for, status.options) = (nodes, Vec::new());
-    } else if nodes.is_empty() {
-        return;
-    }
-    let option = format!(
-        "Start {names}. Any node may hold later writes if etcd was restored from a copy. If you know \
-         that etcd has only restarted or lost its network, run `mirrorvol cluster rebuild --not-restored --yes`, once for \
-         all volumes."
-    );
-    status.options.insert(0, option);
-}
-
-/// Omits the promotions if no node is awaited, since `gateway remove` risks fewer writes.
-fn explain_absent_gateway(gateway: &Name, status: &mut VolumeStatus) {
-    let reason = status.reason.take().unwrap_or_default();
-    status.reason = Some(format!(
-        "{reason}; its members have restarted, and only the gateway {gateway} knows its last write"
-    ));
-    if status.waiting_for.is_empty() {
-        status.options.retain(|option| !option.contains("force-promote"));
-    }
-    let option = format!(
-        "Start or reconnect the gateway {gateway}, with its former state_dir. This loses no data. If its host \
-         stays down or that directory is lost, `mirrorvol gateway remove {gateway}` shows the risk, and how to confirm \
-         it, once for all its volumes."
-    );
-    status.options.insert(0, option);
 }
 
 pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
@@ -148,15 +110,6 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         status.options.push("Start all nodes, then run `mirrorvol cluster rebuild`.".into());
     } else if assessment.needs_attention(view) {
         explain_state(view, assessment, &mut status);
-        if status.state == VolumeState::Unavailable && may_await_node_checks(view, record) {
-            explain_node_checks(view, record, &mut status);
-        }
-    }
-    if assessment.state == VolumeState::Unavailable
-        && !is_metadata_outdated(view, record)
-        && let Some(gateway) = find_absent_gateway(view, record)
-    {
-        explain_absent_gateway(gateway, &mut status);
     }
     if record.is_importing {
         explain_import(&mut status);
@@ -303,6 +256,8 @@ fn explain_replica(
 
 #[cfg(test)]
 mod tests {
+    use mirrorvol_core::id::join_names;
+
     use super::*;
     use crate::fixture::Fleet;
 

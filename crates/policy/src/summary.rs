@@ -23,6 +23,7 @@ use super::{
     slowness::find_slow_nodes,
     space::sum_space,
     status::describe_progress,
+    wait_status::WaitCounts,
 };
 use crate::view::{DiskState, GatewayView, NodeView, View};
 
@@ -114,9 +115,11 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let mut remaining_bytes: BTreeMap<&Name, u64> = BTreeMap::new();
     let snapshot_attachments = view.snapshot_attachments.values();
     let with_attached_snapshot: BTreeSet<_> = snapshot_attachments.map(|it| &it.volume).collect();
+    let mut wait_counts = WaitCounts::default();
     for stored in view.volumes.values() {
         let assessment = Assessment::new(view, &stored.record);
         count_volume(&mut volumes, &assessment);
+        wait_counts.add_volume(view, &assessment);
         volumes.needing_attention += usize::from(assessment.needs_attention(view));
         volumes.with_attachments += usize::from(
             assessment.get_attached_gateway().is_some()
@@ -165,6 +168,9 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     });
     let racks: Vec<_> = racks.into_values().collect();
     let (used_bytes, free_bytes) = sum_space(view);
+    let awaited = wait_counts.list_machines(view);
+    let mut warnings = list_warnings(view, &racks, shared_rack_volumes);
+    warnings.splice(..0, wait_counts.build_warning(&awaited));
     ClusterStatus {
         volumes,
         resync,
@@ -184,7 +190,8 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         free_bytes,
         allocated_bytes: racks.iter().map(|rack| rack.allocated_bytes).sum(),
         write_p99_micros: view.gateways.values().filter_map(|entry| entry.write_p99_micros).max(),
-        warnings: list_warnings(view, &racks, shared_rack_volumes),
+        awaited,
+        warnings,
         racks,
     }
 }

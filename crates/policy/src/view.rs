@@ -103,6 +103,8 @@ pub struct View {
     /// Why the metadata store cannot be trusted, if it was lost or restored from a backup.
     pub outdated_reason: Option<String>,
     pub continuity: Continuity,
+    /// An operator proceeds without their checks, while `continuity` lacks a complete one.
+    pub waived_witnesses: BTreeSet<Name>,
     /// The metadata store takes no writes, but still renews leases.
     pub has_metadata_alarm: bool,
     /// Members of a majority whose nodes have not shown every acknowledged write, when last asked.

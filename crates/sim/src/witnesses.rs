@@ -48,6 +48,8 @@ pub struct WitnessModel {
     /// The counter in the copy of each disk.
     file_backups: Vec<u64>,
     checked_nodes: BTreeSet<Name>,
+    /// An operator proceeds without these, until the next gap.
+    pub waived_nodes: BTreeSet<Name>,
     check: WitnessCheck,
     round: Option<Round>,
     round_count: u64,
@@ -72,6 +74,7 @@ impl WitnessModel {
             files: vec![1; node_count],
             file_backups: vec![1; node_count],
             checked_nodes: BTreeSet::new(),
+            waived_nodes: BTreeSet::new(),
             check: WitnessCheck::Complete,
             round: None,
             round_count: 0,
@@ -120,6 +123,7 @@ impl WitnessModel {
     pub fn start_gap(&mut self) {
         (self.check, self.round) = (WitnessCheck::Pending, None);
         self.checked_nodes.clear();
+        self.waived_nodes.clear();
     }
 
     /// Returns whether some disk, or its copy, would make its node mark the store as outdated.
@@ -176,7 +180,9 @@ impl WitnessModel {
         let checks = NodeChecks {
             checked_nodes: self.checked_nodes.clone(),
             blank_nodes: self.stored.blank_nodes.clone(),
-            waived_nodes: nodes.filter(|node| self.is_removed(node)).collect(),
+            waived_nodes: nodes
+                .filter(|it| self.is_removed(it) || self.waived_nodes.contains(it))
+                .collect(),
         };
         let check = self.stored.witnesses.evaluate_checks(&checks);
         if check > self.check {

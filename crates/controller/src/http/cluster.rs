@@ -76,19 +76,11 @@ async fn rebuild_cluster(
     State(context): State<Arc<Context>>,
     Json(request): Json<RebuildCluster>,
 ) -> Reply<RebuildReport> {
-    if request.is_restored && request.is_not_restored {
-        let message = "is_restored and is_not_restored are both true: set at most one";
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
     let ids = request.kept_generations.iter().map(|id| id.parse::<GenerationId>());
     let kept_generations = (ids.collect::<Result<Vec<_>, _>>()).map_err(|error| {
         Failure::new(ErrorCode::InvalidRequest, format!("kept_generations: {error}"))
     })?;
     let _allocation_guard = context.allocation_lock.lock().await;
-    if request.is_not_restored && !request.is_dry_run {
-        context.metadata.skip_node_checks().await?;
-        context.publish_event(None, None, "an operator stated that etcd was not restored".into());
-    }
     if request.is_restored && !request.is_dry_run {
         context.metadata.mark_outdated("an operator reported a restore".into()).await?;
     }

@@ -13,6 +13,7 @@ mod limits;
 mod load;
 mod maintenance;
 mod nodes;
+mod recovery;
 mod snapshot_attachments;
 mod snapshot_requests;
 mod snapshots;
@@ -99,6 +100,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(nodes::build_routes())
         .merge(access::build_routes())
         .merge(cluster::build_routes())
+        .merge(recovery::build_routes())
         .split_for_parts();
     complete_description(&mut description);
     (router, description)

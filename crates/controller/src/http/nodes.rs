@@ -1,4 +1,4 @@
-//! The status of nodes, their drain, and the removal of nodes and gateways.
+//! The status of nodes, their drain, and the removal of nodes and former disks.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -10,8 +10,8 @@ use futures_util::future::try_join_all;
 use mirrorvol_api::{
     ErrorCode, NodeQuery, NodeState, NodeStatus, RemovedNode, SetEnabled,
     routes::{
-        GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_FORMER_DISK, REMOVE_GATEWAY, REMOVE_NODE,
-        SET_DRAIN, SET_TARGET_DRAIN,
+        GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_FORMER_DISK, REMOVE_NODE, SET_DRAIN,
+        SET_TARGET_DRAIN,
     },
 };
 use mirrorvol_core::{id::Name, record::VolumeRecord};
@@ -36,7 +36,6 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(list_nodes))
         .routes(routes!(get_node, remove_node))
         .routes(routes!(remove_former_disk))
-        .routes(routes!(remove_gateway))
         .routes(routes!(set_drain))
         .routes(routes!(get_target_drain, set_target_drain))
 }
@@ -214,44 +213,6 @@ async fn remove_former_disk(
         context.publish_volume_event(volume, format!("gave up the former disk of {name}"));
     }
     Ok(Json(RemovedNode { volume_count: volumes.len() }))
-}
-
-/// Declares the saved floors of a stopped gateway lost, or those that a running one lacks. Volumes stop
-/// waiting for them.
-#[utoipa::path(delete, path = REMOVE_GATEWAY.path, params(("gateway" = String, Path)), responses((status = OK, body = RemovedNode)))]
-async fn remove_gateway(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-) -> Reply<RemovedNode> {
-    context.metadata.check_cluster().await?;
-    let heads = {
-        let view = &context.watcher.read_state().view;
-        let process = view.gateways.get(&name);
-        let records = view.volumes.values().map(|stored| &stored.record);
-        let affected = records.filter(|record| {
-            record.find_awaited_gateway() == Some(&name)
-                && process.is_none_or(|it| !record.matches_floor_file(it.floor_file_id))
-        });
-        if process.is_some() && affected.clone().next().is_none() {
-            let message = format!(
-                "gateway {name} is registered, and publishes its floors itself; if it has just \
-                 stopped, repeat the command in 10 s"
-            );
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        }
-        Vec::from_iter(affected.map(|record| (record.name.clone(), record.get_head_id())))
-    };
-    for (volume, head_id) in &heads {
-        let remove = |record: &mut VolumeRecord| {
-            if record.get_head_id() == *head_id {
-                record.add_final_floor(&name, None);
-            }
-            Ok(())
-        };
-        context.update_volume(volume, remove).await?;
-        context.publish_volume_event(volume, format!("gave up the saved floor of {name}"));
-    }
-    Ok(Json(RemovedNode { volume_count: heads.len() }))
 }
 
 /// Fails while `view` may lack volumes, because their nodes would appear to hold no replica.

@@ -44,6 +44,25 @@ test("a dead etcd member and a dead gateway are named", async () => {
   await waitForNoFaultWarning();
 });
 
+test("the machines that volumes wait for after a power cut are counted", async () => {
+  const etcdMembers = ["etcd-0", "etcd-1", "etcd-2"];
+  await runUnderLoad(async () => {
+    await runLocalCommand("kill", ...etcdMembers, "gateway-0", "rack-0", "rack-1", "rack-2");
+  });
+  await runLocalCommand("start", ...etcdMembers, "rack-0", "rack-1");
+  await waitForText("#warnings", /3 unavailable volumes wait for node-2-0, gateway-0\./);
+  await waitForText("#warnings code", /^mirrorvol cluster recover$/);
+  const rows = page.locator(`${selectPanel("Awaited machines")} tbody tr`);
+  assert.deepEqual(await rows.allTextContents(), ["node-2-0noderack-23", "gateway-0gateway1"]);
+  await page.getByRole("link", { name: "vm-1" }).click();
+  await waitForText("#volume-status", /members have restarted.*waiting for node-2-0, gateway-0/);
+  await waitForText("#volume-status code", /cluster recover --without node-2-0 gateway-0$/);
+  await runCommand("cluster", "recover", "--without", "rack-2", "gateway-0", "--yes");
+  await waitForCount(selectPanel("Awaited machines"), 0);
+  await runLocalCommand("start", "gateway-0", "rack-2");
+  await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
+});
+
 test("attachments of a volume and of a snapshot are shown without a connection", async () => {
   await runCommand("volume", "detach", "vm-1");
   await waitForText(selectPanel("Volumes"), "0 attached, 0 served");

@@ -172,6 +172,8 @@ impl Attempt {
                 survey.check_disk(&open.member.node, open.member.disk_id);
             }
         }
+        let waived_nodes = record.list_waived_nodes(volume.record.get_continuity());
+        waived_nodes.iter().for_each(|node| survey.waive_node(node));
         survey
     }
 }

@@ -5,7 +5,7 @@ use super::{
     membership::Membership,
     replica::{Replica, Role},
     session::{LatencyState, Session, SessionState},
-    takeover::Takeover,
+    takeover::{Takeover, list_replica_evidence},
     volume::OwnedVolume,
 };
 use crate::{
@@ -50,7 +50,7 @@ impl Reporter<'_> {
             return record;
         }
         if access.is_serving() {
-            // A `gateway remove` does not cover the writes that this owner has yet to acknowledge.
+            // Proceeding without a gateway does not cover the writes that this owner has yet to acknowledge.
             let head_id = record.get_head_id();
             record.final_floor_generation.take_if(|id| *id == head_id && self.volume.owns_head());
             let entry = self.membership.get_committable_entry(self.volume);
@@ -82,6 +82,8 @@ impl Reporter<'_> {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
             }
+            let open_sessions = self.volume.sessions.iter().filter_map(Session::get_open);
+            record.expire_waiver(open_sessions.map(|open| &open.member));
             self.record_target_disks(&mut record);
             self.record_stream_origins(&mut record);
             if access.is_floor_due(context.get_time()) {
@@ -161,16 +163,11 @@ impl Reporter<'_> {
         } else if can_serve && self.volume.sessions.iter().any(is_readable) {
             Availability::ReadOnly
         } else {
-            let has_candidate = (self.volume.sessions.iter().filter_map(Session::get_open))
-                .any(|open| open.verdict == Verdict::HoldsHead);
+            let replicas = list_replica_evidence(self.volume);
             let is_confirmed = self.takeover.is_record_confirmed(self.volume);
-            let is_awaited = |session: &&Session| {
-                session.get_open().is_none()
-                    && record.is_node_awaited(&session.node, has_candidate, is_confirmed)
-            };
-            let absent = self.volume.sessions.iter().filter(is_awaited);
+            let evidence = self.takeover.build_evidence(self.volume, &replicas, is_confirmed);
             Availability::Unavailable {
-                waiting_for: absent.map(|session| session.node.clone()).collect(),
+                waiting_for: evidence.iterate_absent_nodes().cloned().collect(),
             }
         }
     }
@@ -231,7 +228,9 @@ impl Reporter<'_> {
                 last_sequence: idle.map(|open| open.summary.sequence),
             }
         });
-        OwnerReport { availability, replicas: replicas.collect() }
+        let is_refused = matches!(availability, Availability::Unavailable { .. });
+        let evidence = is_refused.then(|| self.takeover.report_evidence(self.volume));
+        OwnerReport { availability, replicas: replicas.collect(), evidence }
     }
 
     /// Returns whether `report` differs from the stored one only in resyncs that are under way.

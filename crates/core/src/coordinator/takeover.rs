@@ -10,12 +10,15 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    classification::Verdict,
+    continuity::NodeSurvey,
     counter::Sequence,
     id::Name,
     lineage::{Lineage, Position},
     message::{OwnerRequest, SessionId},
-    proof::{Answer, Evidence, compute_floor, find_proof},
+    proof::{
+        Current, Evidence, ReplicaEvidence, ReportedEvidence, Source, Unconfirmed, compute_floor,
+        find_current_replica,
+    },
     record::VolumeRecord,
     replica::Write,
     saved_floor::{FloorVerdict, SavedFloor, classify_floor},
@@ -37,13 +40,6 @@ enum State {
     Loading { session: SessionId, sequence: Sequence, deadline: Duration, was_adopted: bool },
     /// The window ends at a position that includes every acknowledged write.
     Adopted,
-}
-
-/// The member whose position the owner adopts.
-#[derive(Clone, Copy)]
-struct Selection {
-    index: usize,
-    sequence: Sequence,
 }
 
 #[derive(Clone, Hash)]
@@ -195,21 +191,25 @@ impl Takeover {
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }
-        let is_confirmed = self.can_trust_record(volume);
-        if is_confirmed
-            && volume.record.get_stored().head.is_none()
-            && self.find_lost_floor().is_none()
-        {
-            self.state = State::Adopted;
-            return Ok(());
-        }
-        // A late member needs no confirmation, since its resync needs none. That resync clears its
-        // retained writes, and its position would then stop every later proof.
-        if (is_confirmed || self.is_adopted())
-            && self.find_lost_floor().is_none()
-            && let Some(selection) = self.select_member(volume)
-        {
-            self.adopt_position(volume, selection);
+        let replicas = list_replica_evidence(volume);
+        let evidence = self.build_evidence(volume, &replicas, self.can_trust_record(volume));
+        let source = if self.is_adopted() {
+            // A late member needs no confirmation, since its resync needs none. That resync clears its
+            // retained writes, and its position would then stop every later proof.
+            evidence.select_source().filter(|_| !evidence.has_lost_floor)
+        } else {
+            match find_current_replica(&evidence) {
+                Ok(Current::Member { source, .. }) => Some(source),
+                Ok(Current::Empty) => {
+                    self.state = State::Adopted;
+                    None
+                }
+                Err(_) => None,
+            }
+        };
+        if let Some(Source { node, sequence }) = source {
+            let index = volume.sessions.iter().position(|session| session.node == *node);
+            self.adopt_position(volume, index.expect("a source has a session"), sequence);
         }
         Ok(())
     }
@@ -287,55 +287,58 @@ impl Takeover {
         self.state = if was_adopted { State::Adopted } else { State::Collecting { deadline: now } };
     }
 
-    fn adopt_position(&mut self, volume: &mut OwnedVolume, selection: Selection) {
+    fn adopt_position(&mut self, volume: &mut OwnedVolume, index: usize, sequence: Sequence) {
         let was_adopted = self.is_adopted();
         if !was_adopted {
             volume.window.start_at(self.get_floor_sequence(volume.record.get_stored()));
         }
-        if selection.sequence <= volume.window.get_issued_sequence() {
+        if sequence <= volume.window.get_issued_sequence() {
             self.state = State::Adopted;
             return;
         }
-        let session = &volume.sessions[selection.index];
+        let session = &volume.sessions[index];
         let deadline = volume.context.get_time() + self.load_timeout;
         volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
-        self.state = State::Loading {
-            session: session.id,
-            sequence: selection.sequence,
-            deadline,
-            was_adopted,
-        };
+        self.state = State::Loading { session: session.id, sequence, deadline, was_adopted };
         volume.context.schedule_control(deadline);
     }
 
-    /// Returns the idle replica with the last write in the head, if some member is proven.
-    ///
-    /// That replica may be damaged or partly resynced. Its retained writes come from its log and carry
-    /// their checksums, so they are valid although its image may not be.
-    fn select_member(&self, volume: &OwnedVolume) -> Option<Selection> {
+    /// `replicas` is the result of `list_replica_evidence`.
+    pub fn build_evidence<'a>(
+        &self,
+        volume: &'a OwnedVolume,
+        replicas: &'a [ReplicaEvidence],
+        is_confirmed: bool,
+    ) -> Evidence<'a> {
         let record = volume.record.get_stored();
-        let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
-        let answers: Vec<Answer> = open_sessions.map(Replica::get_answer).collect();
-        let evidence = Evidence {
+        let unconfirmed = Unconfirmed { lacks_answers: true, ..Unconfirmed::default() };
+        Evidence {
             record,
-            answers: &answers,
+            confirmation: if is_confirmed { Ok(()) } else { Err(unconfirmed) },
+            replicas,
+            waived_nodes: record.list_waived_nodes(volume.record.get_continuity()),
+            awaited_gateway: record.find_awaited_gateway(),
             is_floor_known_to_owner: volume.owns_head() || self.is_adopted(),
             floor_sequence: self.get_floor_sequence(record),
-        };
-        if !self.is_adopted() && answers.iter().all(|&it| find_proof(&evidence, it).is_none()) {
-            return None;
+            has_lost_floor: self.find_lost_floor().is_some(),
         }
-        (volume.sessions.iter().enumerate())
-            .filter_map(|(index, session)| Some((index, session.get_open()?)))
-            .filter(|(_, open)| {
-                open.is_idle()
-                    && matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. })
-                    && !open.lacks_retained_writes
-            })
-            .filter_map(|(index, open)| Some((index, open, open.find_last_head_write(record)?)))
-            .filter(|&(.., sequence)| Some(sequence) >= record.get_min_takeover_sequence())
-            .max_by_key(|&(_, open, sequence)| (sequence, open.summary.is_intact()))
-            .map(|(index, _, sequence)| Selection { index, sequence })
+    }
+
+    pub fn report_evidence(&self, volume: &OwnedVolume) -> ReportedEvidence {
+        let record = volume.record.get_stored();
+        let (mut replicas, mut survey) = (list_replica_evidence(volume), NodeSurvey::new(record));
+        let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
+        // The summary of a replica that follows this owner is from before its generation.
+        for (replica, open) in replicas.iter_mut().zip(open_sessions).filter(|it| it.1.is_idle()) {
+            survey.add_answer(&open.member.node, &open.summary);
+            replica.history = Some(survey.get_history(&open.member.node));
+        }
+        let floor_sequence = self.get_floor_sequence(record);
+        ReportedEvidence {
+            replicas,
+            floor_sequence,
+            has_lost_floor: self.find_lost_floor().is_some(),
+        }
     }
 
     /// Returns the writes that continue the window up to the position of the session at `index`,
@@ -376,4 +379,14 @@ impl Takeover {
             Ok(Vec::new())
         }
     }
+}
+
+/// Returns one entry for each open session.
+pub fn list_replica_evidence(volume: &OwnedVolume) -> Vec<ReplicaEvidence> {
+    let record = volume.record.get_stored();
+    let describe = |open: &Replica| {
+        let last_head_write = open.find_last_head_write(record).filter(|_| open.is_idle());
+        ReplicaEvidence::from_answer(record, open.get_answer(), last_head_write)
+    };
+    volume.sessions.iter().filter_map(Session::get_open).map(describe).collect()
 }

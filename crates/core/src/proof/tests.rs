@@ -27,6 +27,10 @@ enum MemberState {
     Replaced,
     Absent,
     Removed,
+    /// Absent, after `cluster recover --without`.
+    Waived,
+    /// `Unmounted`, after that command.
+    WaivedDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,7 +43,7 @@ enum FloorState {
 use FloorState::{KnownToOwner, Published, Sealed};
 use MemberState::{
     Absent, Blank, Damaged, DamagedAfterAcknowledgement, Removed, Replaced, Restarted, Resyncing,
-    Running, Unmounted,
+    Running, Unmounted, Waived, WaivedDisk,
 };
 
 fn create_member(index: usize, incarnation: u64) -> Member {
@@ -53,8 +57,8 @@ fn create_member(index: usize, incarnation: u64) -> Member {
 
 fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummary> {
     match state {
-        Absent | Removed => None,
-        Blank | Unmounted | Replaced => Some(ReplicaSummary::default()),
+        Absent | Removed | Waived => None,
+        Blank | Unmounted | Replaced | WaivedDisk => Some(ReplicaSummary::default()),
         DamagedAfterAcknowledgement(acked_sequence) => Some(ReplicaSummary {
             acked_sequence: Sequence(acked_sequence),
             ..create_summary(Damaged(acked_sequence), lineage)?
@@ -96,7 +100,8 @@ fn prove_first_member(
     let replicas: Vec<(Member, ReplicaSummary)> = (states.into_iter().enumerate())
         .filter_map(|(index, state)| {
             let incarnation = if matches!(state, Running(_)) { 1 } else { 2 };
-            let disk_id = DiskId(if matches!(state, Unmounted | Replaced) { 2 } else { 1 });
+            let disk_id =
+                DiskId(if matches!(state, Unmounted | Replaced | WaivedDisk) { 2 } else { 1 });
             let member = Member { disk_id, ..create_member(index, incarnation) };
             Some((member, create_summary(state, &lineage)?))
         })
@@ -110,11 +115,23 @@ fn prove_first_member(
         })
         .collect();
     let floor_sequence = compute_floor(&record, &answers);
-    let is_floor_known_to_owner = floor_state == KnownToOwner;
-    find_proof(
-        &Evidence { record: &record, answers: &answers, is_floor_known_to_owner, floor_sequence },
-        answers[0],
-    )
+    let replicas = answers.iter().map(|&answer| {
+        ReplicaEvidence::from_answer(&record, answer, Some(answer.summary.sequence))
+    });
+    let waived = members.iter().zip(states).filter(|it| matches!(it.1, Waived | WaivedDisk));
+    let evidence = Evidence {
+        record: &record,
+        confirmation: Ok(()),
+        replicas: &Vec::from_iter(replicas),
+        waived_nodes: &waived.map(|(member, _)| member.node.clone()).collect(),
+        awaited_gateway: None,
+        is_floor_known_to_owner: floor_state == KnownToOwner,
+        floor_sequence,
+        has_lost_floor: false,
+    };
+    let proof = evidence.find_proof(record.head.as_ref().unwrap(), &evidence.replicas[0]).ok();
+    assert!(proof.is_none() || find_current_replica(&evidence).is_ok(), "states={states:?}");
+    proof
 }
 
 #[test]
@@ -148,6 +165,13 @@ fn proof_follows_the_decision_table() {
         ([Restarted(12), Restarted(12), Resyncing(13)], Published, None),
         ([Restarted(12), Blank, Damaged(13)], Published, None),
         ([Running(12), Blank, Resyncing(13)], Published, Some(Proof::NotRestarted)),
+        ([Restarted(12), Restarted(12), Waived], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), WaivedDisk], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Waived, WaivedDisk], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Waived, Absent], Published, None),
+        ([Restarted(12), Waived, Blank], Published, None),
+        ([Restarted(9), Restarted(9), Waived], Published, None),
+        ([Restarted(9), Waived, Waived], Sealed, None),
         ([Damaged(12), Blank, Blank], Sealed, None),
         ([Resyncing(12), Restarted(12), Blank], KnownToOwner, None),
     ];
@@ -173,6 +197,8 @@ fn proof_under_a_majority_quorum_follows_the_decision_table() {
         ([Restarted(12), Resyncing(3), Damaged(12)], Published, None),
         ([Restarted(12), Restarted(12), Restarted(13)], Published, None),
         ([Running(12), Blank, Damaged(12)], Published, None),
+        ([Restarted(12), Restarted(11), Waived], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Waived, Waived], Published, None),
         ([Running(12), Removed, Removed], Published, None),
         ([Restarted(10), Absent, Absent], Sealed, Some(Proof::ExactFloor)),
         ([Running(9), Running(9), Absent], Sealed, None),

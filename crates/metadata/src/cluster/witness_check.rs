@@ -26,10 +26,10 @@ struct CheckProgress {
 }
 
 impl Client {
-    /// Stops waiting for the nodes' checks, because an operator states that the last gap was no restore.
-    pub async fn skip_node_checks(&self) -> Result<(), Error> {
-        let gap_id = self.check_cluster().await?.gap_id;
-        self.waive_witnesses(gap_id, &self.list_awaited_witnesses().await?).await
+    /// Returns the nodes of every `waive_witnesses` since the last gap.
+    pub async fn list_waived_witnesses(&self) -> Result<BTreeSet<Name>, Error> {
+        let stored = require_trusted(self.update_cluster_record(|_| {}).await?)?;
+        Ok(stored.value.history.map(|history| history.waived_nodes).unwrap_or_default())
     }
 
     /// Stops waiting for the checks of `nodes`, unless another gap has followed the one with `gap_id`.

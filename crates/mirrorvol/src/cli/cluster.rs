@@ -18,6 +18,7 @@ use super::{
         build_row, format_bytes, format_count, format_list, format_optional, format_percent,
         format_seconds, format_time, print_line, render_table,
     },
+    recovery::{RecoverOptions, recover_cluster, render_awaited_machines},
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +38,8 @@ pub enum ClusterCommand {
         #[arg(long, default_value_t = EventQuery::default().limit)]
         limit: usize,
     },
+    /// Show what the unavailable volumes wait for, or proceed without those machines
+    Recover(RecoverOptions),
     /// Rebuild the volume records from the replicas, after etcd was lost or restored from a backup
     Rebuild {
         /// Write the records. Without it, the command only shows what it would write
@@ -45,9 +48,6 @@ pub enum ClusterCommand {
         /// Check every record, even if no process has noticed that etcd was restored from a backup
         #[arg(long)]
         restored: bool,
-        /// State that etcd has only restarted, so that volumes wait only for their own nodes
-        #[arg(long, conflicts_with = "restored")]
-        not_restored: bool,
         /// Give up the data that this node held, and any write that only it had. May be repeated
         #[arg(long = "lost-node", value_name = "NODE")]
         lost_nodes: Vec<Name>,
@@ -71,11 +71,11 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
                 .await?;
             context.print_result(&events, |events| render_events(events))
         }
-        ClusterCommand::Rebuild { yes, restored, not_restored, lost_nodes, kept_generations } => {
+        ClusterCommand::Recover(options) => recover_cluster(context, options).await,
+        ClusterCommand::Rebuild { yes, restored, lost_nodes, kept_generations } => {
             let request = RebuildCluster {
                 is_dry_run: !yes,
                 is_restored: restored,
-                is_not_restored: not_restored,
                 lost_nodes,
                 kept_generations,
             };
@@ -162,7 +162,11 @@ fn render_status(status: &ClusterStatus) -> String {
         ]
     });
     let header = ["RACK", "NODES UP", "REPLICAS IN SYNC", "ALLOCATED", "CAPACITY"];
-    format!("{}\n\n{}", render_table(&[], fields), render_table(&header, racks))
+    let mut tables = vec![render_table(&[], fields), render_table(&header, racks)];
+    if !status.awaited.is_empty() {
+        tables.push(render_awaited_machines(&status.awaited));
+    }
+    tables.join("\n\n")
 }
 
 fn describe_volumes(status: &ClusterStatus) -> String {

@@ -16,19 +16,11 @@ pub enum GatewayCommand {
         #[arg(long)]
         yes: bool,
     },
-    /// Let the volumes that wait for a stopped gateway continue without it
-    Remove {
-        gateway: Name,
-        /// Confirm the removal
-        #[arg(long)]
-        yes: bool,
-    },
 }
 
 pub async fn run_command(context: &Context, command: GatewayCommand) -> Result<()> {
     match command {
         GatewayCommand::Evacuate { gateway, yes } => evacuate_gateway(context, gateway, yes).await,
-        GatewayCommand::Remove { gateway, yes } => remove_gateway(context, gateway, yes).await,
     }
 }
 
@@ -48,19 +40,5 @@ async fn evacuate_gateway(context: &Context, gateway: Name, yes: bool) -> Result
             format_count(result.volume_count, "volume"),
             format_count(result.snapshot_attachment_count, "snapshot attachment")
         )
-    })
-}
-
-async fn remove_gateway(context: &Context, gateway: Name, yes: bool) -> Result<()> {
-    ensure!(
-        yes,
-        "this would let the volumes of {gateway} continue without its record of their last writes. \
-         If every disk that stored such a write was rolled back, old data is served, and that volume \
-         stops when {gateway} returns. Nothing was changed: add --yes to confirm"
-    );
-    let removed = context.api.call_route(routes::REMOVE_GATEWAY, &[&gateway], &Empty {}).await?;
-    context.print_result(&removed, |removed| match removed.volume_count {
-        0 => format!("No volume waits for a gateway named {gateway}."),
-        count => format!("Removed {gateway} from {}.", format_count(count, "volume")),
     })
 }

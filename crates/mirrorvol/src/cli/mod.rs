@@ -17,6 +17,7 @@ mod interruption;
 mod lineage;
 mod losses;
 mod node;
+mod recovery;
 mod replica;
 pub mod revocation;
 mod scrub;
@@ -65,10 +66,10 @@ pub enum Command {
     /// List, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::NodeCommand),
-    /// Give up a stopped gateway that volumes wait for
+    /// End a gateway's attachments
     #[command(subcommand)]
     Gateway(gateway::GatewayCommand),
-    /// Show the cluster's status, or rebuild its metadata
+    /// Show the cluster's status, recover from a power cut, or rebuild its metadata
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
 }

@@ -260,7 +260,7 @@ fn detach_from_a_dead_gateway_ends_the_wait_for_its_saved_floor() {
     cluster.wait_for_state("vm", VolumeState::Healthy);
     cluster.kill(&["gateway-0", "node"]);
     cluster.start_processes(&["node"]);
-    cluster.wait_for_status_text("gateway remove gateway-0");
+    cluster.wait_for_status_text("cluster recover --without gateway-0");
     cluster.run(&["volume", "detach", "vm"]);
     Guest::start(&cluster.create_attachment("vm", "gateway-1", &[]).1).verify_block(1);
 }

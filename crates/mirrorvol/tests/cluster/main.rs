@@ -52,6 +52,7 @@ mod preconditions;
 mod raw_nbd;
 mod readiness;
 mod rebuild;
+mod recovery;
 mod rejoin;
 mod repair;
 mod replacement;

@@ -128,10 +128,10 @@ fn writes_on_absent_nodes_that_no_lineage_names_block_the_rebuild() {
         };
         if !nodes.is_empty() && nodes.iter().all(is_expected) { Ok(()) } else { Err(nodes) }
     });
-    cluster.wait_for_status_text("cluster rebuild --not-restored");
+    cluster.wait_for_status_text("cluster recover --without");
     assert_not_served(&cluster);
-    // After this false statement, the old nodes start a branch of their own.
-    cluster.run(&[&REBUILD[..], &["--not-restored"]].concat());
+    // The operator ignores the risk of a restore, so the old nodes start a branch of their own.
+    cluster.run(&[&["cluster", "recover", "--yes", "--without"], &new_nodes[..]].concat());
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     for options in [&["--restored"][..], &["--lost-node", new_nodes[0]]] {
         cluster.assert_refused(&[&REBUILD[..], options].concat(), "refused 1 volume");
@@ -476,7 +476,7 @@ fn restart_without_spare_node() -> (TestCluster, String) {
     cluster.kill(&["etcd-0"]);
     cluster.start_processes(&["etcd-0"]);
     start_daemons_except(&cluster, &[&spare_node]);
-    cluster.wait_for_status_text("cluster rebuild --not-restored");
+    cluster.wait_for_status_text("cluster recover --without");
     assert_not_served(&cluster);
     (cluster, spare_node)
 }
@@ -498,9 +498,9 @@ fn removal_of_the_last_node_ends_the_wait_after_an_etcd_restart() {
 }
 
 #[test]
-fn statement_that_etcd_was_not_restored_ends_the_wait_for_other_nodes() {
-    let (cluster, _) = restart_without_spare_node();
-    cluster.run(&[&REBUILD[..], &["--not-restored"]].concat());
+fn proceeding_without_the_last_node_ends_the_wait_after_an_etcd_restart() {
+    let (cluster, spare_node) = restart_without_spare_node();
+    cluster.run(&["cluster", "recover", "--without", &spare_node, "--yes"]);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.attach(VOLUME).verify_writes();
 }

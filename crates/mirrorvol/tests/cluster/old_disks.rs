@@ -270,7 +270,7 @@ fn removal_of_two_former_disks_confirms_the_record_after_an_etcd_restart() {
 fn two_wiped_replicas_are_rebuilt_from_the_promoted_third_after_an_etcd_restart() {
     let cluster = restart_with_two_wiped_replicas(TestCluster::crash_cluster);
     cluster.assert_unavailable();
-    cluster.wait_for_status_text(&format!("force-promote {VOLUME} --node {NODE_C}"));
+    cluster.wait_for_status_text("cluster recover --without");
     // The former disks may have a later generation, so no replica can show that the client has stopped.
     cluster.assert_refused(&["volume", "detach", VOLUME], "have not confirmed its record");
     cluster.run(&["volume", "force-promote", VOLUME, "--node", NODE_C, "--accept-data-loss"]);

@@ -19,7 +19,7 @@ use crate::metadata_loss::{
 
 /// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);
-const GATEWAY_REMOVAL_ADVICE: &str = "`mirrorvol gateway remove gateway-0`";
+const RECOVERY_ADVICE: &str = "`mirrorvol cluster recover --without gateway-0`";
 
 /// Crashes the cluster after a write that `nodes` then lose, and starts those nodes. Returns the
 /// content with that write.
@@ -117,9 +117,10 @@ fn assert_refused_by_other_gateway(cluster: &TestCluster) {
 }
 
 fn continue_without_gateway(cluster: &TestCluster) {
-    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
-    assert!(cluster.run_command(&["gateway", "remove", "gateway-0"]).is_err());
-    assert_contains(&cluster.run(&["gateway", "remove", "gateway-0", "--yes"]), "from 1 volume");
+    cluster.wait_for_status_text(RECOVERY_ADVICE);
+    assert!(cluster.run_command(&["cluster", "recover", "--without=gateway-0"]).is_err());
+    let report = cluster.run(&["cluster", "recover", "--without=gateway-0", "--yes"]);
+    assert_contains(&report, "Served again: 1 volume");
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
 }
 
@@ -127,8 +128,8 @@ fn continue_without_gateway(cluster: &TestCluster) {
 fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebuild() {
     let cluster = start_with_rollback_of_every_disk(false);
     assert_refused_by_other_gateway(&cluster);
-    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
-    assert!(cluster.run_command(&["gateway", "remove", "gateway-1", "--yes"]).is_err());
+    cluster.wait_for_status_text(RECOVERY_ADVICE);
+    cluster.assert_refused(&["cluster", "recover", "--without=gateway-1", "--yes"], "is running");
 
     replace_etcd(&cluster, None);
     wait_for_nodes(&cluster, 3);
@@ -141,7 +142,7 @@ fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebui
             Err(output) => output.contains("proven current").then_some(()).ok_or(output),
         }
     });
-    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
+    cluster.wait_for_status_text(RECOVERY_ADVICE);
     cluster.start_processes(&["gateway-0"]);
     cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
 }
@@ -155,7 +156,7 @@ fn assert_floor_file_awaited(cluster: &TestCluster) {
     });
     cluster.forget_clients(VOLUME);
     assert_refused_by_other_gateway(cluster);
-    cluster.wait_for_status_text(GATEWAY_REMOVAL_ADVICE);
+    cluster.wait_for_status_text(RECOVERY_ADVICE);
 }
 
 #[test]
@@ -275,6 +276,15 @@ fn continue_without_disk(cluster: &TestCluster, node: &str, expected: &[u8]) {
 }
 
 #[test]
+fn node_that_returns_after_a_recovery_is_quarantined_with_its_acknowledged_writes() {
+    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
+    cluster.run(&["cluster", "recover", "--without", NODE_C, "--yes"]);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_quarantine(&[NODE_C]);
+    assert_same_content(&cluster.export_replica(NODE_C), &expected);
+}
+
+#[test]
 fn disk_that_returns_after_its_removal_is_quarantined_with_its_writes() {
     let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
     continue_without_disk(&cluster, NODE_C, &build_content(&[(0, 1)]));
@@ -315,9 +325,11 @@ fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&st
     cluster.crash_cluster();
     cluster.start_processes(&[first, second]);
     // After the restart of etcd, the volume would also wait for the stopped spare node.
-    if cluster.select_processes("node").len() > 3 {
-        let command = [&REBUILD[..], &["--not-restored"]].concat();
-        wait_until("the rebuild succeeds", || cluster.run_command(&command));
+    for node in cluster.select_processes("node").iter().map(|process| process.name.as_str()) {
+        if ![first, second, survivor].contains(&node) {
+            cluster.wait_for_replica_state(VOLUME, survivor, ReplicaState::Offline);
+            cluster.run(&["cluster", "recover", "--yes", "--without", node]);
+        }
     }
     continue_without_disk(cluster, survivor, &build_content(&[]));
     image[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec()

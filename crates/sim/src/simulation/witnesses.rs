@@ -2,8 +2,11 @@
 //!
 //! Only as many nodes take part in a round as its quorum needs, which is the worst case for a check.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use mirrorvol_core::{
+    id::Name,
     lineage::GenerationId,
     record::VolumeRecord,
     witness::{PendingDecisions, WitnessCheck, WitnessSet},
@@ -51,6 +54,11 @@ impl WitnessDriver {
         if self.model.nodes != nodes {
             (self.model.nodes, self.last_nodes) = (nodes, None);
         }
+    }
+
+    pub fn waive_nodes(&mut self, nodes: &BTreeSet<Name>) {
+        self.model.waived_nodes.extend(nodes.iter().cloned());
+        self.last_nodes = None;
     }
 
     pub fn remove_node(&mut self, node: NodeIndex) {

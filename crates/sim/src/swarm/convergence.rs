@@ -39,6 +39,9 @@ impl Run {
     pub(super) fn converge_volumes(&mut self) -> CheckResult<Outcome> {
         self.simulation.timing = Timing::default();
         self.profile.controller_clock_rate = CONTROLLER_CLOCK_RATE;
+        if self.profile.ends_with_power_cut {
+            self.recover_from_power_cut()?;
+        }
         self.simulation.heal_faults()?;
         for node in 0..self.simulation.cluster.get_node_count() {
             self.return_node(node)?;

@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use mirrorvol_core::lineage::WriteQuorum;
 
-use super::{disruptions::Disruption, profile::Profile};
+use super::{disruptions::Disruption, power_cut::LOSSLESS_DISRUPTIONS, profile::Profile};
 use crate::cluster::ClusterConfig;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
@@ -29,6 +29,8 @@ pub enum Focus {
     StaleMetadata,
     /// Seven to nine nodes, with replacements, restores of etcd and old disks.
     Witnesses,
+    /// Faults that destroy no data, and then a power cut after which one node stays down.
+    PowerCut,
 }
 
 impl Focus {
@@ -36,7 +38,7 @@ impl Focus {
     fn list_disruptions(self) -> (&'static [Disruption], &'static [Disruption]) {
         use Disruption::*;
         match self {
-            Self::General => (&[], &[]),
+            Self::General | Self::PowerCut => (&[], &[]),
             Self::Restores => (
                 &[RestoreMetadata, ForcePromote, SplitOwners],
                 &[CutOffMetadata, RestartMetadata, LoseMetadata, DrainNode, WipeDisk, Resolve],
@@ -68,6 +70,10 @@ impl Focus {
         config: &mut ClusterConfig,
         profile: &mut Profile,
     ) {
+        if self == Self::PowerCut {
+            profile.disruptions = rng.choose_multiple(LOSSLESS_DISRUPTIONS.iter().copied(), 4);
+            profile.ends_with_power_cut = true;
+        }
         let (required, optional) = self.list_disruptions();
         if required.is_empty() {
             return;

@@ -9,6 +9,7 @@ mod disk_faults;
 mod disruptions;
 mod focus;
 mod operator;
+mod power_cut;
 mod profile;
 mod rebuild;
 mod registry;

@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+use mirrorvol_api::{RecoveryOutcome, RiskKind};
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::BLOCK_BYTES,
@@ -7,6 +8,7 @@ use mirrorvol_core::{
     lineage::Member,
     store::Store,
 };
+use mirrorvol_policy::recovery::{Machines, VolumePlan};
 
 use super::{Run, Timer, profile::MAX_REGION_COUNT};
 use crate::{
@@ -83,12 +85,28 @@ impl Run {
             || self.find_unproven_survivor(volume).is_some()
     }
 
-    /// Runs `node remove --former-disk` for each awaited disk, and returns whether there was one.
+    /// Proceeds without the awaited disks, or else runs `node remove --former-disk` for each. Returns
+    /// whether there was one.
     /// The nodes' other volumes are not affected, so that their checks stay in force.
     pub(super) fn remove_former_disks(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         let nodes = self.list_awaited_former_disks(volume);
         if nodes.is_empty() {
             return Ok(false);
+        }
+        let names = nodes.iter().map(|(node, _)| node.clone());
+        let machines = Machines { nodes: names.collect(), ..Machines::default() };
+        // The oracle excuses the rollback of a sole survivor only after a removal.
+        let has_two_members = |plan: &VolumePlan| {
+            plan.status.outcome == RecoveryOutcome::Recoverable
+                && plan.risks.first() == Some(&RiskKind::RollbackOfAllRemaining)
+        };
+        let plan = self.proceed_without(volume, &machines, has_two_members)?;
+        let is_pending = |plan: &VolumePlan| {
+            plan.status.outcome == RecoveryOutcome::Pending
+                && self.simulation.cluster.get_record(volume).waiver.is_some()
+        };
+        if plan.is_some_and(|plan| has_two_members(&plan) || is_pending(&plan)) {
+            return Ok(true);
         }
         self.simulation.coverage.count_state("operator: removal needed to converge");
         self.simulation.update_record(volume, "remove", |record| {

@@ -46,6 +46,8 @@ pub struct Profile {
     pub misaligned_percent: u8,
     /// One node stays faulty for a while after the other faults have ended.
     pub keeps_one_fault: bool,
+    /// The disruptions end with `recover_from_power_cut`.
+    pub ends_with_power_cut: bool,
     /// The controller, not a gateway, owns the volumes while they converge.
     pub converges_detached: bool,
     pub policy: Policy,
@@ -85,6 +87,7 @@ impl Profile {
             read_percent: rng.u8(15..60),
             misaligned_percent: [0, 20, 80][rng.usize(..3)],
             keeps_one_fault: rng.bool(),
+            ends_with_power_cut: false,
             converges_detached: rng.u8(..3) == 0,
             policy: Policy {
                 node_replacement_delay: choose_millis(rng, &[4000, 15_000, 1_800_000]),

@@ -52,5 +52,6 @@ mod snapshot_scenarios;
 mod space_scenarios;
 mod stale_metadata_scenarios;
 mod stall_scenarios;
+mod waiver_scenarios;
 mod witness_quorum_scenarios;
 mod witness_scenarios;

@@ -32,7 +32,7 @@ fn find_failed_check(script: &mut Script) -> Option<Check> {
     }
 }
 
-/// Has the effect of `gateway remove`, which the oracle does not count as giving up any write.
+/// Has the effect of `cluster recover --without GATEWAY`, which the oracle does not count as giving up any write.
 fn remove_gateway(script: &mut Script) {
     script.update_record(|record| record.final_floor_generation = Some(record.get_head_id()));
 }

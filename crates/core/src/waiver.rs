@@ -1,0 +1,67 @@
+//! An operator's decision that a volume proceeds without the answers of some of its nodes.
+//!
+//! A waiver only removes nodes from the set that a confirmation and a proof wait for. It changes no
+//! assignment, floor or quarantine, so a node that returns is classified like any other absent one.
+//!
+//! It covers one outage. It ends with the next commit or gap, and for each node with that node's answer.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    continuity::Continuity,
+    id::Name,
+    lineage::{GenerationId, Member},
+    record::VolumeRecord,
+};
+
+/// A restore of etcd can bring an ended waiver back, but it also changes one of these fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Outage {
+    head_id: GenerationId,
+    gap_id: u64,
+    rebuilt_at_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Waiver {
+    outage: Outage,
+    /// Each is down, or runs on another disk than the record names.
+    nodes: BTreeSet<Name>,
+}
+
+impl VolumeRecord {
+    fn identify_outage(&self, continuity: Continuity) -> Outage {
+        Outage {
+            head_id: self.get_head_id(),
+            gap_id: continuity.gap_id,
+            rebuilt_at_ms: continuity.terms.last.rebuilt_at_ms,
+        }
+    }
+
+    /// Returns the nodes whose recorded disks need not answer under `continuity`.
+    pub fn list_waived_nodes(&self, continuity: Option<Continuity>) -> &BTreeSet<Name> {
+        static NO_NODES: BTreeSet<Name> = BTreeSet::new();
+        let outage = continuity.map(|continuity| self.identify_outage(continuity));
+        let waiver = self.waiver.as_ref().filter(|waiver| Some(waiver.outage) == outage);
+        waiver.map_or(&NO_NODES, |waiver| &waiver.nodes)
+    }
+
+    /// Ends the wait for the recorded disk of `node`.
+    pub fn waive_node(&mut self, node: &Name, continuity: Continuity) {
+        let mut nodes = self.list_waived_nodes(Some(continuity)).clone();
+        nodes.insert(node.clone());
+        self.waiver = Some(Waiver { outage: self.identify_outage(continuity), nodes });
+    }
+
+    /// Ends the waiver of each node that has answered from its recorded disk, or all of it after a commit.
+    pub fn expire_waiver<'a>(&mut self, answers: impl Iterator<Item = &'a Member>) {
+        let Some(mut waiver) = self.waiver.take() else { return };
+        for member in answers.filter(|it| !self.awaits_former_disk(&it.node, it.disk_id)) {
+            waiver.nodes.remove(&member.node);
+        }
+        let is_in_force = waiver.outage.head_id == self.get_head_id() && !waiver.nodes.is_empty();
+        self.waiver = is_in_force.then_some(waiver);
+    }
+}

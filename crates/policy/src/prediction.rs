@@ -1,0 +1,148 @@
+//! The input of `proof::find_current_replica`, from a record and the registrations.
+//!
+//! The last owner's evidence applies to each node process that has not restarted since. Any other live
+//! replica is assumed to be as the record describes it, until the next owner has asked it.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_core::{
+    continuity::{ConfirmationWait, NodeHistory, NodeSurvey},
+    id::Name,
+    proof::{
+        Current, Evidence, HeadState, MissingProof, Proof, ReplicaEvidence, Unconfirmed, Wait,
+        compute_floor, find_current_replica,
+    },
+    record::VolumeRecord,
+    witness::WitnessCheck,
+};
+
+use crate::{
+    assessment::{find_current_report, find_unanswered_report, has_changed_disk, is_quarantined},
+    view::View,
+};
+
+/// `None` stands for a volume without a generation, which needs no proof.
+pub type Prediction = Result<Option<Proof>, Wait>;
+
+/// Returns what an owner would decide now.
+pub fn predict_proof(view: &View, record: &VolumeRecord) -> Prediction {
+    predict_proof_without(view, record, &BTreeSet::new())
+}
+
+/// Returns why the unavailable volume of `record` waits, unless it lacks only an owner.
+pub fn find_wait(view: &View, record: &VolumeRecord) -> Option<Wait> {
+    let assigned = record.assignments.iter().map(|assignment| &assignment.node);
+    let nodes = Vec::from_iter(assigned.filter(|it| view.find_live_process(it).is_none()).cloned());
+    match predict_proof(view, record) {
+        Ok(None) if record.assignments.len() - nodes.len() < record.min_write_replicas => {
+            let missing_proof = Some(MissingProof::NoFirstGeneration);
+            Some(Wait { missing_proof, nodes, ..Wait::default() })
+        }
+        prediction => prediction.err(),
+    }
+}
+
+/// Like `predict_proof`, if an operator also waives the witness checks of `waived_witnesses`.
+pub fn predict_proof_without(
+    view: &View,
+    record: &VolumeRecord,
+    waived_witnesses: &BTreeSet<Name>,
+) -> Prediction {
+    let has_live_owner = record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
+    let replicas = list_replicas(view, record, has_live_owner);
+    let reported = record.report.evidence.as_ref();
+    let waived_nodes = record.list_waived_nodes(Some(view.continuity));
+    // A gateway that has its floor's file publishes the floor by itself.
+    let is_absent = |gateway: &&Name| {
+        view.gateways.get(*gateway).is_none_or(|it| !record.matches_floor_file(it.floor_file_id))
+    };
+    let evidence = Evidence {
+        record,
+        confirmation: predict_confirmation(view, record, &replicas, waived_witnesses),
+        replicas: &replicas,
+        waived_nodes,
+        awaited_gateway: record.find_awaited_gateway().filter(is_absent),
+        is_floor_known_to_owner: has_live_owner
+            && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch),
+        floor_sequence: (reported.map(|it| it.floor_sequence).unwrap_or_default())
+            .max(compute_floor(record, &[])),
+        has_lost_floor: reported.is_some_and(|it| it.has_lost_floor),
+    };
+    find_current_replica(&evidence).map(|current| match current {
+        Current::Empty => None,
+        Current::Member { proof, .. } => Some(proof),
+    })
+}
+
+/// Yields the nodes that are down, while the witness check may need them. A hung disk stops a node's
+/// check too.
+pub fn iter_absent_witnesses(view: &View) -> impl Iterator<Item = &Name> {
+    let is_incomplete = view.continuity.witness_check != WitnessCheck::Complete;
+    let nodes = view.nodes.iter().take_while(move |_| is_incomplete);
+    let absent = nodes.filter(|(_, node)| node.get_live_process().is_none() && !node.is_removed);
+    absent.map(|(name, _)| name).filter(|name| !view.waived_witnesses.contains(name))
+}
+
+fn predict_confirmation(
+    view: &View,
+    record: &VolumeRecord,
+    replicas: &[ReplicaEvidence],
+    waived_witnesses: &BTreeSet<Name>,
+) -> Result<(), Unconfirmed> {
+    if view.continuity.covers_record(record) {
+        return Ok(());
+    }
+    let mut survey = NodeSurvey::new(record);
+    for ReplicaEvidence { node, disk_id, history, .. } in replicas {
+        let is_lost = has_changed_disk(view, record, node);
+        let assumed_history = if is_lost { NodeHistory::Lost } else { NodeHistory::Intact };
+        survey.add_history(node, history.unwrap_or(assumed_history));
+        survey.check_disk(node, *disk_id);
+    }
+    record.list_waived_nodes(Some(view.continuity)).iter().for_each(|node| survey.waive_node(node));
+    let result = survey.confirm_record();
+    let unconfirmed = Unconfirmed {
+        lacks_answers: matches!(result, Err(ConfirmationWait::AbsentNodes(_))),
+        lacks_histories: matches!(result, Err(ConfirmationWait::LostHistories(_))),
+        lacks_witnesses: iter_absent_witnesses(view).any(|node| !waived_witnesses.contains(node)),
+    };
+    if unconfirmed == Unconfirmed::default() { Ok(()) } else { Err(unconfirmed) }
+}
+
+fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Vec<ReplicaEvidence> {
+    let reported = record.report.evidence.iter().flat_map(|evidence| &evidence.replicas);
+    let assumed_sequence = (reported.clone().map(|replica| replica.sequence))
+        .chain(record.report.evidence.as_ref().map(|evidence| evidence.floor_sequence))
+        .chain(record.get_min_takeover_sequence())
+        .fold(compute_floor(record, &[]), Ord::max);
+    let describe = |node: &Name| {
+        let process = view.find_live_process(node)?;
+        if has_live_owner && find_unanswered_report(record, node).is_some() {
+            return None;
+        }
+        let known = reported.clone().find(|it| it.node == *node);
+        if let Some(replica) = known.filter(|it| it.incarnation == process.incarnation) {
+            return Some(replica.clone());
+        }
+        let member = record.head.as_ref().and_then(|head| head.find_member(node));
+        let is_member =
+            member.is_some_and(|it| it.disk_id == process.disk_id) && !is_quarantined(record, node);
+        let is_mixed = find_current_report(view, record, node).is_some_and(|it| it.is_mixed);
+        Some(ReplicaEvidence {
+            node: node.clone(),
+            disk_id: process.disk_id,
+            incarnation: process.incarnation,
+            head_state: match (is_member, is_mixed) {
+                (true, false) => HeadState::Intact,
+                (true, true) => HeadState::Interrupted,
+                (false, _) => HeadState::Missing,
+            },
+            sequence: assumed_sequence,
+            lacks_retained_writes: false,
+            loadable_sequence: is_member.then_some(assumed_sequence),
+            is_intact: !is_mixed,
+            history: None,
+        })
+    };
+    record.assignments.iter().filter_map(|assignment| describe(&assignment.node)).collect()
+}

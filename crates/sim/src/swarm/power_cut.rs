@@ -1,0 +1,141 @@
+//! A power cut of the whole site, after which one node stays down and the operator proceeds without it.
+//!
+//! The operator applies the plan of `cluster recover`, of which the oracle knows nothing. So every
+//! acknowledged write must survive, and the node must return without a quarantine.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mirrorvol_api::{RecoveryOutcome, RiskKind};
+use mirrorvol_core::record::Availability;
+use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
+
+use super::{Run, disruptions::Disruption};
+use crate::{
+    cluster::Process,
+    naming::{NodeIndex, VolumeIndex, get_node_index, get_node_name},
+    oracle::{Operation, OperationKind},
+    simulation::Fault,
+    trace::describe_record,
+    violation::{CheckResult, ensure},
+};
+
+/// The disruptions that destroy no data. After any other, the plan's risk may come true.
+pub(super) const LOSSLESS_DISRUPTIONS: &[Disruption] = {
+    use Disruption::*;
+    &[
+        CutPower,
+        KillNode,
+        CutPowerEverywhere,
+        CrashOwner,
+        BreakConnection,
+        StallLink,
+        Partition,
+        SplitOwners,
+        SlowNode,
+        Takeover,
+        Handover,
+        DrainNode,
+        SwitchQuorum,
+    ]
+};
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Run {
+    /// Strikes while the last disruption lasts, and requires volume 0 to be readable afterwards.
+    pub(super) fn recover_from_power_cut(&mut self) -> CheckResult {
+        let (volume, dead_node) = (0, self.choose_node(0));
+        for process in Vec::from_iter(self.simulation.cluster.iterate_processes()) {
+            match process {
+                Process::Host(host) => self.simulation.inject_fault(Fault::CrashHost(host))?,
+                Process::Node(node) => self.simulation.inject_fault(Fault::CutPower(node))?,
+                Process::Metadata => {}
+            }
+        }
+        self.simulation.heal_faults()?;
+        self.simulation.inject_fault(Fault::CutPower(dead_node))?;
+        if self.simulation.rng.u8(..4) > 0 {
+            self.simulation.cluster.restart_metadata();
+        }
+        self.run_for(self.profile.lease_duration)?;
+
+        let machines =
+            Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
+        let cluster = &self.simulation.cluster;
+        let assigned = cluster.get_record(volume).assignments.iter();
+        let replicas =
+            assigned.filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
+        let history_count = replicas.filter(|it| it.summary.lineage.get_last().is_some()).count();
+        let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
+        while !self.try_read(volume)? {
+            // The oracle requires two histories for a confirmation, so the operator declines this risk.
+            let is_declined = |plan: &VolumePlan| {
+                plan.risks.contains(&RiskKind::RestoredEtcd) && history_count < 2
+            };
+            let plan = self.proceed_without(volume, &machines, |plan| !is_declined(plan))?;
+            let is_refused =
+                plan.as_ref().is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
+            if plan.as_ref().is_some_and(is_declined)
+                || (is_refused && !self.has_enough_members(volume, dead_node))
+            {
+                self.simulation.coverage.count_state("power cut: the dead node is needed");
+                return Ok(());
+            }
+            ensure!(
+                !is_refused && self.simulation.get_time() < deadline,
+                Unavailable,
+                "no read is served without the dead node: {}",
+                describe_record(self.simulation.cluster.get_record(volume))
+            );
+            self.run_controller(volume)?;
+            self.run_for(POLL_INTERVAL)?;
+        }
+        self.simulation.coverage.count_state("power cut: served without the dead node");
+        Ok(())
+    }
+
+    /// Runs `cluster recover --without --yes` for `volume` alone, and returns its plan if it has one.
+    pub(super) fn proceed_without(
+        &mut self,
+        volume: VolumeIndex,
+        machines: &Machines,
+        is_accepted: impl Fn(&VolumePlan) -> bool,
+    ) -> CheckResult<Option<VolumePlan>> {
+        let mut view = self.registry.read_view(&self.simulation);
+        view.volumes.retain(|_, stored| stored.record.volume.id.0 == volume as u64);
+        let mut plan = plan_recovery(&view, Some(machines));
+        self.simulation.witnesses.waive_nodes(&plan.waived_witnesses);
+        let Some(plan) = plan.volumes.pop() else { return Ok(None) };
+        if let Some(waiver) = plan.waiver.as_ref().filter(|_| is_accepted(&plan)) {
+            self.simulation.coverage.count_state("operator: proceeded without a node or disk");
+            self.simulation.update_record(volume, "recover", |record| waiver.apply_to(record))?;
+        }
+        Ok(Some(plan))
+    }
+
+    fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let members = cluster.get_oracle(volume).iterate_intact_members();
+        let head = cluster.get_record(volume).head.as_ref();
+        head.is_some_and(|head| {
+            members.filter(|&node| node != dead_node).count() >= head.count_takeover_quorum()
+        })
+    }
+
+    fn try_read(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        self.connect_clients(volume)?;
+        let gateway = self.find_live_gateway(volume);
+        let Some(host) = gateway.filter(|&host| !self.simulation.cluster.is_releasing(host)) else {
+            return Ok(false);
+        };
+        let block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
+        let operation = Operation::from_block(OperationKind::Read, block);
+        let result = self.simulation.execute_operation(host, operation)?;
+        self.handle_notifications();
+        // Below `min_write_replicas`, a read waits for an overlapping write that a client has resent.
+        let record = self.simulation.cluster.get_record(volume);
+        let is_read_only = record.report.availability == Availability::ReadOnly
+            && record.assignments.len() <= record.min_write_replicas;
+        Ok(matches!(result, Some(Ok(_))) || is_read_only)
+    }
+}

@@ -1,0 +1,123 @@
+//! After a power cut, the operator proceeds without a node that stays down.
+
+use std::collections::BTreeSet;
+
+use mirrorvol_sim::{
+    cluster::Process,
+    content::Stamp,
+    naming::{NodeIndex, get_node_name},
+    simulation::Fault,
+};
+
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+
+/// Has the effect of `cluster recover --without`, and tells the oracle nothing.
+fn waive_node(script: &mut Script, node: NodeIndex) {
+    let (name, continuity) = (get_node_name(node), script.simulation.cluster.continuity);
+    script.simulation.witnesses.waive_nodes(&BTreeSet::from([name.clone()]));
+    script.update_record(|record| record.waive_node(&name, continuity));
+}
+
+/// Stops every process after a write, and starts only `nodes`. Returns the write's stamp.
+fn cut_power_after_write(script: &mut Script, nodes: &[NodeIndex]) -> Stamp {
+    let stamp = script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[A, B, C]);
+    script.start_nodes(nodes);
+    stamp
+}
+
+#[test]
+fn volume_proceeds_without_a_dead_node_which_is_resynced_on_its_return() {
+    let mut script = Script::start(1);
+    let first_stamp = cut_power_after_write(&mut script, &[A, B]);
+    script.simulation.cluster.restart_metadata();
+    script.attach_writer();
+    script.assert_awaited(&[C]);
+    waive_node(&mut script, C);
+    script.wait_until_in_sync(&[A, B]);
+    assert_eq!(script.get_record().waiver, None);
+    let second_stamp = script.write_block(BLOCKS[1]);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], first_stamp), (BLOCKS[1], second_stamp)]);
+}
+
+#[test]
+fn blank_copy_target_does_not_stop_the_confirmation_without_a_dead_member() {
+    let mut script = Script::start_with(1, 2, 4);
+    let stamp = cut_power_after_write(&mut script, &[A, B]);
+    script.assign_node(D);
+    script.simulation.cluster.restart_metadata();
+    script.attach_writer();
+    script.assert_awaited(&[C]);
+    waive_node(&mut script, C);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn waiver_covers_no_other_node() {
+    let mut script = Script::start(1);
+    script.inject_fault(Fault::BackUpDisk(A));
+    let stamp = cut_power_after_write(&mut script, &[]);
+    script.restart_from_backup(A);
+    script.attach_writer();
+    waive_node(&mut script, C);
+    script.assert_awaited(&[B, C]);
+    script.start_nodes(&[B]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+#[test]
+fn waiver_does_not_lower_the_floor() {
+    let mut script = Script::start(1);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(11 * SECOND);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.attach_writer();
+    waive_node(&mut script, C);
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn waiver_ends_when_its_node_answers() {
+    let mut script = Script::start(1);
+    let gateway = script.host;
+    script.simulation.cluster.enable_floor_publication();
+    script.cut_off_host(gateway, &[Process::Metadata]);
+    let stamp = cut_power_after_write(&mut script, &[A, B]);
+    script.attach_writer();
+    waive_node(&mut script, C);
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
+    script.assert_awaited(&[]);
+    script.cut_power(&[C]);
+    script.run_for(SECOND);
+    script.reconnect_host(gateway, &[Process::Metadata]);
+    script.assert_awaited(&[C]);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
+#[test]
+fn waiver_in_a_restored_record_does_not_apply() {
+    let mut script = Script::start(1);
+    cut_power_after_write(&mut script, &[]);
+    waive_node(&mut script, C);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let backup = script.simulation.cluster.read_record(0);
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    cut_power_after_write(&mut script, &[]);
+
+    script.simulation.cluster.restore_record(0, backup);
+    script.simulation.witnesses.remove_node(C);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.attach_writer();
+    script.assert_awaited(&[C]);
+}
