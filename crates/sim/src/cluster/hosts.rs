@@ -333,6 +333,9 @@ impl<S: Store> Cluster<S> {
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {
                 knowledge.record_reply(oracle, connection.node, session, &body);
+                if self.continuity.covers_record(coordinator.get_record()) {
+                    knowledge.record_confirmed_answers();
+                }
                 coordinator.handle_reply(&get_node_name(connection.node), session, body, now);
             }
             (Channel::Replies(connection), Message::Closed) => {

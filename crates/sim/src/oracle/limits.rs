@@ -70,6 +70,8 @@ pub struct OwnerKnowledge {
     diverged_sequences: BTreeMap<NodeIndex, Sequence>,
     /// The nodes that have answered with an undamaged history, or during its first copy.
     history_nodes: BTreeSet<NodeIndex>,
+    /// Those that had answered while its record was confirmed.
+    confirmed_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
     is_exempt: bool,
     /// The nodes that have answered with an acknowledged sequence that a reset has discarded.
@@ -123,8 +125,14 @@ impl OwnerKnowledge {
         self.answers.extend(self.former_answers.drain(..).filter(has_no_later_write));
     }
 
+    /// Follows a reply that arrives while the owner's record has been confirmed since the last gap.
+    pub fn record_confirmed_answers(&mut self) {
+        self.confirmed_nodes.clone_from(&self.history_nodes);
+    }
+
     /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before a gap
-    /// needs two histories, unless an operator has promoted a replica or removed the others.
+    /// needs two histories, unless an operator has promoted a replica or removed the others. An owner is
+    /// not new if it had a proof, or the answers of all members, before that gap.
     pub fn check_confirmation(
         &self,
         previous: &VolumeRecord,
@@ -136,9 +144,11 @@ impl OwnerKnowledge {
         let mut nodes = (record.assignments.iter())
             .filter(|it| !record.removed_members.contains(&it.node))
             .map(|it| get_node_index(&it.node));
+        let mut members = record.head.iter().flat_map(|head| &head.members);
         ensure!(
             !is_confirmation
                 || self.adoption.is_some()
+                || members.all(|it| self.confirmed_nodes.contains(&get_node_index(&it.node)))
                 || self.history_nodes.len() >= 2
                 || nodes.all(|node| self.history_nodes.contains(&node)),
             StaleReplicaUsed,

@@ -74,8 +74,9 @@ impl Run {
                 });
                 break;
             };
-            if self.simulation.get_time() >= operator_time {
-                self.delete_named_snapshots(volume)?;
+            // The last attempt must follow the operator's last deletion.
+            if self.simulation.get_time() >= operator_time && self.delete_named_snapshots(volume)? {
+                continue;
             }
             if self.simulation.get_time() >= deadline {
                 // A write that a full member refuses reaches no other member, so it ejects none
