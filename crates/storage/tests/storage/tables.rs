@@ -183,6 +183,29 @@ fn wrong_page_of_checksums_or_digests_is_rebuilt_and_replaced() {
     }
 }
 
+/// Known issue: the cached digests show that the region is zero, so the trim stores nothing. The block
+/// then fails like its untrimmed neighbours, until it is written or trimmed again.
+#[test]
+#[should_panic(expected = "the trimmed block depends on the damaged digests")]
+fn trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests() {
+    let mut store = create_store(2);
+    store.write_blocks(VOLUME, 0..6);
+    store.complete_operations();
+    store.engine.shut_down(&mut store.disk).unwrap();
+    let mut store = store.recover_copy();
+    store.may_lose_blocks = true;
+    assert_eq!(store.list_corrupt_blocks(VOLUME, &[FIRST_REGION]), []);
+    (0..16).for_each(|page| store.disk.flip_bit(FileId::Index, page * PAGE + PAGE - 1));
+    store.disk.flip_bit(TABLE, PAGE);
+    let extent = Extent::from_block(REGION_BLOCKS);
+    store.append_write(VOLUME, extent, Content::Zeros { keep_allocated: false });
+    store.run_checkpoint();
+    let mut recovered = TestStore::open(store.crash_copy(), store.config.clone(), 1);
+    recovered.may_lose_blocks = true;
+    let corrupt_blocks = recovered.list_corrupt_blocks(VOLUME, &[extent]);
+    assert_eq!(corrupt_blocks, [], "the trimmed block depends on the damaged digests");
+}
+
 #[test]
 fn crash_during_the_replacement_of_a_wrong_page_loses_no_checksum() {
     let (mut store, old_disk) = write_twice();
