@@ -70,7 +70,7 @@ define_routes! {
     DELETE_VOLUME = Delete "/v1/volumes/{volume}", DeleteVolume => Empty;
     /// Returns when the replicas have stored the attachment, and its gateway accepts connections.
     ATTACH_VOLUME = Post "/v1/volumes/{volume}/attachments", AttachVolume => AttachmentStatus;
-    /// Returns when the clients can neither read nor write.
+    /// Returns when no request of the clients can succeed.
     DETACH_VOLUME = Delete "/v1/volumes/{volume}/attachments", DetachVolume => VolumeStatus;
     SET_SHARING = Put "/v1/volumes/{volume}/sharing", SetEnabled => VolumeStatus;
     RESIZE_VOLUME = Put "/v1/volumes/{volume}/size", ResizeVolume => VolumeStatus;

@@ -122,7 +122,7 @@ pub fn check_socket(gateway: &Name, reported: Option<Attachment>) -> Result<Atta
     Err(Failure::new(code, message))
 }
 
-/// Ends attachments. When it succeeds, their clients can neither read nor write.
+/// Ends attachments. When it succeeds, no request of their clients can succeed.
 #[utoipa::path(delete, path = DETACH_VOLUME.path, params(("volume" = String, Path), DetachVolume), responses((status = OK, body = VolumeStatus)))]
 async fn detach_volume(
     State(context): State<Arc<Context>>,

@@ -2,7 +2,12 @@
 //!
 //! Each line of a fixture is a key and its value. Never regenerate the fixture of a released format.
 
-use mirrorvol_core::record::VolumeRecord;
+use mirrorvol_core::{
+    attachment::{Access, Attachment, Principal, SocketState},
+    counter::Epoch,
+    id::AttachmentId,
+    record::VolumeRecord,
+};
 use rmpv::{Value, decode::read_value};
 
 use super::*;
@@ -32,9 +37,17 @@ fn rewrite_value(key: &str, value: &[u8]) -> Result<Bytes, Error> {
 /// The progress of one attempt to resync. It ends with its owner, and the next attempt counts bytes.
 const REMOVED_FIELDS: [&str; 2] = ["region_count", "finished_region_count"];
 
+/// Format 5 converts these. `attachments_of_format_2_become_an_allow_list` checks the result.
+const CONVERTED_PATHS: [&str; 3] = [
+    r#"."migration_gateways""#,
+    r#"."attachments"."entries""#,
+    r#"."attachments"."rebuild_epoch""#,
+];
+
 /// Asserts that `actual` differs from `expected` only by added fields. A missing field is nil.
 fn assert_fields_kept(path: &str, actual: &Value, expected: &Value) {
     match (actual, expected) {
+        _ if CONVERTED_PATHS.iter().any(|suffix| path.ends_with(suffix)) => {}
         (Value::Map(_), Value::Map(fields)) => {
             let is_kept =
                 |(name, _): &&(Value, _)| !REMOVED_FIELDS.contains(&name.as_str().unwrap());
@@ -71,6 +84,23 @@ fn values_of_every_format_keep_all_their_fields() {
             assert_fields_kept(key, &actual, &read_value(&mut &stored[header_bytes..]).unwrap());
         }
     }
+}
+
+/// The record has an explicit attachment, a suspended process and a fenced TCP client.
+#[test]
+fn attachments_of_format_2_become_an_allow_list() {
+    let mut lines = include_str!("format-2.hex").lines();
+    let text = lines.find_map(|line| line.strip_prefix("entries/volumes/vm-0 ")).unwrap();
+    let pair = KeyValue { value: hex::decode(text).unwrap().into(), ..KeyValue::default() };
+    let attachments = decode_value::<VolumeRecord>(&pair).unwrap().value.attachments;
+    let (gateway, principal) = ("g1".parse().unwrap(), Principal::User { uid: Some(64055) });
+    let expected = Attachment {
+        listed_epoch: Epoch(1),
+        socket: Some(SocketState::Listening { address: "/s".into() }),
+        ..Attachment::new(AttachmentId(1), gateway, principal, Access::ReadWrite)
+    };
+    assert_eq!(Vec::from_iter(attachments.iter_all()), [&expected]);
+    assert!(attachments.is_shared() && attachments.is_converted && !attachments.is_migrating());
 }
 
 #[test]

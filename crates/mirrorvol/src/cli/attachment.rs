@@ -20,7 +20,7 @@ pub enum AttachmentCommand {
         #[command(flatten)]
         options: AttachOptions,
     },
-    /// End attachments. It succeeds once their clients can neither read nor write
+    /// End attachments. It succeeds once no request of their clients can succeed
     Detach {
         #[arg(value_name = "NAME[@SNAPSHOT]")]
         name: VolumeOrSnapshot,
