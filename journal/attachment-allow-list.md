@@ -44,5 +44,5 @@ overwrote data. A model-labelled review counted 8,386 source lines of client han
 ## What users lose
 
 - A new by-name client replaces a writer that has closed its connections without `NBD_CMD_DISC`, even if it only reads.
-- An explicit socket protects its writer only while that process is connected. Two of the first 4,000 seeds showed a second process taking the writable export during the guest's reconnection.
-  Preventing that needs a binding for each pair of a process and an attachment, and again a rule for fio's parent process. The simulated second process now leaves before the guest returns.
+- An explicit socket does not protect a writer that has closed its connections itself, as a forwarder does, because fio's parent process does the same. The simulated second process leaves before such a guest returns.
+  At first a restart of the gateway ended the protection too, and [a real QEMU overwrote its successor](allow-list-check.md). The host table now has the socket's writer.

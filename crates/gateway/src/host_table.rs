@@ -1,8 +1,11 @@
-//! The id that each process of this host has got for a plain volume or snapshot name.
+//! The id that each process of this host has got for a plain volume or snapshot name, and the writers
+//! of the attachments' sockets.
 //!
-//! Each binding is the empty file `NAME/BOOT_ID.PID.START_TICKS.ID.GATEWAY`. So every change is one
-//! atomic system call, and the gateways of a host share the table without a lock, which a paused one
-//! could hold. No process survives a restart of the host, so nothing is synced.
+//! Each binding is the empty file `NAME/BOOT_ID.PID.START_TICKS.ID.GATEWAY`, with a suffix for a socket's
+//! writer. So every change is one atomic system call, and the gateways of a host share the table without
+//! a lock, which a paused one could hold.
+//!
+//! No process survives a restart of the host, so nothing is synced.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -13,7 +16,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::{Binding, ProcessIdentity},
+    attachment::{Binding, BindingKind, ProcessIdentity},
     id::{AttachmentId, Name},
 };
 use rustix::process::geteuid;
@@ -21,6 +24,9 @@ use rustix::process::geteuid;
 use crate::process::list_exited;
 
 const DIRECTORY_NAME: &str = "mirrorvol-bindings";
+/// A gateway's name has no `+`.
+const KIND_SUFFIXES: [(BindingKind, &str); 2] =
+    [(BindingKind::SocketWriter, "+writer"), (BindingKind::FormerSocketWriter, "+former-writer")];
 const DIRECTORY_MODE: u32 = 0o700;
 /// How soon an exit removes the binding of a name that no client uses any more.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -40,20 +46,24 @@ pub struct HostTable {
     gateway: Name,
 }
 
-fn format_binding(Binding { process, id, gateway }: &Binding) -> String {
+fn format_binding(Binding { process, id, gateway, kind }: &Binding) -> String {
+    let suffix = KIND_SUFFIXES.iter().find(|it| it.0 == *kind).map_or("", |it| it.1);
     let ProcessIdentity { boot_id, pid, start_ticks } = process;
-    format!("{boot_id}.{pid}.{start_ticks}.{id}.{gateway}")
+    format!("{boot_id}.{pid}.{start_ticks}.{id}.{gateway}{suffix}")
 }
 
 fn parse_binding(file_name: &str) -> Option<Binding> {
-    let mut fields = file_name.splitn(5, '.');
+    let strip_suffix = |(kind, suffix)| Some((kind, file_name.strip_suffix(suffix)?));
+    let (kind, stem) =
+        KIND_SUFFIXES.into_iter().find_map(strip_suffix).unwrap_or((BindingKind::Name, file_name));
+    let mut fields = stem.splitn(5, '.');
     let process = ProcessIdentity {
         boot_id: fields.next()?.to_owned(),
         pid: fields.next()?.parse().ok()?,
         start_ticks: fields.next()?.parse().ok()?,
     };
     let id = AttachmentId(u64::from_str_radix(fields.next()?, 16).ok()?);
-    Some(Binding { process, id, gateway: fields.next()?.parse().ok()? })
+    Some(Binding { process, id, gateway: fields.next()?.parse().ok()?, kind })
 }
 
 fn create_directory(path: &Path) -> io::Result<()> {
@@ -128,10 +138,12 @@ impl HostTable {
         self.wrap_error(results.next().unwrap_or(Err(ErrorKind::NotFound.into())))
     }
 
-    /// Makes `binding` the only one of its process.
+    /// Stores `binding` instead of the one that it replaces.
     pub fn replace_binding(&self, name: &str, binding: &Binding) -> Result<(), HostTableError> {
-        let former_bindings = self.list_for_process(name, &binding.process)?;
-        for former in former_bindings.iter().filter(|former| *former != binding) {
+        let former_bindings = self.list_stored(name)?;
+        for former in
+            former_bindings.iter().filter(|it| *it != binding && binding.replaces_binding(it))
+        {
             // Its gateway may have removed it meanwhile.
             fs::rename(self.get_path(name, former), self.get_path(name, binding)).ok();
         }
@@ -170,7 +182,12 @@ mod tests {
 
     async fn build_binding(gateway: &str) -> Binding {
         let process = identify_process(std::process::id() as i32).await.unwrap();
-        Binding { process, id: AttachmentId(7), gateway: gateway.parse().unwrap() }
+        Binding {
+            process,
+            id: AttachmentId(7),
+            gateway: gateway.parse().unwrap(),
+            kind: BindingKind::Name,
+        }
     }
 
     fn open_table(directory: &Path, Binding { gateway, .. }: &Binding) -> HostTable {

@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_core::{
-    attachment::{Binding, ProcessIdentity},
+    attachment::{Binding, BindingKind, ProcessIdentity},
     id::{AttachmentId, SnapshotId},
     snapshot::SnapshotName,
 };
@@ -44,7 +44,12 @@ impl BoundConnection {
     ) -> Result<Self, Refusal> {
         let (name, id, table) =
             (name.to_string(), AttachmentId(snapshot_id.0), gateway.get_host_table());
-        let binding = Binding { process: process.clone(), id, gateway: gateway.name.clone() };
+        let binding = Binding {
+            process: process.clone(),
+            id,
+            gateway: gateway.name.clone(),
+            kind: BindingKind::Name,
+        };
         let refuse_client = |reason: &dyn std::fmt::Display| {
             let client = format!("process {}", binding.process.pid);
             tracing::warn!(snapshot = %name, %client, "refused a client: {reason}");

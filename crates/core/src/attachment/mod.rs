@@ -24,8 +24,8 @@ pub use admission::{Refusal, check_selection, list_competitors};
 pub use commands::{Command, CommandError};
 pub use list::{AttachmentList, ListEntry};
 pub use manager::{
-    Action, AttachmentManager, Binding, Client, CloseCause, ConnectionId, MetadataFailure,
-    Observation, OpenRequest, ProcessIdentity, WriterScope,
+    Action, AttachmentManager, Binding, BindingKind, Client, CloseCause, ConnectionId,
+    MetadataFailure, Observation, OpenRequest, ProcessIdentity, WriterScope,
 };
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};

@@ -242,7 +242,7 @@ impl VolumeTask {
         reply: OpenReply,
     ) {
         let pending = PendingOpen { reply, client_description: describe_client(&request.client) };
-        if matches!(request.client, Client::ByName(_))
+        if request.client.needs_bindings()
             && let Err(error) = self.refresh_bindings().await
         {
             return self.send_refusal(pending, describe_refusal(&self.name, error));

@@ -51,7 +51,7 @@ fn reader_that_connects_before_the_guest_has_reconnected_leaves_it_writable() {
     guest.write_block(1);
     let (_, reader_uri) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
     cluster.restart_gateway("gateway-0");
-    let readers = [&reader_uri, &cluster.get_uri("gateway-0", "vm")].map(Guest::start_reader);
+    let readers = [&uri, &reader_uri, &cluster.get_uri("gateway-0", "vm")].map(Guest::start_reader);
     readers.iter().for_each(|reader| reader.verify_block(1));
     guest.write_block(2);
     readers.iter().for_each(|reader| reader.verify_block(2));
@@ -82,8 +82,8 @@ fn guest_that_started_while_etcd_was_down_stays_the_writer_across_a_crash_of_its
     cluster.kill(&["gateway-0"]);
     cluster.start_processes(&["etcd", "gateway-0"]);
     wait_until("the socket exists", || fs::metadata(get_socket(&uri)));
-    guest.verify_block(2);
     Guest::assert_read_only(&uri);
+    guest.verify_block(2);
     guest.write_block(3);
 }
 
@@ -105,7 +105,7 @@ fn revoking_the_sharing_ends_the_second_attachment() {
 }
 
 #[test]
-fn revoking_the_sharing_stops_the_second_writer_of_a_socket_while_the_first_is_connected() {
+fn revoking_the_sharing_stops_the_second_writer_of_a_socket() {
     let cluster = TestCluster::start_for_guests();
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     cluster.run(&["volume", "share", "vm"]);
@@ -118,6 +118,12 @@ fn revoking_the_sharing_stops_the_second_writer_of_a_socket_while_the_first_is_c
     Disk::block_on(second.write(0, vec![2; 4096].into())).unwrap_err();
     first.verify_block(1);
     first.write_block(3);
+    first.disconnect();
+    cluster.restart_gateway("gateway-0");
+    let second =
+        wait_until("it reconnects", || Disk::block_on(Client::connect(&uri, Duration::ZERO)));
+    Disk::block_on(second.write(0, vec![2; 4096].into())).unwrap_err();
+    Guest::start(&uri).verify_block(3);
 }
 
 #[test]
@@ -331,6 +337,21 @@ fn forwarder_is_fenced_by_any_later_writer_of_the_shared_socket() {
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
     assert_eq!(Disk::block_on(client.read(0, 4096)).unwrap(), vec![3; 4096]);
+}
+
+/// Known issue: a process that closes its connection itself frees an attachment's socket.
+#[test]
+#[should_panic(expected = "the resent write replaced the successor's")]
+fn attached_forwarder_only_reads_after_a_successor_on_its_own_socket() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    probe_volume(&cluster, &uri);
+    let successor = Guest::start(&uri);
+    successor.write_block(3);
+    successor.disconnect();
+    let forwarder = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    let result = Disk::block_on(forwarder.write(0, vec![2; 4096].into()));
+    assert!(result.is_err(), "the resent write replaced the successor's");
 }
 
 #[test]

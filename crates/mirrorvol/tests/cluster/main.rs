@@ -11,6 +11,7 @@ mod attachments_migration;
 mod attachments_rebuild;
 mod attachments_revocation;
 mod attachments_snapshots;
+mod attachments_socket_writers;
 mod attachments_tcp;
 mod attachments_writer;
 mod background_work;

@@ -336,7 +336,7 @@ impl GatewayProcess {
             }
             Action::Bind(binding) => {
                 let bindings = &mut world.host_bindings[self.host];
-                bindings.retain(|other| other.process != binding.process);
+                bindings.retain(|other| !binding.replaces_binding(other));
                 let is_running = world.oracle.running_guests.contains(&binding.process.pid);
                 self.last_bound_id = Some(binding.id);
                 bindings.extend(is_running.then_some(binding));

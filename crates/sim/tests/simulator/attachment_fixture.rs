@@ -288,7 +288,7 @@ impl Fixture {
             }
             Action::StartForwarding => {}
             Action::Bind(binding) => {
-                bindings.retain(|other| other.process != binding.process);
+                bindings.retain(|other| !binding.replaces_binding(other));
                 bindings.push(binding);
             }
             Action::Unbind(binding) => bindings.retain(|other| *other != binding),

@@ -5,6 +5,7 @@ mod attachment_fixture;
 mod attachment_name_scenarios;
 mod attachment_replica_scenarios;
 mod attachment_scenarios;
+mod attachment_socket_scenarios;
 mod bitmap_scenarios;
 mod blocked_request_scenarios;
 mod confirmation_scenarios;

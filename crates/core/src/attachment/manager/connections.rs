@@ -5,7 +5,11 @@ use std::{
     time::Duration,
 };
 
-use super::{Binding, Client, CloseCause, ConnectionId, OpenRequest, ProcessIdentity, WriterScope};
+use super::{
+    Binding, BindingKind, Client, CloseCause, ConnectionId, OpenRequest, ProcessIdentity,
+    WriterScope,
+    socket_writers::{can_process_write, demote_other_writers},
+};
 use crate::{
     attachment::{Access, Attachment, AttachmentState, Attachments, ListEntry, Refusal},
     id::{AttachmentId, Name},
@@ -102,6 +106,10 @@ struct AcceptedConnection {
 }
 
 impl AcceptedConnection {
+    fn has_binding(&self, binding: &Binding) -> bool {
+        self.request.client.build_binding(&self.attachment).as_ref() == Some(binding)
+    }
+
     fn can_write(&self, id: AttachmentId) -> bool {
         (self.attachment.id, self.attachment.access) == (id, Access::ReadWrite)
     }
@@ -112,6 +120,21 @@ impl Client {
     fn selects_entry(&self, entry: &Attachment) -> bool {
         let Self::ById { id, principal, .. } = self else { return false };
         entry.id == *id && entry.is_explicit() && entry.principal == *principal
+    }
+
+    pub fn needs_bindings(&self) -> bool {
+        self.get_process().is_some()
+    }
+
+    /// Returns the binding that a connection with `entry`'s access needs.
+    fn build_binding(&self, entry: &ListEntry) -> Option<Binding> {
+        let kind = match (self, entry.access) {
+            (Self::ByName(_), _) => BindingKind::Name,
+            (Self::ById { .. }, Access::ReadWrite) => BindingKind::SocketWriter,
+            (Self::ById { .. }, Access::ReadOnly) => return None,
+        };
+        let (process, gateway) = (self.get_process()?.clone(), entry.gateway.clone());
+        Some(Binding { process, id: entry.id, gateway, kind })
     }
 
     fn get_process(&self) -> Option<&ProcessIdentity> {
@@ -144,7 +167,7 @@ impl Connections {
     }
 
     pub fn find_binding(&self, process: &ProcessIdentity) -> Option<&Binding> {
-        self.bindings.iter().find(|binding| binding.process == *process)
+        self.bindings.iter().find(|it| it.kind == BindingKind::Name && it.process == *process)
     }
 
     /// Returns the id under which `process`, which has an opening connection, is attached or would be.
@@ -204,7 +227,10 @@ impl Connections {
             let is_held = self.accepted[rival].answer_time > opening.start_time;
             return is_held.then_some(Err(Refusal::EarlierConnection));
         }
-        let has_other_writer = self.has_other_writer(entry.id, &opening.request.client);
+        let client = &opening.request.client;
+        let is_excluded = |process| !can_process_write(&self.bindings, entry.id, process);
+        let has_other_writer = self.has_other_writer(entry.id, client)
+            || (entry.is_explicit() && client.get_process().is_some_and(is_excluded));
         Some(Ok(if has_other_writer && !is_shared { Access::ReadOnly } else { entry.access }))
     }
 
@@ -214,7 +240,17 @@ impl Connections {
         oldest.is_some_and(|it| it.request.client.get_process() != client.get_process())
     }
 
-    /// Returns the binding that the host must store first, for a client that opened by name.
+    /// Returns the changed bindings. Requires that the volume is not shared.
+    pub fn demote_socket_writers(&mut self) -> Vec<Binding> {
+        let writers = self.accepted.values().filter(|it| it.attachment.access == Access::ReadWrite);
+        let demote = |AcceptedConnection { request, attachment, .. }: &AcceptedConnection| {
+            let writer = request.client.get_process()?;
+            Some(demote_other_writers(&mut self.bindings, attachment.id, writer))
+        };
+        writers.filter_map(demote).flatten().collect()
+    }
+
+    /// Returns the binding that the host must store first.
     pub fn accept_connection(
         &mut self,
         connection: ConnectionId,
@@ -222,19 +258,18 @@ impl Connections {
         access: Access,
     ) -> Option<Binding> {
         let Opening { request, .. } = self.openings.remove(&connection).expect("it is opening");
-        let (mut binding, mut follows_interruption) = (None, false);
-        if let Client::ByName(process) = &request.client {
-            let mut siblings = self.accepted.values().filter(|it| it.attachment.id == entry.id);
-            follows_interruption = self.find_binding(process).is_some()
-                && siblings.all(|sibling| sibling.follows_interruption);
-            let (process, gateway) = (process.clone(), entry.gateway.clone());
-            self.bindings.retain(|other| other.process != process);
-            binding = Some(Binding { process, id: entry.id, gateway });
-            self.bindings.extend(binding.clone());
-            self.disconnected_ids.remove(&entry.id);
-        }
         let (attachment, answer_time) =
             (ListEntry { access, ..entry.build_list_entry() }, Duration::ZERO);
+        let (binding, mut follows_interruption) =
+            (request.client.build_binding(&attachment), false);
+        if let Some(binding) = &binding {
+            let mut siblings = self.accepted.values().filter(|it| it.has_binding(binding));
+            follows_interruption = self.bindings.iter().any(|it| binding.replaces_binding(it))
+                && siblings.all(|sibling| sibling.follows_interruption);
+            self.bindings.retain(|other| !binding.replaces_binding(other));
+            self.bindings.push(binding.clone());
+            self.disconnected_ids.remove(&entry.id);
+        }
         let accepted =
             AcceptedConnection { request, attachment, follows_interruption, answer_time };
         self.accepted.insert(connection, accepted);
@@ -250,22 +285,21 @@ impl Connections {
         self.openings.remove(&connection);
         let AcceptedConnection { request, attachment, follows_interruption, .. } =
             self.accepted.remove(&connection)?;
-        let (Client::ByName(process), ListEntry { id, gateway, .. }) = (request.client, attachment)
-        else {
-            return None;
-        };
+        let binding = request.client.build_binding(&attachment)?;
         let is_finished = cause == CloseCause::Client
             || (cause == CloseCause::ClientWithoutWrites && !follows_interruption);
+        // The parent process of `fio` closes its connection so, and its children then write.
+        let is_finished =
+            is_finished || (binding.kind != BindingKind::Name && cause == CloseCause::Hangup);
         let mut siblings =
-            self.accepted.values_mut().filter(|it| it.attachment.id == id).peekable();
+            self.accepted.values_mut().filter(|it| it.has_binding(&binding)).peekable();
         if siblings.peek().is_some() {
             siblings.for_each(|sibling| sibling.follows_interruption |= !is_finished);
         } else if is_finished {
-            let binding = Binding { process, id, gateway };
             self.bindings.retain(|other| *other != binding);
             return Some(binding);
         } else if cause != CloseCause::Gateway {
-            self.disconnected_ids.insert(id);
+            self.disconnected_ids.insert(binding.id);
         }
         None
     }

@@ -21,20 +21,39 @@ pub struct ProcessIdentity {
     pub start_ticks: u64,
 }
 
-/// The id that a host holds for a process that has opened the volume's name. All gateways of the host
-/// share these. They outlast a gateway's crash, and end with the processes at a restart of the host.
+/// The attachment that a host holds for a process. All gateways of the host share these. They outlast
+/// a gateway's crash, and end with the processes at a restart of the host.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Binding {
     pub process: ProcessIdentity,
     pub id: AttachmentId,
     /// The last one that accepted a connection of the process. Only it removes the binding.
     pub gateway: Name,
+    pub kind: BindingKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BindingKind {
+    /// The process has opened a plain name.
+    Name,
+    /// The process writes through an explicit attachment's socket.
+    SocketWriter,
+    /// It did so until the end of sharing, and may resend old writes.
+    FormerSocketWriter,
+}
+
+impl Binding {
+    /// A process has one binding for the name, and one for each explicit attachment.
+    pub fn replaces_binding(&self, other: &Self) -> bool {
+        let get_socket_id = |it: &Self| (it.kind != BindingKind::Name).then_some(it.id);
+        self.process == other.process && get_socket_id(self) == get_socket_id(other)
+    }
 }
 
 /// Which connections of an explicit attachment may write at the same time.
 #[derive(Clone, Debug, PartialEq)]
 pub enum WriterScope {
-    /// Those of this process. Another process only reads meanwhile, unless the volume is shared.
+    /// Those of this process. Another process only reads until it has ended them, unless the volume is shared.
     Process(ProcessIdentity),
     /// Only this one. Another connection may be a second client's, or replace a lost connection that
     /// can still deliver an old write. So it waits until this one has ended, or is refused.
@@ -112,8 +131,8 @@ pub enum Action {
     /// The former owner is fenced, so the connections' requests can go to this one.
     StartForwarding,
     Release,
-    /// Adds or replaces the host's binding of the process. If that fails, the connection of the
-    /// following `Accept` must get no export.
+    /// Adds it to the host's bindings, instead of the one that it replaces. If that fails, the
+    /// connection of the following `Accept` must get no export.
     Bind(Binding),
     /// Removes the host's binding of the process, if it equals this one.
     Unbind(Binding),

@@ -10,6 +10,7 @@
 mod connections;
 mod interface;
 mod reconciliation;
+mod socket_writers;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -85,7 +86,8 @@ impl AttachmentManager {
         }
     }
 
-    /// Leads to `Action::Accept` or `Action::Close`. `handle_bindings` precedes it for `Client::ByName`.
+    /// Leads to `Action::Accept` or `Action::Close`. `handle_bindings` precedes it for a client that
+    /// `needs_bindings`.
     pub fn open_connection(
         &mut self,
         connection: ConnectionId,
@@ -298,6 +300,14 @@ impl AttachmentManager {
             self.refuse_connection(connection, refusal);
         }
         self.record = record;
+        self.demote_socket_writers();
+    }
+
+    fn demote_socket_writers(&mut self) {
+        if self.record.as_ref().is_some_and(|record| !record.attachments.is_shared()) {
+            let bindings = self.connections.demote_socket_writers();
+            self.actions.extend(bindings.into_iter().map(Action::Bind));
+        }
     }
 
     fn refuse_connection(&mut self, connection: ConnectionId, refusal: Refusal) {
@@ -331,6 +341,7 @@ impl AttachmentManager {
             self.schedule_read(now);
         }
         let binding = self.connections.accept_connection(connection, entry, access);
+        self.demote_socket_writers();
         self.actions.extend(binding.map(Action::Bind));
         let record = self.record.as_ref().expect("the attachment is in a record");
         let size_bytes = record.volume.size_bytes;
