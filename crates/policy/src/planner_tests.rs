@@ -490,6 +490,8 @@ fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_
 #[test]
 fn unconfirmed_record_gets_no_replacement() {
     let mut fleet = Fleet::with_one_volume(3, 2);
+    // Only a volume with fewer than three replicas in sync gets a replacement.
+    fleet.edit_record().head.as_mut().unwrap().members.truncate(2);
     for is_replaced in [true, false] {
         fleet.view.continuity.terms.first.raft_term += u64::from(!is_replaced);
         fleet.edit_record().report.availability = record::Availability::Writable;
