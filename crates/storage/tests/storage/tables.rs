@@ -199,7 +199,9 @@ fn trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests() {
     store.disk.flip_bit(TABLE, PAGE);
     let extent = Extent::from_block(REGION_BLOCKS);
     store.append_write(VOLUME, extent, Content::Zeros { keep_allocated: false });
-    store.run_checkpoint();
+    // An idle checkpoint would empty the cache first.
+    store.complete_operations();
+    store.engine.shut_down(&mut store.disk).unwrap();
     let mut recovered = TestStore::open(store.crash_copy(), store.config.clone(), 1);
     recovered.may_lose_blocks = true;
     let corrupt_blocks = recovered.list_corrupt_blocks(VOLUME, &[extent]);
