@@ -1,4 +1,4 @@
-//! The revocation list and the cluster's events.
+//! The revocation list, the certificates in use, and the cluster's events.
 
 use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,43 @@ pub struct SetRevocations {
     /// Unless `is_forced`, also refuse the list if it revokes the certificate of an open NBD connection.
     #[serde(default)]
     pub is_rotation: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CertificateUsage {
+    /// The daemons that are registered in etcd.
+    pub daemons: Vec<ServerUsage>,
+    pub etcd_members: Vec<ServerUsage>,
+    pub clients: Vec<ClientCertificate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ServerUsage {
+    /// A daemon's `ROLE/NAME`, or an etcd member's endpoint.
+    pub name: String,
+    /// Null for an etcd member that completes no handshake.
+    pub certificate: Option<ServerCertificate>,
+}
+
+/// What a process uses for new connections.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ServerCertificate {
+    /// In hexadecimal.
+    pub serial: String,
+    /// The common name of an authority.
+    pub issuer: String,
+    pub trusted_authorities: Vec<String>,
+}
+
+/// The certificate of an open NBD connection, or of an attached client that may reconnect.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClientCertificate {
+    /// In hexadecimal.
+    pub serial: String,
+    /// Who uses the certificate, as a clause.
+    pub usage: String,
+    /// How to end that use.
+    pub remedy: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]

@@ -121,6 +121,7 @@ define_routes! {
     GET_CLUSTER = Get "/v1/cluster", Empty => ClusterStatus;
     /// Oldest first.
     LIST_CLUSTER_EVENTS = Get "/v1/cluster/events", EventQuery => Vec<ClusterEvent>;
+    GET_CERTIFICATES = Get "/v1/cluster/certificates", Empty => CertificateUsage;
     GET_REVOCATIONS = Get "/v1/cluster/revocations", Empty => Revocations;
     SET_REVOCATIONS = Put "/v1/cluster/revocations", SetRevocations => Empty;
     GET_RECOVERY_PLAN = Get "/v1/cluster/recovery", Empty => RecoveryReport;

@@ -141,7 +141,7 @@ impl Acceptor {
             return Ok(());
         };
         let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
-        let (gateway, (certificate, certificate_serial, opened)) =
+        let (gateway, (certificate, certificate_summary, opened)) =
             (self.gateway.clone(), Default::default());
         let provider = VolumeProvider {
             gateway,
@@ -151,7 +151,7 @@ impl Acceptor {
             quota,
             scope,
             certificate,
-            certificate_serial,
+            certificate_summary,
             opened,
         };
         let acceptor = self.clone();

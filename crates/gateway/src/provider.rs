@@ -18,7 +18,7 @@ use mirrorvol_core::{
 use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue};
 use mirrorvol_wire::{
     ConnectionSource, Identity, Role,
-    credentials::{Serial, generate_random_bytes},
+    credentials::{CertificateSummary, generate_random_bytes},
 };
 use tokio::{sync::SetOnce, time::timeout};
 
@@ -79,7 +79,7 @@ pub struct VolumeProvider {
     /// The name in the client's certificate.
     pub certificate: OnceLock<Name>,
     /// With the `ROLE/NAME` in that certificate.
-    pub certificate_serial: SetOnce<(Serial, String)>,
+    pub certificate_summary: SetOnce<(CertificateSummary, String)>,
     /// Outlives the export, so that the volume's task learns why the connection ended.
     pub opened: OnceLock<Arc<VolumeConnection>>,
 }
@@ -221,7 +221,7 @@ impl VolumeProvider {
             client: self.identify_client(&selection).await?,
             new_id: AttachmentId(u64::from_le_bytes(generate_random_bytes())),
             expected_volume: selection.expected_id,
-            certificate_serial: self.certificate_serial.get().map(|(serial, _)| serial.to_string()),
+            certificate_serial: self.certificate_summary.get().map(|(it, _)| it.serial.to_string()),
         };
         let name = selection.volume;
         // Every other refusal precedes the admission, which changes the volume's attachments.
@@ -242,9 +242,14 @@ impl VolumeProvider {
     /// Publishes the client's certificate, and ends the connection once that is revoked. It never
     /// returns.
     pub async fn close_on_revocation<T>(&self) -> T {
-        let (serial, subject) = self.certificate_serial.wait().await.clone();
-        let _guard = CertificateGuard::new(&self.gateway, serial.clone(), subject);
-        self.gateway.metadata.get_credentials().get_revocations().wait_for_revocation(serial).await;
+        let (summary, subject) = self.certificate_summary.wait().await.clone();
+        let _guard = CertificateGuard::new(&self.gateway, summary.serial.clone(), subject);
+        self.gateway
+            .metadata
+            .get_credentials()
+            .get_revocations()
+            .wait_for_revocation(summary)
+            .await;
         tracing::warn!(peer = ?self.peer, "closed an NBD connection: its certificate was revoked");
         let _ = rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Both);
         std::future::pending().await
@@ -255,13 +260,14 @@ impl ExportProvider for VolumeProvider {
     type Export = GatewayExport;
 
     fn authorize_client(&self, connection: &rustls::ServerConnection) -> Result<(), Refusal> {
-        let serial = Serial::from_peer(connection).expect("the handshake verified a certificate");
-        if self.gateway.metadata.get_credentials().get_revocations().is_revoked(&serial) {
-            return Err(Refusal::Denied(format!("the certificate {serial} was revoked")));
+        let summary = CertificateSummary::from_peer(connection)
+            .expect("the handshake verified a certificate");
+        if self.gateway.metadata.get_credentials().get_revocations().is_revoked(&summary) {
+            return Err(Refusal::Denied(format!("the certificate {} was revoked", summary.serial)));
         }
         match Identity::from_peer(connection) {
             Some(Identity { role: role @ (Role::NbdClient | Role::Operator), name, .. }) => {
-                let _ = self.certificate_serial.set((serial, format!("{role}/{name}")));
+                let _ = self.certificate_summary.set((summary, format!("{role}/{name}")));
                 self.certificate.get_or_init(|| name);
                 Ok(())
             }

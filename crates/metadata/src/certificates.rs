@@ -1,11 +1,11 @@
-//! Distributes the revocation list, and keeps a daemon's own certificate up to date.
+//! Distributes the revocation list, and keeps a daemon's own certificate and trust bundle up to date.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::{
     Role,
-    credentials::{CertificateSummary, RevocationList},
+    credentials::{AuthorityName, CertificateSummary, RevocationList},
 };
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -14,6 +14,7 @@ use crate::{
     Client, ControllerRegistration, Error, GatewayRegistration, NodeRegistration,
     client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
     entry::{decode_value, format_entry_prefix},
+    etcd::connector::MemberCertificate,
 };
 
 /// An empty value stands for no list.
@@ -26,14 +27,22 @@ pub struct DaemonCertificate {
     /// `ROLE/NAME`.
     pub subject: String,
     pub certificate: CertificateSummary,
+    pub trusted_authorities: BTreeSet<AuthorityName>,
 }
 
 impl Client {
+    /// Returns each etcd member's endpoint and, if it runs, its certificate and trusted authorities.
+    pub async fn probe_member_certificates(&self) -> Vec<(String, Option<MemberCertificate>)> {
+        self.transport.probe_member_certificates().await
+    }
+
     pub async fn list_daemon_certificates(&self) -> Result<Vec<DaemonCertificate>, Error> {
         #[derive(Deserialize)]
         struct Registration {
             name: Name,
             certificate: Option<CertificateSummary>,
+            #[serde(default)]
+            trusted_authorities: BTreeSet<AuthorityName>,
         }
 
         let mut certificates = Vec::new();
@@ -43,11 +52,14 @@ impl Client {
             (Role::Controller, format_entry_prefix::<ControllerRegistration>()),
         ] {
             for pair in self.list_prefix(&prefix, false).await?.0 {
-                let Registration { name, certificate } = decode_value(&pair)?.value;
+                let Registration { name, certificate, trusted_authorities } =
+                    decode_value(&pair)?.value;
                 let subject = format!("{role}/{name}");
-                certificates.extend(
-                    certificate.map(|certificate| DaemonCertificate { subject, certificate }),
-                );
+                certificates.extend(certificate.map(|certificate| DaemonCertificate {
+                    subject,
+                    certificate,
+                    trusted_authorities,
+                }));
             }
         }
         Ok(certificates)
@@ -117,10 +129,12 @@ impl Client {
                 .certificate_expiry
                 .set(self.credentials.get_certificate().expiry_seconds);
             sleep(RELOAD_INTERVAL).await;
-            match self.credentials.reload_certificate() {
-                Ok(true) => tracing::info!("loaded a renewed certificate"),
+            match self.credentials.reload_files() {
+                Ok(true) => tracing::info!("loaded a renewed certificate or trust bundle"),
                 Ok(false) => {}
-                Err(error) => tracing::warn!(%error, "keeping the present certificate"),
+                Err(error) => {
+                    tracing::warn!(%error, "keeping the present certificate and trust bundle")
+                }
             }
         }
     }

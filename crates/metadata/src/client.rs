@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicI64};
 
 use bytes::Bytes;
 use mirrorvol_core::id::Name;
-use mirrorvol_wire::credentials::{Credentials, Serial};
+use mirrorvol_wire::credentials::Credentials;
 use prometheus_client::registry::Registry;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, watch};
@@ -87,11 +87,6 @@ impl Client {
             is_idempotent: false,
             allocation_token: None,
         })
-    }
-
-    /// Returns each running etcd member's endpoint, and the serial number of its present certificate.
-    pub async fn read_member_serials(&self) -> Vec<(String, Serial)> {
-        self.transport.read_member_serials().await
     }
 
     /// Returns a client for periodic work, whose batches never delay those of `self`.

@@ -17,7 +17,9 @@ use mirrorvol_wire::{
 };
 
 use crate::cli::{
-    GlobalOptions, parse_duration,
+    GlobalOptions,
+    authority_rotation::{RotateOptions, rotate_authority},
+    parse_duration,
     revocation::{RevokeOptions, parse_role_and_name, revoke_credentials},
 };
 
@@ -59,6 +61,16 @@ pub enum Command {
         dir: PathBuf,
         #[command(flatten)]
         options: RevokeOptions,
+    },
+    /// Replace the authority's key without a stop, one step for each call
+    RotateAuthority {
+        /// The directory that `credentials create` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        options: RotateOptions,
+        #[command(flatten)]
+        validity: Validity,
     },
 }
 
@@ -143,7 +155,8 @@ pub async fn run_command(global: GlobalOptions, command: Command) -> Result<()> 
     let (Command::Create { dir, .. }
     | Command::Issue { dir, .. }
     | Command::Renew { dir, .. }
-    | Command::Revoke { dir, .. }) = &command;
+    | Command::Revoke { dir, .. }
+    | Command::RotateAuthority { dir, .. }) = &command;
     let (root, dir) = (path::absolute(dir)?, dir.display().to_string());
     let existing_ancestor = root.ancestors().find(|path| path.exists()).unwrap_or(&root);
     let is_revocation = matches!(command, Command::Revoke { .. });
@@ -167,9 +180,13 @@ pub async fn run_command(global: GlobalOptions, command: Command) -> Result<()> 
         Command::Revoke { options, .. } => {
             revoke_credentials(global, &CredentialsTree::open(&root)?, options).await?
         }
+        Command::RotateAuthority { options, validity, .. } => {
+            let mut tree = CredentialsTree::open(&root)?;
+            return rotate_authority(global, &mut tree, options, validity.get_duration()).await;
+        }
     };
     let count = directories.len();
-    // Nothing can replace the authority's key once its certificates are in use.
+    // A lost key of the authority can no longer sign for a cluster that trusts it.
     let directories =
         [directories, vec![CredentialsTree::open(&root)?.get_authority_directory()]].concat();
     for path in list_paths_to_sync(&directories, existing_ancestor)? {
@@ -200,13 +217,7 @@ fn renew_credentials(
     validity: Duration,
 ) -> Result<Vec<PathBuf>> {
     if subjects.is_empty() {
-        let revoked = tree.read_revocation_list()?;
-        subjects = tree.list_subjects();
-        subjects.retain(|(role, name)| {
-            !tree
-                .read_serial(*role, name)
-                .is_ok_and(|serial| revoked.get_serials().contains(&serial))
-        });
+        subjects = tree.list_valid_subjects()?;
     }
     let renew = |(role, name): &(Role, Name)| {
         tree.renew_credentials(*role, name, validity)

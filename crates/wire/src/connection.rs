@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     Identity,
-    credentials::Serial,
+    credentials::CertificateSummary,
     frame::{Batch, FrameDecoder, FrameEncoder, FrameError},
     queue::{QueueReceiver, QueuedMessage},
 };
@@ -127,8 +127,8 @@ impl Connection {
         Ok((Self { socket, tls, decoder, has_handshake_remainder: true }, peer))
     }
 
-    pub fn get_peer_serial(&self) -> Serial {
-        Serial::from_peer(&self.tls).expect("the handshake verified a certificate")
+    pub fn get_peer_certificate(&self) -> CertificateSummary {
+        CertificateSummary::from_peer(&self.tls).expect("the handshake verified a certificate")
     }
 
     /// Reads once. The batch may be empty. The task is woken when there is more to read.

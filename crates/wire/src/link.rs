@@ -84,10 +84,10 @@ impl Link {
             let result = match Box::pin(self.connect_node()).await {
                 Ok(connection) => {
                     last_logged_error.clear();
-                    let (revocations, serial) =
-                        (self.context.revocations.clone(), connection.get_peer_serial());
-                    let exchange =
-                        revocations.run_until_revoked(serial, self.exchange_messages(connection));
+                    let (revocations, certificate) =
+                        (self.context.revocations.clone(), connection.get_peer_certificate());
+                    let exchange = revocations
+                        .run_until_revoked(certificate, self.exchange_messages(connection));
                     exchange.await.unwrap_or(Err(LinkError::Revoked))
                 }
                 Err(error) => Err(error),

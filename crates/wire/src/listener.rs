@@ -195,7 +195,7 @@ async fn serve_connection(
     if events.send(opened).await.is_err() {
         return;
     }
-    let serial = connection.get_peer_serial();
+    let certificate = connection.get_peer_certificate();
     let mut accepted = AcceptedConnection {
         id,
         peer,
@@ -208,7 +208,8 @@ async fn serve_connection(
         Ok(()) => Poll::Pending,
         Err(error) => Poll::Ready(error),
     });
-    let error = revocations.run_until_revoked(serial, exchange).await.unwrap_or(LinkError::Revoked);
+    let error =
+        revocations.run_until_revoked(certificate, exchange).await.unwrap_or(LinkError::Revoked);
     match error {
         LinkError::Closed => tracing::debug!(%address, peer = %accepted.peer, "connection closed"),
         _ => tracing::warn!(%address, peer = %accepted.peer, %error, "connection failed"),

@@ -17,16 +17,19 @@ use mirrorvol_api::{
     ClusterEvent, Empty, ErrorCode, EventQuery, MAX_EVENT_LIMIT, Revocations, SetRevocations,
     routes::{EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS},
 };
-use mirrorvol_core::{id::Name, record::VolumeRecord};
-use mirrorvol_metadata::{Event, EventLevel, GatewayRegistration};
+use mirrorvol_core::id::Name;
+use mirrorvol_metadata::{Event, EventLevel};
 use mirrorvol_wire::{
     Role,
-    credentials::{Serial, TokenVerifier},
+    credentials::{CertificateSummary, TokenVerifier},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{
+    ApiRouter, Reply,
+    certificates::{list_clients, list_daemons, list_etcd_members},
+};
 use crate::{
     actor::{edit_effects, run_as_actor},
     context::Context,
@@ -140,20 +143,20 @@ pub async fn enforce_revocations(
     next: Next,
 ) -> Result<Response, Failure> {
     context.metadata.load_revocations().await?;
-    let (_, _, serial) = verify_bearer_token(&verifier, &request)?;
+    let (_, _, certificate) = verify_bearer_token(&verifier, &request)?;
     let response = next.run(request).await;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
     }
     let revocations = context.metadata.get_credentials().get_revocations().clone();
-    let revocation = async move { revocations.wait_for_revocation(serial).await };
+    let revocation = async move { revocations.wait_for_revocation(certificate).await };
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))))
 }
 
 fn verify_bearer_token(
     verifier: &TokenVerifier,
     request: &Request,
-) -> Result<(Role, Name, Serial), Failure> {
+) -> Result<(Role, Name, CertificateSummary), Failure> {
     let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
         .and_then(|value| value.split_once(' '))
@@ -200,6 +203,7 @@ async fn set_revocations(
         .verify_revocation_list(request.crl)
         .map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
     let added_serials = list.get_serials() - credentials.get_revocations().get_list().get_serials();
+    let added_serials: BTreeSet<_> = added_serials.iter().map(ToString::to_string).collect();
     if !request.is_forced {
         check_daemon_certificates(&context, &added_serials).await?;
     }
@@ -221,14 +225,15 @@ async fn set_revocations(
 /// Fails if a running daemon or etcd member presents one of `serials`.
 async fn check_daemon_certificates(
     context: &Context,
-    serials: &BTreeSet<Serial>,
+    serials: &BTreeSet<String>,
 ) -> Result<(), Failure> {
-    let daemons = context.metadata.list_daemon_certificates().await?.into_iter();
-    let members = context.metadata.read_member_serials().await.into_iter();
-    let mut subjects = daemons
-        .map(|daemon| (daemon.subject, daemon.certificate.serial))
-        .chain(members.map(|(endpoint, serial)| (format!("the etcd member {endpoint}"), serial)));
-    let Some((subject, _)) = subjects.find(|(_, serial)| serials.contains(serial)) else {
+    let daemons = list_daemons(context).await?.into_iter().map(|it| (it.name, it.certificate));
+    let members = list_etcd_members(context).await.into_iter();
+    let mut servers =
+        daemons.chain(members.map(|it| (format!("the etcd member {}", it.name), it.certificate)));
+    let Some((subject, _)) =
+        servers.find(|(_, it)| it.as_ref().is_some_and(|it| serials.contains(&it.serial)))
+    else {
         return Ok(());
     };
     let message = format!(
@@ -238,39 +243,18 @@ async fn check_daemon_certificates(
     Err(Failure::new(ErrorCode::Conflict, message))
 }
 
-/// Fails if an open NBD connection or an attached client uses one of `serials`. QEMU does not load a
-/// renewed certificate when it reconnects.
+/// Fails if an open NBD connection or an attached client uses one of `serials`.
 async fn check_client_certificates(
     context: &Context,
-    serials: &BTreeSet<Serial>,
+    serials: &BTreeSet<String>,
 ) -> Result<(), Failure> {
-    for stored in context.metadata.list_entries::<GatewayRegistration>().await? {
-        let GatewayRegistration { name, client_certificates, .. } = stored.value;
-        if let Some((_, subject)) =
-            client_certificates.iter().find(|(serial, _)| serials.contains(serial))
-        {
-            let message = format!(
-                "{subject} is connected to {name} with a certificate that this would revoke; install \
-                 its renewed credentials and restart or migrate its guests, or add --force to \
-                 disconnect them"
-            );
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        }
-    }
-    let serials: BTreeSet<_> = serials.iter().map(ToString::to_string).collect();
-    for stored in context.metadata.list_entries::<VolumeRecord>().await? {
-        let VolumeRecord { name, attachments, .. } = stored.value;
-        if let Some(attachment) =
-            attachments.iter_all().find(|it| !it.certificate_serials.is_disjoint(&serials))
-        {
-            let message = format!(
-                "{attachment} may reconnect with a certificate that this would revoke; restart or \
-                 migrate that guest with its renewed credentials, run `mirrorvol volume detach {name} \
-                 --attachment {}` if it has exited, or add --force to lock it out",
-                attachment.id
-            );
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        }
-    }
-    Ok(())
+    let clients = list_clients(context).await?;
+    let Some(client) = clients.iter().find(|client| serials.contains(&client.serial)) else {
+        return Ok(());
+    };
+    let message = format!(
+        "{} with a certificate that this would revoke; {}, or add --force to lock it out",
+        client.usage, client.remedy
+    );
+    Err(Failure::new(ErrorCode::Conflict, message))
 }

@@ -3,6 +3,7 @@
 mod access;
 mod attachment_commands;
 mod attachments;
+mod certificates;
 mod choices;
 mod cluster;
 mod creation;
@@ -99,6 +100,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(maintenance::build_routes())
         .merge(nodes::build_routes())
         .merge(access::build_routes())
+        .merge(certificates::build_routes())
         .merge(cluster::build_routes())
         .merge(recovery::build_routes())
         .split_for_parts();

@@ -1,6 +1,7 @@
 //! TLS connections to one etcd member, which end when its certificate is revoked.
 
 use std::{
+    collections::BTreeSet,
     io,
     net::Shutdown,
     os::fd::AsFd,
@@ -13,7 +14,7 @@ use std::{
 
 use mirrorvol_wire::{
     Role,
-    credentials::{Credentials, Revocations, Serial},
+    credentials::{AuthorityName, CertificateSummary, Credentials, Revocations, TrustProbe},
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -35,6 +36,8 @@ const MAX_METRICS_BYTES: u64 = 16 << 20;
      the new files"
 )]
 pub struct RevokedMember;
+
+pub type MemberCertificate = (CertificateSummary, BTreeSet<AuthorityName>);
 
 #[derive(Clone)]
 pub struct Connector {
@@ -72,35 +75,36 @@ impl Connector {
     pub async fn open_stream(&self) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
         let result = self.complete_handshake(&self.tls_connector).await;
         let is_revoked =
-            result.as_ref().is_ok_and(|(_, serial)| self.revocations.is_revoked(serial));
+            result.as_ref().is_ok_and(|(_, certificate)| self.revocations.is_revoked(certificate));
         self.is_revoked.store(is_revoked, Relaxed);
         if is_revoked {
             return Err(io::Error::other(RevokedMember));
         }
-        let (stream, serial) = result?;
+        let (stream, certificate) = result?;
         let socket = std::net::TcpStream::from(stream.get_ref().0.as_fd().try_clone_to_owned()?);
         let revocations = self.revocations.clone();
         let shutdown_task = AbortOnDropHandle::new(tokio::spawn(async move {
-            revocations.wait_for_revocation(serial).await;
+            revocations.wait_for_revocation(certificate).await;
             socket.shutdown(Shutdown::Both)
         }));
         // The callback only owns the task.
         Ok(InspectReader::new(stream, move |_| _ = &shutdown_task))
     }
 
-    /// Returns the serial number that the member presents to a new connection, if it accepts one.
-    pub async fn read_serial(&self) -> Option<Serial> {
-        let (_, serial) = timeout(CONNECT_TIMEOUT, self.complete_handshake(&self.tls_connector))
-            .await
-            .ok()?
-            .ok()?;
-        Some(serial)
+    /// Returns the certificate that the member presents to a new connection, if it accepts one, and
+    /// the authorities that it trusts.
+    pub async fn probe_certificate(&self) -> Option<MemberCertificate> {
+        let mut config = rustls::ClientConfig::clone(self.tls_connector.config());
+        let probe = TrustProbe::install(&mut config);
+        let connector = Arc::new(config).into();
+        let result = timeout(CONNECT_TIMEOUT, self.complete_handshake(&connector)).await;
+        Some((result.ok()?.ok()?.1, probe.get_authorities()))
     }
 
     /// Returns the member's HTTP response to `GET /metrics`, from a new connection.
     pub async fn read_metrics(&self) -> io::Result<String> {
-        let (mut stream, serial) = self.complete_handshake(&self.metrics_connector).await?;
-        if self.revocations.is_revoked(&serial) {
+        let (mut stream, certificate) = self.complete_handshake(&self.metrics_connector).await?;
+        if self.revocations.is_revoked(&certificate) {
             return Err(io::Error::other(RevokedMember));
         }
         // The response to HTTP/1.0 is not chunked, and ends with the connection.
@@ -114,12 +118,13 @@ impl Connector {
     async fn complete_handshake(
         &self,
         connector: &TlsConnector,
-    ) -> io::Result<(TlsStream<TcpStream>, Serial)> {
+    ) -> io::Result<(TlsStream<TcpStream>, CertificateSummary)> {
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
         enable_keepalive(&stream)?;
         let stream = connector.connect(Role::Etcd.get_server_name(), stream).await?;
-        let serial = Serial::from_peer(stream.get_ref().1).ok_or(io::ErrorKind::InvalidData)?;
-        Ok((stream, serial))
+        let certificate =
+            CertificateSummary::from_peer(stream.get_ref().1).ok_or(io::ErrorKind::InvalidData)?;
+        Ok((stream, certificate))
     }
 }

@@ -27,7 +27,7 @@ use futures_util::{
 };
 use hyper_util::rt::TokioIo;
 use mirrorvol_core::metadata_trust::DECISION_READ_PATH;
-use mirrorvol_wire::credentials::{Credentials, Serial};
+use mirrorvol_wire::credentials::Credentials;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
@@ -45,7 +45,7 @@ use tonic_prost::ProstCodec;
 use super::{
     add_jitter,
     connections::ConnectionCounts,
-    connector::{CONNECT_TIMEOUT, Connector},
+    connector::{CONNECT_TIMEOUT, Connector, MemberCertificate},
     membership::Membership,
     messages::{
         Call, MEMBER_LIST_PATH, MemberListRequest, MemberListResponse, RangeRequest, RangeResponse,
@@ -352,11 +352,11 @@ impl Transport {
         }
     }
 
-    pub async fn read_member_serials(&self) -> Vec<(String, Serial)> {
-        let read_serial = async |member: &Member| {
-            Some((member.endpoint.clone(), member.connector.read_serial().await?))
+    pub async fn probe_member_certificates(&self) -> Vec<(String, Option<MemberCertificate>)> {
+        let probe_member = async |member: &Member| {
+            (member.endpoint.clone(), member.connector.probe_certificate().await)
         };
-        join_all(self.members.iter().map(read_serial)).await.into_iter().flatten().collect()
+        join_all(self.members.iter().map(probe_member)).await
     }
 
     /// Returns why this process does not use a member that accepts connections.

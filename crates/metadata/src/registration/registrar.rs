@@ -1,8 +1,8 @@
 //! Writes a process's entry, and writes it again whenever it changes or disappears.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 
-use mirrorvol_wire::credentials::CertificateSummary;
+use mirrorvol_wire::credentials::{AuthorityName, CertificateSummary};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
@@ -32,6 +32,8 @@ struct ProcessEntry<T> {
     lock_id: Option<LockId>,
     /// `None` in format 1.
     certificate: Option<CertificateSummary>,
+    #[serde(default)]
+    trusted_authorities: BTreeSet<AuthorityName>,
     /// `None` in formats 1 and 2.
     version: Option<Version>,
 }
@@ -98,11 +100,12 @@ where
         if self.registered_lease.is_none() {
             self.client.synchronize_revocations().await?;
         }
-        let certificate = self.client.credentials.get_certificate();
+        let mut reload = pin!(self.client.credentials.subscribe_to_reloads());
         let mut entry = ProcessEntry {
             value: self.value.borrow_and_update().clone(),
             lock_id,
-            certificate: Some(certificate.clone()),
+            certificate: Some(self.client.credentials.get_certificate()),
+            trusted_authorities: self.client.credentials.list_trusted_authorities(),
             version: Some(Version::get_current()),
         };
         let key = format_entry_key::<T>(entry.value.get_name());
@@ -157,7 +160,7 @@ where
             };
             tokio::select! {
                 () = wait_for_change => return Ok(()),
-                () = self.client.credentials.wait_for_renewal(&certificate.serial) => return Ok(()),
+                () = &mut reload => return Ok(()),
                 _ = states.wait_for(|state| state.id != Some(lease)) => return Ok(()),
                 Ok(()) = self.value.changed() => {}
             }

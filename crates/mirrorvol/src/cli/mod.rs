@@ -3,6 +3,7 @@
 //! Results go to standard output, as text or JSON. Progress and errors go to standard error.
 
 mod attachment;
+pub mod authority_rotation;
 mod choice;
 mod client;
 mod cluster;

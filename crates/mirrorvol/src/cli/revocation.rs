@@ -56,30 +56,49 @@ pub async fn revoke_credentials(
     tree: &CredentialsTree,
     options: RevokeOptions,
 ) -> Result<Vec<PathBuf>> {
-    let mut serials = select_serials(tree, &options)?;
+    let serials = select_serials(tree, &options)?;
     let amount = format_count(serials.len(), "credential");
     ensure!(!serials.is_empty(), "nothing to revoke: name a ROLE/NAME, or renew before --replaced");
     ensure!(options.yes, "nothing was changed: add --yes to revoke {amount}");
     let api = ApiClient::new(&ClusterFile::load(global.cluster.as_deref())?)?;
-    // Either the tree or the cluster may have been restored from an older copy.
-    serials.extend(tree.read_revocation_list()?.get_serials().clone());
-    if let Some(der) = api.fetch_value(routes::GET_REVOCATIONS, &[]).await?.crl {
-        serials.extend(tree.get_authority().verify_revocation_list(der)?.get_serials().clone());
-    }
-    let list = tree.get_authority().sign_revocation_list(&serials)?;
-    let request = SetRevocations {
-        crl: list.get_der().into(),
-        is_forced: options.force,
-        is_rotation: options.replaced,
-    };
-    api.call_route(routes::SET_REVOCATIONS, &[], &request).await?;
-    let directories = tree.save_revocation_list(&list)?;
+    let directories =
+        extend_revocations(&api, tree, serials, options.force, options.replaced).await?;
     print_line(&format!(
         "Revoked {amount}. etcd reads the list from a file: copy etcd/NAME/{REVOCATION_FILE} to each \
          member, and restart one member at a time to close its open connections. After revoking a \
          controller or a gateway, also give each operator and viewer ROLE/NAME/{REVOCATION_FILE}."
     ))?;
     Ok(directories)
+}
+
+/// Replaces the cluster's list if another authority than the tree's present one has signed it.
+pub async fn renew_list_signature(api: &ApiClient, tree: &CredentialsTree) -> Result<()> {
+    if let Some(der) = api.fetch_value(routes::GET_REVOCATIONS, &[]).await?.crl
+        && let Ok(list) = tree.verify_revocation_list(der)
+        && list.get_issuer() != tree.get_authority().get_name()
+    {
+        extend_revocations(api, tree, BTreeSet::new(), false, false).await?;
+    }
+    Ok(())
+}
+
+/// Adds `serials` to the lists of the cluster and the tree. Returns the directories that it has changed.
+async fn extend_revocations(
+    api: &ApiClient,
+    tree: &CredentialsTree,
+    mut serials: BTreeSet<Serial>,
+    is_forced: bool,
+    is_rotation: bool,
+) -> Result<Vec<PathBuf>> {
+    // Either the tree or the cluster may have been restored from an older copy.
+    serials.extend(tree.read_revocation_list()?.get_serials().clone());
+    if let Some(der) = api.fetch_value(routes::GET_REVOCATIONS, &[]).await?.crl {
+        serials.extend(tree.verify_revocation_list(der)?.get_serials().clone());
+    }
+    let list = tree.get_authority().sign_revocation_list(&serials)?;
+    let request = SetRevocations { crl: list.get_der().into(), is_forced, is_rotation };
+    api.call_route(routes::SET_REVOCATIONS, &[], &request).await?;
+    Ok(tree.save_revocation_list(&list)?)
 }
 
 fn select_serials(tree: &CredentialsTree, options: &RevokeOptions) -> Result<BTreeSet<Serial>> {
@@ -90,7 +109,7 @@ fn select_serials(tree: &CredentialsTree, options: &RevokeOptions) -> Result<BTr
     for (role, name) in subjects {
         let mut serials = tree.list_serials(role, &name)?;
         if options.replaced {
-            serials.remove(&tree.read_serial(role, &name)?);
+            serials.remove(&tree.read_certificate(role, &name)?.serial);
         }
         selected.extend(serials);
     }

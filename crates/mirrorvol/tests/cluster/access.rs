@@ -21,7 +21,7 @@ use serde_json::Value;
 
 use crate::{
     clients::write_random_image,
-    harness::{BINARY, Disk, MIB, NODES, TIMEOUT, TestCluster, Topology, run_program, wait_until},
+    harness::{Disk, MIB, NODES, TIMEOUT, TestCluster, Topology, run_program, wait_until},
     inspection::list_tree,
 };
 
@@ -297,19 +297,6 @@ fn client_refuses_a_revoked_controller() {
     wait_until("the client accepts the renewed certificate", || {
         send_request().starts_with("HTTP/").then_some(()).ok_or(())
     });
-}
-
-#[test]
-#[should_panic(expected = "a renewal of the whole tree kept the authority's key")]
-fn key_of_the_authority_can_be_rotated() {
-    let directory = tempfile::tempdir().unwrap();
-    let tree = directory.path().join("tree");
-    let run_and_read_key = |command| {
-        run_program(BINARY, &["credentials", command, "--dir", tree.to_str().unwrap()]);
-        fs::read(tree.join("authority/ca-key.pem")).unwrap()
-    };
-    let is_kept = run_and_read_key("create") == run_and_read_key("renew");
-    assert!(!is_kept, "a renewal of the whole tree kept the authority's key");
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod attachments_snapshots;
 mod attachments_socket_writers;
 mod attachments_tcp;
 mod attachments_writer;
+mod authority_rotation;
 mod background_work;
 mod bad_input;
 mod clients;

@@ -6,6 +6,10 @@ use std::{
     net::TcpStream,
     path::Path,
     process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -24,6 +28,8 @@ use crate::{
     },
     metadata_loss::{REBUILD, replace_etcd, wait_for_detection, wait_for_nodes},
 };
+
+const FAILED_CALLS: &str = "mirrorvol_etcd_failed_calls_total";
 
 impl TestCluster {
     /// Runs `mirrorvol credentials` on this cluster's tree.
@@ -84,18 +90,18 @@ fn rotation_of_all_credentials_under_load_ends_only_the_old_ones() {
 }
 
 /// Returns the URI of a new read-only attachment for `nbd-client/CERTIFICATE`.
-fn attach_tls_reader(cluster: &TestCluster, certificate: &str) -> NbdUri {
+pub fn attach_tls_reader(cluster: &TestCluster, certificate: &str) -> NbdUri {
     let options = ["--read-only", "--certificate", certificate];
     let (_, uri) = cluster.create_tcp_attachment(VOLUME, "gateway-0", &options);
     add_certificates(&uri, &cluster.get_credentials_dir(&format!("nbd-client/{certificate}")))
 }
 
-fn add_certificates(uri: &NbdUri, directory: &Path) -> NbdUri {
+pub fn add_certificates(uri: &NbdUri, directory: &Path) -> NbdUri {
     format!("{uri}?tls-certificates={}", directory.display()).parse().unwrap()
 }
 
 /// Also returns the volume's URI for the client `nbd-client/backup`.
-fn start_with_nbd_tls() -> (TestCluster, NbdUri) {
+pub fn start_with_nbd_tls() -> (TestCluster, NbdUri) {
     let cluster = TestCluster::start_with_volume(&[
         "--set=gateway.nbd_address=127.0.0.1:0",
         "--set=gateway.nbd_tls=required",
@@ -190,6 +196,37 @@ fn revocation_closes_the_connections_of_a_client_and_a_node() {
 
     cluster.run_credentials_command(&["renew", revoke_node[1]]).unwrap();
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+}
+
+#[test]
+fn gateway_without_etcd_enforces_a_revocation_only_after_it_reconnects() {
+    let (cluster, uri) = start_with_nbd_tls();
+    let is_forwarding = Arc::new(AtomicBool::new(true));
+    let proxy_flag = is_forwarding.clone();
+    let endpoint = cluster.start_etcd_proxy(move || proxy_flag.load(Ordering::SeqCst));
+    let address = cluster.get_tcp_address("gateway-0").to_string();
+    cluster.edit_config("gateway-0", |config| {
+        drop(config.insert("nbd_address".into(), address.as_str().into()))
+    });
+    cluster.redirect_etcd_endpoint("gateway-0", &endpoint);
+    let connect_client = || Disk::block_on(Client::connect(&uri, Duration::ZERO));
+    let client = wait_until("the restarted gateway serves the client", connect_client);
+    Disk::block_on(client.read(0, 4096)).unwrap();
+
+    is_forwarding.store(false, Ordering::SeqCst);
+    cluster.run_credentials_command(&["revoke", "nbd-client/backup", "--yes"]).unwrap();
+    let saved_list = cluster.get_process(NODE_A).get_data_dir().join("revoked.crl");
+    wait_until("a daemon with etcd has the list", || fs::metadata(&saved_list));
+    let failed_call_count = cluster.read_metric("gateway-0", FAILED_CALLS);
+    cluster.wait_for_metric("gateway-0", FAILED_CALLS, failed_call_count + 1);
+    Disk::block_on(client.read(0, 4096)).unwrap();
+
+    is_forwarding.store(true, Ordering::SeqCst);
+    cluster.wait_for_log("gateway-0", "closed an NBD connection: its certificate was revoked");
+    wait_until("the client is disconnected", || {
+        Disk::block_on(client.read(0, 4096)).err().ok_or(())
+    });
+    assert!(connect_client().is_err(), "the revoked client opened a new connection");
 }
 
 #[test]

@@ -14,11 +14,12 @@ use rcgen::{
 };
 
 use super::{
-    ApiToken, CertificateSummary, CredentialsError, Identity, METADATA_CLIENT_HOST_NAME,
-    RevocationList, Role, Serial,
-    certificate::{AuthorityKey, RESERVED_DOMAIN},
-    files::{self, create_files, parse_file, read_file},
+    ApiToken, AuthorityName, CertificateSummary, CredentialsError, Identity,
+    METADATA_CLIENT_HOST_NAME, ParseError, RevocationList, Role, Serial,
+    certificate::RESERVED_DOMAIN,
+    files::{self, create_files, parse_file, replace_files},
     generate_random_bytes,
+    trust::AuthorityKey,
 };
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_hours(2 * 365 * 24);
@@ -31,6 +32,7 @@ type DirectoryContents = Vec<(&'static str, String)>;
 
 pub struct Authority {
     cluster_id: ClusterId,
+    public_key: AuthorityKey,
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
 }
@@ -39,34 +41,64 @@ impl Authority {
     /// Creates a new cluster: a random id and a CA.
     pub fn generate() -> Result<Self, CredentialsError> {
         let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
-        let (parameters, key) = (build_ca_parameters(cluster_id), generate_key()?);
-        Ok(Self {
-            cluster_id,
-            certificate_pem: parameters.self_signed(&key)?.pem(),
-            issuer: Issuer::new(parameters, key),
-        })
+        Self::generate_with_name(cluster_id, &AuthorityName::default())
+    }
+
+    /// Creates another authority of the same cluster.
+    pub(super) fn generate_successor(&self) -> Result<Self, CredentialsError> {
+        let suffix = hex::encode(generate_random_bytes::<8>());
+        let name = AuthorityName(format!("{} {suffix}", AuthorityName::default()));
+        Self::generate_with_name(self.cluster_id, &name)
+    }
+
+    fn generate_with_name(
+        cluster_id: ClusterId,
+        name: &AuthorityName,
+    ) -> Result<Self, CredentialsError> {
+        let key = generate_key()?;
+        let pem = build_ca_parameters(cluster_id, name).self_signed(&key)?.pem();
+        Ok(Self::parse(cluster_id, &pem, key).expect("it was just encoded"))
+    }
+
+    fn parse(cluster_id: ClusterId, pem: &str, key: KeyPair) -> Result<Self, ParseError> {
+        let public_key = AuthorityKey::parse_bundle(pem)?.swap_remove(0);
+        let issuer = Issuer::new(build_ca_parameters(cluster_id, &public_key.name), key);
+        Ok(Self { cluster_id, public_key, certificate_pem: pem.into(), issuer })
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), CredentialsError> {
-        create_files(
-            directory,
-            &[
-                (files::CA_KEY_FILE, &self.issuer.key().serialize_pem()),
-                (files::CA_CERTIFICATE_FILE, &self.certificate_pem),
-                (files::CLUSTER_ID_FILE, &self.cluster_id.to_string()),
-            ],
-        )
+        create_files(directory, &self.build_files())
+    }
+
+    pub(super) fn overwrite(&self, directory: &Path) -> Result<(), CredentialsError> {
+        replace_files(directory, &self.build_files())
+    }
+
+    fn build_files(&self) -> DirectoryContents {
+        vec![
+            (files::CA_KEY_FILE, self.issuer.key().serialize_pem()),
+            (files::CA_CERTIFICATE_FILE, self.certificate_pem.clone()),
+            (files::CLUSTER_ID_FILE, self.cluster_id.to_string()),
+        ]
     }
 
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
         let parse_id = |text: &str| u64::from_str_radix(text.trim(), 16).map(ClusterId);
         let cluster_id = parse_file(directory, files::CLUSTER_ID_FILE, parse_id)?;
         let key = parse_file(directory, files::CA_KEY_FILE, KeyPair::from_pem)?;
-        Ok(Self {
-            cluster_id,
-            certificate_pem: read_file(directory, files::CA_CERTIFICATE_FILE)?,
-            issuer: Issuer::new(build_ca_parameters(cluster_id), key),
-        })
+        parse_file(directory, files::CA_CERTIFICATE_FILE, |pem| Self::parse(cluster_id, pem, key))
+    }
+
+    pub fn get_name(&self) -> &AuthorityName {
+        &self.public_key.name
+    }
+
+    pub(super) fn get_public_key(&self) -> &AuthorityKey {
+        &self.public_key
+    }
+
+    pub(super) fn get_certificate_pem(&self) -> &str {
+        &self.certificate_pem
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -81,25 +113,27 @@ impl Authority {
         hosts: &[String],
         directory: &Path,
     ) -> Result<(), CredentialsError> {
-        create_files(directory, &self.build_credentials(role, name, hosts, DEFAULT_VALIDITY)?)
+        let bundle_pem = self.certificate_pem.clone();
+        let files = self.build_credentials(role, name, hosts, DEFAULT_VALIDITY, bundle_pem)?;
+        create_files(directory, &files)
     }
 
+    /// `bundle_pem` has the certificates of the authorities that the directory trusts. The certificate
+    /// is the last file, so one of this authority shows that the others were written.
     pub(super) fn build_credentials(
         &self,
         role: Role,
         name: &Name,
         hosts: &[String],
         validity: Duration,
+        bundle_pem: String,
     ) -> Result<DirectoryContents, CredentialsError> {
         let identity = Identity { cluster_id: self.cluster_id, role, name: name.clone() };
         let (mut parameters, key) = (build_leaf_parameters(&identity, hosts)?, generate_key()?);
         set_validity(&mut parameters, validity);
         let certificate = parameters.signed_by(&key, &self.issuer)?;
-        let mut contents = vec![
-            (files::CA_CERTIFICATE_FILE, self.certificate_pem.clone()),
-            (files::CERTIFICATE_FILE, certificate.pem()),
-            (files::KEY_FILE, key.serialize_pem()),
-        ];
+        let mut contents =
+            vec![(files::CA_CERTIFICATE_FILE, bundle_pem), (files::KEY_FILE, key.serialize_pem())];
         match role {
             Role::Operator | Role::Viewer => {
                 let summary =
@@ -113,6 +147,7 @@ impl Authority {
             ]),
             Role::Node | Role::Gateway | Role::Controller | Role::Etcd => {}
         }
+        contents.push((files::CERTIFICATE_FILE, certificate.pem()));
         Ok(contents)
     }
 
@@ -135,11 +170,8 @@ impl Authority {
             revoked_certs: serials.iter().map(build_entry).collect(),
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        self.verify_revocation_list(parameters.signed_by(&self.issuer)?.der().to_vec())
-    }
-
-    pub fn verify_revocation_list(&self, der: Vec<u8>) -> Result<RevocationList, CredentialsError> {
-        RevocationList::parse(der, &AuthorityKey(self.issuer.key().public_key_raw().into()))
+        let der = parameters.signed_by(&self.issuer)?.der().to_vec();
+        RevocationList::parse(der, [&self.public_key])
     }
 }
 
@@ -162,10 +194,10 @@ fn set_validity(parameters: &mut CertificateParams, validity: Duration) {
     parameters.not_after = (now + validity.min(AUTHORITY_VALIDITY)).into();
 }
 
-/// The subject depends only on `cluster_id`, so that a loaded authority issues under the same one.
-fn build_ca_parameters(cluster_id: ClusterId) -> CertificateParams {
+/// The subject depends only on the arguments, so that a loaded authority issues under the same one.
+fn build_ca_parameters(cluster_id: ClusterId, name: &AuthorityName) -> CertificateParams {
     let mut parameters = CertificateParams::default();
-    parameters.distinguished_name = build_subject(cluster_id, "authority", "mirrorvol CA");
+    parameters.distinguished_name = build_subject(cluster_id, "authority", &name.0);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     set_validity(&mut parameters, AUTHORITY_VALIDITY);

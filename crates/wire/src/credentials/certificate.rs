@@ -2,13 +2,12 @@
 
 use std::{fmt, net::IpAddr, path::Path};
 
-use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
 use super::{
-    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, CredentialsError, ParseError, files::parse_file,
+    AuthorityName, CERTIFICATE_FILE, CredentialsError, ParseError, files::parse_file,
     generate_random_bytes,
 };
 
@@ -26,11 +25,6 @@ impl Serial {
     /// Stands for the token that version 0.1.0 gave to all operators.
     pub fn for_shared_token() -> Self {
         Self(vec![1])
-    }
-
-    /// Returns the serial number of the peer of a completed handshake.
-    pub fn from_peer(connection: &rustls::CommonState) -> Option<Self> {
-        Some(CertificateSummary::parse(connection.peer_certificates()?.first()?).ok()?.serial)
     }
 
     /// `bytes` are a big-endian number.
@@ -58,27 +52,35 @@ pub struct CertificateSummary {
     pub serial: Serial,
     /// A Unix time.
     pub expiry_seconds: i64,
+    #[serde(default)]
+    pub issuer: AuthorityName,
 }
 
 impl CertificateSummary {
+    /// Returns the certificate of the peer of a completed handshake.
+    pub fn from_peer(connection: &rustls::CommonState) -> Option<Self> {
+        Self::parse(connection.peer_certificates()?.first()?).ok()
+    }
+
     pub(super) fn parse(der: &[u8]) -> Result<Self, ParseError> {
         let (_, certificate) = parse_x509_certificate(der)?;
         let expiry_seconds = certificate.validity().not_after.timestamp();
-        Ok(Self { serial: Serial::from_bytes(certificate.raw_serial()), expiry_seconds })
+        let issuer = AuthorityName::parse(certificate.issuer())?;
+        Ok(Self { serial: Serial::from_bytes(certificate.raw_serial()), expiry_seconds, issuer })
     }
 }
 
-/// Returns the serial number of a directory's certificate, and the hosts for which it was issued.
+/// Returns a directory's certificate, and the hosts for which it was issued.
 pub(super) fn read_certificate(
     directory: &Path,
-) -> Result<(Serial, Vec<String>), CredentialsError> {
+) -> Result<(CertificateSummary, Vec<String>), CredentialsError> {
     parse_file(directory, CERTIFICATE_FILE, |text| {
         let der = CertificateDer::from_pem_slice(text.as_bytes())?;
         let (_, certificate) = parse_x509_certificate(&der)?;
         let extension = certificate.subject_alternative_name()?;
         let names = extension.iter().flat_map(|extension| &extension.value.general_names);
         Ok::<_, ParseError>((
-            Serial::from_bytes(certificate.raw_serial()),
+            CertificateSummary::parse(&der)?,
             names.filter_map(format_host).collect(),
         ))
     })
@@ -92,23 +94,5 @@ fn format_host(name: &GeneralName) -> Option<String> {
             Some(version_4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
         }
         _ => None,
-    }
-}
-
-/// The CA's public key, which verifies tokens and revocation lists.
-#[derive(Clone, Debug)]
-pub(super) struct AuthorityKey(pub Vec<u8>);
-
-impl AuthorityKey {
-    pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
-        parse_file(directory, CA_CERTIFICATE_FILE, |text| {
-            let der = CertificateDer::from_pem_slice(text.as_bytes())?;
-            let (_, certificate) = parse_x509_certificate(&der)?;
-            Ok::<_, ParseError>(Self(certificate.public_key().subject_public_key.data.to_vec()))
-        })
-    }
-
-    pub fn has_signed(&self, message: &[u8], signature: &[u8]) -> bool {
-        UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, &self.0).verify(message, signature).is_ok()
     }
 }

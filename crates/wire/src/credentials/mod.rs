@@ -9,34 +9,40 @@ mod files;
 mod identity;
 mod own_key;
 mod revocation;
+mod rotation;
 mod token;
 mod tree;
+mod trust;
+mod verifier;
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 pub use authority::{Authority, DEFAULT_VALIDITY};
-use certificate::AuthorityKey;
 pub use certificate::{CertificateSummary, Serial};
+use files::read_optional_file;
 pub use files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, REVOCATION_FILE, TOKEN_FILE};
-use files::{parse_file, read_optional_file};
 pub use identity::{Identity, METADATA_CLIENT_HOST_NAME, Role};
 use mirrorvol_core::id::{ClusterId, Name};
 use own_key::{KeyResolver, OwnKey};
 pub use revocation::{RevocationList, Revocations};
+pub use rotation::{Rotation, RotationStep};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
-    client::{Resumption, WebPkiServerVerifier},
+    ClientConfig, ServerConfig,
+    client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 pub use token::{ApiToken, TokenError, TokenVerifier};
 use tokio::sync::watch;
 pub use tree::CredentialsTree;
+use trust::TrustBundle;
+pub use trust::{AuthorityName, TrustProbe};
+use verifier::PeerVerifier;
 
 type ParseError = Box<dyn std::error::Error>;
 
@@ -64,19 +70,22 @@ pub enum CredentialsError {
     InvalidRevocationList,
     #[error("the authority has issued no credentials to {role}/{name}")]
     NotIssued { role: Role, name: Name },
+    #[error(
+        "{CA_CERTIFICATE_FILE} lacks {0}, which issued {CERTIFICATE_FILE}: install all files of the \
+         directory from the credentials tree"
+    )]
+    UntrustedIssuer(AuthorityName),
     #[error("cannot generate a certificate: {0}")]
     Generate(#[from] rcgen::Error),
 }
 
-/// Clones share the key and the revocations.
+/// Clones share the key, the trust bundle and the revocations.
 #[derive(Clone, Debug)]
 pub struct Credentials {
     directory: PathBuf,
     identity: Identity,
     provider: Arc<CryptoProvider>,
-    roots: Arc<RootCertStore>,
-    server_verifier: Arc<WebPkiServerVerifier>,
-    authority_key: AuthorityKey,
+    verifier: Arc<PeerVerifier>,
     key: Arc<KeyResolver>,
     revocations: Arc<Revocations>,
 }
@@ -85,44 +94,64 @@ impl Credentials {
     /// Loads a directory that `Authority::issue_credentials` wrote.
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
         let provider = Arc::new(build_provider());
-        let roots = parse_file(directory, CA_CERTIFICATE_FILE, |text| {
-            let mut roots = RootCertStore::empty();
-            roots.add(CertificateDer::from_pem_slice(text.as_bytes())?)?;
-            Ok::<_, ParseError>(Arc::new(roots))
-        })?;
+        let bundle = TrustBundle::load(directory, &provider)?;
         let key = OwnKey::load(directory, &provider)?;
+        let revocations = Arc::<Revocations>::default();
+        revocations.set_trusted_authorities(bundle.list_names());
+        let verifier = PeerVerifier {
+            revoked_servers: load_revoked_serials(directory, &bundle)?,
+            bundle: watch::Sender::new(Arc::new(bundle)),
+            algorithms: provider.signature_verification_algorithms,
+        };
         Ok(Self {
             directory: directory.into(),
             identity: key.identity.clone(),
-            server_verifier: load_server_verifier(directory, &roots, &provider)?,
             provider,
-            roots,
-            authority_key: AuthorityKey::load(directory)?,
+            verifier: Arc::new(verifier),
             key: Arc::new(KeyResolver(watch::Sender::new(key))),
-            revocations: Arc::default(),
+            revocations,
         })
     }
 
-    /// Makes new connections use the directory's present certificate. Returns whether it is new.
-    pub fn reload_certificate(&self) -> Result<bool, CredentialsError> {
+    /// Makes new connections use the directory's present certificate and trust bundle, and closes
+    /// those of an authority that has left the bundle. Returns whether either is new.
+    pub fn reload_files(&self) -> Result<bool, CredentialsError> {
         let key = OwnKey::load(&self.directory, &self.provider)?;
+        let bundle = TrustBundle::load(&self.directory, &self.provider)?;
+        let authorities = bundle.list_names();
         if key.identity != self.identity {
             let Identity { role, name, .. } = self.identity.clone();
             return Err(CredentialsError::WrongIdentity { actual: key.identity, role, name });
         }
-        Ok(self
-            .key
-            .0
-            .send_if_modified(|current| std::mem::replace(current, key).summary != current.summary))
+        if !authorities.contains(&key.summary.issuer) {
+            return Err(CredentialsError::UntrustedIssuer(key.summary.issuer));
+        }
+        self.revocations.set_trusted_authorities(authorities);
+        let is_new_bundle = self.verifier.bundle.send_if_modified(|current| {
+            std::mem::replace(current, Arc::new(bundle)).keys != current.keys
+        });
+        let is_new_key = (self.key.0)
+            .send_if_modified(|current| std::mem::replace(current, key).summary != current.summary);
+        Ok(is_new_bundle || is_new_key)
     }
 
     pub fn get_certificate(&self) -> CertificateSummary {
         self.key.0.borrow().summary.clone()
     }
 
-    /// Waits until a reload has replaced the certificate with this serial number.
-    pub async fn wait_for_renewal(&self, serial: &Serial) {
-        let _ = self.key.0.subscribe().wait_for(|key| key.summary.serial != *serial).await;
+    pub fn list_trusted_authorities(&self) -> BTreeSet<AuthorityName> {
+        self.verifier.get_bundle().list_names()
+    }
+
+    /// The result completes once a reload after this call has replaced the certificate or the bundle.
+    pub fn subscribe_to_reloads(&self) -> impl Future<Output = ()> + use<> {
+        let (mut keys, mut bundles) = (self.key.0.subscribe(), self.verifier.bundle.subscribe());
+        async move {
+            tokio::select! {
+                _ = keys.changed() => {}
+                _ = bundles.changed() => {}
+            }
+        }
     }
 
     pub fn get_revocations(&self) -> &Arc<Revocations> {
@@ -130,7 +159,7 @@ impl Credentials {
     }
 
     pub fn verify_revocation_list(&self, der: Vec<u8>) -> Result<RevocationList, CredentialsError> {
-        RevocationList::parse(der, &self.authority_key)
+        RevocationList::parse(der, &self.verifier.get_bundle().keys)
     }
 
     /// Loads a daemon's credentials, and checks that they were issued for `role` and `name`.
@@ -160,12 +189,13 @@ impl Credentials {
         self.identity.cluster_id
     }
 
-    /// Returns a TLS 1.3 client that presents this certificate and trusts only the cluster's CA.
+    /// Returns a TLS 1.3 client that presents this certificate and trusts only the bundle's authorities.
     pub fn build_client_config(&self) -> ClientConfig {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
-            .with_webpki_verifier(self.server_verifier.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(self.verifier.clone())
             .with_client_cert_resolver(self.key.clone());
         // All servers of a role share one server name, so their tickets would be confused.
         config.resumption = Resumption::disabled();
@@ -174,9 +204,7 @@ impl Credentials {
 
     /// Returns a server that requires a client certificate of this cluster.
     pub fn build_server_config(&self) -> ServerConfig {
-        let builder =
-            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone());
-        self.build_server_config_with(builder.build().expect("there is one root certificate"))
+        self.build_server_config_with(self.verifier.clone())
     }
 
     /// Returns a server that requests no client certificate, for browsers and bearer tokens.
@@ -196,17 +224,17 @@ impl Credentials {
     }
 }
 
-/// The verifier refuses the servers in the `REVOCATION_FILE` of `directory`, if that exists.
-fn load_server_verifier(
+/// Returns the serial numbers in the `REVOCATION_FILE` of `directory`, if that exists.
+fn load_revoked_serials(
     directory: &Path,
-    roots: &Arc<RootCertStore>,
-    provider: &Arc<CryptoProvider>,
-) -> Result<Arc<WebPkiServerVerifier>, CredentialsError> {
+    bundle: &TrustBundle,
+) -> Result<BTreeSet<Serial>, CredentialsError> {
     let path = directory.join(REVOCATION_FILE);
-    WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-        .with_crls(read_optional_file(&path)?.map(Into::into))
-        .build()
-        .map_err(|cause| CredentialsError::Invalid { path, reason: cause.to_string() })
+    let Some(der) = read_optional_file(&path)? else { return Ok(BTreeSet::new()) };
+    match RevocationList::parse(der, &bundle.keys) {
+        Ok(list) => Ok(list.get_serials().clone()),
+        Err(cause) => Err(CredentialsError::Invalid { path, reason: cause.to_string() }),
+    }
 }
 
 /// Puts AES-128-GCM first, the fastest suite on processors with AES instructions.

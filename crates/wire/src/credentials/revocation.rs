@@ -7,26 +7,36 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use x509_parser::parse_x509_crl;
 
-use super::{CredentialsError, Serial, certificate::AuthorityKey};
+use super::{AuthorityName, CertificateSummary, CredentialsError, Serial, trust::AuthorityKey};
 
 /// An X.509 certificate revocation list whose signature has been verified.
 #[derive(Clone, Debug, Default)]
 pub struct RevocationList {
     der: Vec<u8>,
     serials: BTreeSet<Serial>,
+    issuer: AuthorityName,
 }
 
 impl RevocationList {
-    pub(super) fn parse(der: Vec<u8>, key: &AuthorityKey) -> Result<Self, CredentialsError> {
-        let list = parse_x509_crl(&der).ok().map(|(_, list)| list);
-        let list = list
-            .filter(|list| key.has_signed(list.tbs_cert_list.as_ref(), &list.signature_value.data));
-        let list = list.ok_or(CredentialsError::InvalidRevocationList)?;
+    /// Fails unless one of `keys` has signed the list.
+    pub(super) fn parse<'a>(
+        der: Vec<u8>,
+        keys: impl IntoIterator<Item = &'a AuthorityKey>,
+    ) -> Result<Self, CredentialsError> {
+        let (_, list) =
+            parse_x509_crl(&der).map_err(|_| CredentialsError::InvalidRevocationList)?;
+        let (message, signature) = (list.tbs_cert_list.as_ref(), &list.signature_value.data);
+        let key = keys.into_iter().find(|key| key.has_signed(message, signature));
+        let issuer = key.ok_or(CredentialsError::InvalidRevocationList)?.name.clone();
         let serials = list
             .iter_revoked_certificates()
             .map(|it| Serial::from_bytes(it.raw_serial()))
             .collect();
-        Ok(Self { der, serials })
+        Ok(Self { der, serials, issuer })
+    }
+
+    pub fn get_issuer(&self) -> &AuthorityName {
+        &self.issuer
     }
 
     pub fn get_der(&self) -> &[u8] {
@@ -39,7 +49,8 @@ impl RevocationList {
 }
 
 /// The revocations that this process has seen. No revocation is ever withdrawn, so neither a
-/// restored etcd nor a writer of etcd can undo one.
+/// restored etcd nor a writer of etcd can undo one. A certificate also counts as revoked while its
+/// issuer is missing from the trust bundle.
 #[derive(Debug, Default)]
 pub struct Revocations(Mutex<State>);
 
@@ -48,10 +59,24 @@ struct State {
     list: RevocationList,
     /// The union of all lists that this process has seen.
     serials: BTreeSet<Serial>,
+    trusted_authorities: BTreeSet<AuthorityName>,
     /// One per open connection. Dropping the sender wakes that connection's task.
-    waiters: HashMap<u64, (Serial, oneshot::Sender<()>)>,
+    waiters: HashMap<u64, (CertificateSummary, oneshot::Sender<()>)>,
     waiter_count: u64,
     list_changes: watch::Sender<()>,
+}
+
+impl State {
+    fn is_revoked(&self, certificate: &CertificateSummary) -> bool {
+        self.serials.contains(&certificate.serial)
+            || !self.trusted_authorities.contains(&certificate.issuer)
+    }
+
+    fn wake_revoked_waiters(&mut self) {
+        let mut waiters = std::mem::take(&mut self.waiters);
+        waiters.retain(|_, (certificate, _)| !self.is_revoked(certificate));
+        self.waiters = waiters;
+    }
 }
 
 struct Waiter<'a> {
@@ -75,8 +100,15 @@ impl Revocations {
         self.0.lock().list_changes.subscribe()
     }
 
-    pub fn is_revoked(&self, serial: &Serial) -> bool {
-        self.0.lock().serials.contains(serial)
+    pub fn is_revoked(&self, certificate: &CertificateSummary) -> bool {
+        self.0.lock().is_revoked(certificate)
+    }
+
+    /// Closes the connections whose certificates another authority has issued.
+    pub(super) fn set_trusted_authorities(&self, names: BTreeSet<AuthorityName>) {
+        let mut state = self.0.lock();
+        state.trusted_authorities = names;
+        state.wake_revoked_waiters();
     }
 
     pub fn is_current_list(&self, der: &[u8]) -> bool {
@@ -90,38 +122,38 @@ impl Revocations {
         let is_outdated = list.serials.len() < state.list.serials.len()
             && list.serials.is_subset(&state.list.serials);
         if !is_outdated {
-            state.waiters.retain(|_, (serial, _)| !list.serials.contains(serial));
             state.serials.extend(list.serials.iter().cloned());
+            state.wake_revoked_waiters();
             state.list = list;
             state.list_changes.send_replace(());
         }
         !is_outdated
     }
 
-    /// Returns `None` if `serial` is revoked first. It never polls `future` after that.
+    /// Returns `None` if `certificate` is revoked first. It never polls `future` after that.
     pub async fn run_until_revoked<T>(
         &self,
-        serial: Serial,
+        certificate: CertificateSummary,
         future: impl Future<Output = T>,
     ) -> Option<T> {
         tokio::select! {
             biased;
-            () = self.wait_for_revocation(serial) => None,
+            () = self.wait_for_revocation(certificate) => None,
             output = future => Some(output),
         }
     }
 
-    /// Returns at once if `serial` is revoked. A poll takes no lock, so it suits the I/O path.
-    pub async fn wait_for_revocation(&self, serial: Serial) {
+    /// Returns at once if `certificate` is revoked. A poll takes no lock, so it suits the I/O path.
+    pub async fn wait_for_revocation(&self, certificate: CertificateSummary) {
         let (sender, receiver) = oneshot::channel();
         let _waiter = {
             let mut state = self.0.lock();
-            if state.serials.contains(&serial) {
+            if state.is_revoked(&certificate) {
                 return;
             }
             state.waiter_count += 1;
             let id = state.waiter_count;
-            state.waiters.insert(id, (serial, sender));
+            state.waiters.insert(id, (certificate, sender));
             Waiter { revocations: self, id }
         };
         receiver.map(drop).await;

@@ -40,7 +40,7 @@ pub struct ApiToken(String);
 impl ApiToken {
     pub(super) fn sign(
         Identity { role, name, .. }: &Identity,
-        CertificateSummary { serial, expiry_seconds }: &CertificateSummary,
+        CertificateSummary { serial, expiry_seconds, .. }: &CertificateSummary,
         key: &KeyPair,
     ) -> Result<Self, CredentialsError> {
         let claims = format!("{role}/{name}/{serial}/{expiry_seconds}");
@@ -73,20 +73,20 @@ impl TokenVerifier {
         Ok(Self { credentials: credentials.clone(), shared_token: shared_token.transpose()? })
     }
 
-    /// Returns the role and the name of the token's holder, and the token's serial number.
+    /// Returns the role and the name of the token's holder, and the certificate that was issued with it.
     pub fn verify_token(
         &self,
         token: &str,
         now: SystemTime,
-    ) -> Result<(Role, Name, Serial), TokenError> {
+    ) -> Result<(Role, Name, CertificateSummary), TokenError> {
         let (role, name, summary) = self.parse_token(token).ok_or(TokenError::Invalid)?;
         let now_seconds = now.duration_since(UNIX_EPOCH).map_or(0, |time| time.as_secs() as i64);
-        if self.credentials.get_revocations().is_revoked(&summary.serial) {
+        if self.credentials.get_revocations().is_revoked(&summary) {
             Err(TokenError::Revoked(name))
         } else if now_seconds > summary.expiry_seconds {
             Err(TokenError::Expired(name))
         } else {
-            Ok((role, name, summary.serial))
+            Ok((role, name, summary))
         }
     }
 
@@ -95,23 +95,23 @@ impl TokenVerifier {
         let hash_text = |text: &str| blake3::hash(text.as_bytes());
         if self.shared_token.as_ref().is_some_and(|shared| hash_text(&shared.0) == hash_text(token))
         {
-            let summary =
-                CertificateSummary { serial: Serial::for_shared_token(), expiry_seconds: i64::MAX };
+            let summary = CertificateSummary {
+                serial: Serial::for_shared_token(),
+                expiry_seconds: i64::MAX,
+                ..self.credentials.get_certificate()
+            };
             return Some((Role::Operator, SHARED_TOKEN_NAME.parse().ok()?, summary));
         }
         let (claims, signature) = token.rsplit_once('/')?;
         let message = format!("{SIGNATURE_PREFIX}{claims}");
-        if !self
-            .credentials
-            .authority_key
-            .has_signed(message.as_bytes(), &hex::decode(signature).ok()?)
-        {
-            return None;
-        }
+        let (bundle, signature) =
+            (self.credentials.verifier.get_bundle(), hex::decode(signature).ok()?);
+        let key = bundle.keys.iter().find(|key| key.has_signed(message.as_bytes(), &signature))?;
         let [role, name, serial, expiry] = Vec::from_iter(claims.split('/')).try_into().ok()?;
         let summary = CertificateSummary {
             serial: Serial::from_hex(serial)?,
             expiry_seconds: expiry.parse().ok()?,
+            issuer: key.name.clone(),
         };
         Some((role.parse().ok()?, name.parse().ok()?, summary))
     }

@@ -12,7 +12,8 @@ use std::{
 use mirrorvol_core::id::Name;
 
 use super::{
-    Authority, CredentialsError, REVOCATION_FILE, RevocationList, Role, Serial,
+    Authority, CA_CERTIFICATE_FILE, CertificateSummary, CredentialsError, REVOCATION_FILE,
+    RevocationList, Role, Rotation, RotationStep, Serial,
     certificate::read_certificate,
     files::{create_files, read_optional_file, replace_files},
 };
@@ -25,23 +26,94 @@ const REVOCATION_FILE_ROLES: [Role; 3] = [Role::Etcd, Role::Operator, Role::View
 
 pub struct CredentialsTree {
     root: PathBuf,
+    /// During a rotation, the old one until `RotationStep::Retire` has overwritten it.
     authority: Authority,
+    rotation: Option<Rotation>,
 }
 
 impl CredentialsTree {
     /// Creates a new cluster's authority.
     pub fn create(root: &Path) -> Result<Self, CredentialsError> {
-        let tree = Self { root: root.into(), authority: Authority::generate()? };
+        let tree = Self { root: root.into(), authority: Authority::generate()?, rotation: None };
         tree.authority.save(&tree.get_authority_directory())?;
         Ok(tree)
     }
 
     pub fn open(root: &Path) -> Result<Self, CredentialsError> {
-        Ok(Self { root: root.into(), authority: Authority::load(&root.join(AUTHORITY_DIRECTORY))? })
+        let directory = root.join(AUTHORITY_DIRECTORY);
+        let (authority, rotation) = (Authority::load(&directory)?, Rotation::load(&directory)?);
+        Ok(Self { root: root.into(), authority, rotation })
     }
 
+    /// Returns the authority that signs revocation lists and the operators' tokens.
     pub fn get_authority(&self) -> &Authority {
-        &self.authority
+        self.get_issuer(Role::Operator)
+    }
+
+    /// Returns the authority that signs new credentials of `role`.
+    pub fn get_issuer(&self, role: Role) -> &Authority {
+        let rotation = self.rotation.as_ref().filter(|it| it.step.has_reissued(role));
+        rotation.map_or(&self.authority, |rotation| &rotation.successor)
+    }
+
+    /// Returns the authorities that every directory must trust.
+    pub fn list_trusted_authorities(&self) -> Vec<&Authority> {
+        match &self.rotation {
+            None => vec![&self.authority],
+            Some(Rotation { step: RotationStep::Retire, successor }) => vec![successor],
+            Some(Rotation { successor, .. }) => vec![&self.authority, successor],
+        }
+    }
+
+    fn build_bundle_pem(&self) -> String {
+        self.list_trusted_authorities().into_iter().map(Authority::get_certificate_pem).collect()
+    }
+
+    pub fn get_rotation(&self) -> Option<&Rotation> {
+        self.rotation.as_ref()
+    }
+
+    /// Records the first or the next step of a rotation, or ends it after the last one.
+    /// `apply_rotation_step` then changes the directories.
+    pub fn advance_rotation(&mut self) -> Result<(), CredentialsError> {
+        let directory = self.get_authority_directory();
+        match &mut self.rotation {
+            None => self.rotation = Some(Rotation::create(&directory, &self.authority)?),
+            Some(rotation) => match rotation.step.get_next() {
+                Some(step) => rotation.save_step(&directory, step)?,
+                None => {
+                    rotation.successor.overwrite(&directory)?;
+                    Rotation::delete_files(&directory)?;
+                    *self = Self::open(&self.root)?;
+                }
+            },
+        }
+        Ok(())
+    }
+
+    /// Writes whatever the directories lack for the rotation's present step. Revoked ones stay unchanged.
+    pub fn apply_rotation_step(&self, validity: Duration) -> Result<(), CredentialsError> {
+        let list = self.read_revocation_list()?;
+        if list.get_issuer() != self.get_authority().get_name() {
+            let list = self.get_authority().sign_revocation_list(list.get_serials())?;
+            self.save_revocation_list(&list)?;
+        }
+        let bundle_pem = self.build_bundle_pem();
+        for (role, name) in self.list_valid_subjects()? {
+            let directory = Self::get_directory(&self.root, role, name.as_str());
+            let stored_pem = read_optional_file(&directory.join(CA_CERTIFICATE_FILE))?;
+            if self.read_certificate(role, &name)?.issuer != *self.get_issuer(role).get_name() {
+                self.renew_credentials(role, &name, validity)?;
+            } else if stored_pem.is_none_or(|pem| pem != bundle_pem.as_bytes()) {
+                replace_files(&directory, &[(CA_CERTIFICATE_FILE, &bundle_pem)])?;
+            }
+        }
+        match &self.rotation {
+            Some(Rotation { step: RotationStep::Retire, successor }) => {
+                successor.overwrite(&self.get_authority_directory())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn get_authority_directory(&self) -> PathBuf {
@@ -61,7 +133,11 @@ impl CredentialsTree {
         validity: Duration,
     ) -> Result<PathBuf, CredentialsError> {
         let directory = Self::get_directory(&self.root, role, name.as_str());
-        create_files(&directory, &self.authority.build_credentials(role, name, hosts, validity)?)?;
+        let (issuer, bundle_pem) = (self.get_issuer(role), self.build_bundle_pem());
+        create_files(
+            &directory,
+            &issuer.build_credentials(role, name, hosts, validity, bundle_pem)?,
+        )?;
         self.complete_issue(role, name, directory)
     }
 
@@ -74,12 +150,13 @@ impl CredentialsTree {
         validity: Duration,
     ) -> Result<PathBuf, CredentialsError> {
         let directory = Self::get_directory(&self.root, role, name.as_str());
-        let (serial, hosts) = read_certificate(&directory)?;
+        let (certificate, hosts) = read_certificate(&directory)?;
         // Version 0.1.0 kept no log.
-        self.log_issue(role, name, &serial)?;
+        self.log_issue(role, name, &certificate.serial)?;
+        let (issuer, bundle_pem) = (self.get_issuer(role), self.build_bundle_pem());
         replace_files(
             &directory,
-            &self.authority.build_credentials(role, name, &hosts, validity)?,
+            &issuer.build_credentials(role, name, &hosts, validity, bundle_pem)?,
         )?;
         self.complete_issue(role, name, directory)
     }
@@ -90,7 +167,7 @@ impl CredentialsTree {
         name: &Name,
         directory: PathBuf,
     ) -> Result<PathBuf, CredentialsError> {
-        self.log_issue(role, name, &read_certificate(&directory)?.0)?;
+        self.log_issue(role, name, &read_certificate(&directory)?.0.serial)?;
         let list = self.read_revocation_list()?;
         // etcd needs the file even if nothing is revoked.
         if role == Role::Etcd
@@ -117,8 +194,22 @@ impl CredentialsTree {
         Role::ALL.into_iter().flat_map(list_role).collect()
     }
 
-    /// Returns the serial number of the credentials that the tree holds now.
-    pub fn read_serial(&self, role: Role, name: &Name) -> Result<Serial, CredentialsError> {
+    /// Like `list_subjects`, without those whose present certificate is revoked.
+    pub fn list_valid_subjects(&self) -> Result<Vec<(Role, Name)>, CredentialsError> {
+        let (list, mut subjects) = (self.read_revocation_list()?, self.list_subjects());
+        subjects.retain(|(role, name)| {
+            let certificate = self.read_certificate(*role, name);
+            !certificate.is_ok_and(|it| list.get_serials().contains(&it.serial))
+        });
+        Ok(subjects)
+    }
+
+    /// Returns the certificate that the tree holds now.
+    pub fn read_certificate(
+        &self,
+        role: Role,
+        name: &Name,
+    ) -> Result<CertificateSummary, CredentialsError> {
         Ok(read_certificate(&Self::get_directory(&self.root, role, name.as_str()))?.0)
     }
 
@@ -131,7 +222,8 @@ impl CredentialsTree {
         let log = self.read_authority_file(ISSUE_LOG_FILE)?.unwrap_or_default();
         let (log, prefix) = (String::from_utf8_lossy(&log), format!("{role}/{name} "));
         let logged = log.lines().filter_map(|line| Serial::from_hex(line.strip_prefix(&prefix)?));
-        let serials: BTreeSet<_> = logged.chain(self.read_serial(role, name).ok()).collect();
+        let present = self.read_certificate(role, name).ok().map(|it| it.serial);
+        let serials: BTreeSet<_> = logged.chain(present).collect();
         if serials.is_empty() {
             return Err(CredentialsError::NotIssued { role, name: name.clone() });
         }
@@ -140,9 +232,14 @@ impl CredentialsTree {
 
     pub fn read_revocation_list(&self) -> Result<RevocationList, CredentialsError> {
         match self.read_authority_file(REVOCATION_FILE)? {
-            Some(der) => self.authority.verify_revocation_list(der),
-            None => self.authority.sign_revocation_list(&BTreeSet::new()),
+            Some(der) => self.verify_revocation_list(der),
+            None => self.get_authority().sign_revocation_list(&BTreeSet::new()),
         }
+    }
+
+    pub fn verify_revocation_list(&self, der: Vec<u8>) -> Result<RevocationList, CredentialsError> {
+        let authorities = self.list_trusted_authorities();
+        RevocationList::parse(der, authorities.into_iter().map(Authority::get_public_key))
     }
 
     /// Writes `list` to the directories of the authority and of `REVOCATION_FILE_ROLES`, and returns those.

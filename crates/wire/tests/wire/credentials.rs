@@ -5,7 +5,8 @@ use std::{fs, os::unix::fs::PermissionsExt, time::SystemTime};
 use mirrorvol_wire::{
     Authority, Credentials, CredentialsError, Identity, Role,
     credentials::{
-        ApiToken, CredentialsTree, DEFAULT_VALIDITY, KEY_FILE, TokenError, TokenVerifier,
+        ApiToken, CA_CERTIFICATE_FILE, CredentialsTree, DEFAULT_VALIDITY, KEY_FILE, RotationStep,
+        TokenError, TokenVerifier,
     },
 };
 
@@ -69,7 +70,7 @@ fn only_a_longer_list_of_the_own_authority_changes_the_revocations() {
         credentials.get_revocations().extend_list(credentials.verify_revocation_list(der).unwrap())
     };
     assert!(extend_list(serials) && !extend_list([].into()));
-    assert!(credentials.get_revocations().is_revoked(&credentials.get_certificate().serial));
+    assert!(credentials.get_revocations().is_revoked(&credentials.get_certificate()));
 }
 
 #[test]
@@ -80,13 +81,11 @@ fn renewal_is_reloaded_and_both_issues_outlive_the_directory() {
     let credentials = Credentials::load(&directory).unwrap();
     let first = credentials.get_certificate();
     tree.renew_credentials(Role::Node, &name, 2 * DEFAULT_VALIDITY).unwrap();
-    assert!(
-        credentials.reload_certificate().unwrap() && !credentials.reload_certificate().unwrap()
-    );
+    assert!(credentials.reload_files().unwrap() && !credentials.reload_files().unwrap());
     let second = credentials.get_certificate();
     assert!(second.expiry_seconds > first.expiry_seconds);
     fs::remove_dir_all(directory).unwrap();
-    assert!(credentials.reload_certificate().is_err());
+    assert!(credentials.reload_files().is_err());
     assert_eq!(tree.list_serials(Role::Node, &name).unwrap(), [first.serial, second.serial].into());
 }
 
@@ -120,4 +119,49 @@ fn invalid_and_reserved_hosts_are_refused() {
         let result = authority.issue_credentials(Role::Node, &name, &hosts, directory.path());
         assert!(matches!(result, Err(CredentialsError::InvalidHost(_))), "{host}");
     }
+}
+
+#[test]
+fn interrupted_step_is_completed_and_each_state_of_the_tree_is_compatible_with_the_next() {
+    let (root, name) = (tempfile::tempdir().unwrap(), parse_name("a"));
+    let tree = CredentialsTree::create(root.path()).unwrap();
+    let directories = Role::ALL.map(|it| tree.issue_credentials(it, &name, &[], DEFAULT_VALIDITY));
+    let load_all =
+        || directories.each_ref().map(|it| Credentials::load(it.as_ref().unwrap()).unwrap());
+    let mut previous = load_all();
+    for step in RotationStep::ALL {
+        // The process ends after it has recorded the step.
+        CredentialsTree::open(root.path()).unwrap().advance_rotation().unwrap();
+        let tree = CredentialsTree::open(root.path()).unwrap();
+        tree.apply_rotation_step(DEFAULT_VALIDITY).unwrap();
+        let current = load_all();
+        tree.apply_rotation_step(DEFAULT_VALIDITY).unwrap();
+        for (first, repeated) in current.iter().zip(load_all()) {
+            assert_eq!(first.get_certificate(), repeated.get_certificate(), "{step:?}");
+        }
+        for verifier in previous.iter().chain(&current) {
+            for peer in previous.iter().chain(&current) {
+                assert!(
+                    !verifier.get_revocations().is_revoked(&peer.get_certificate()),
+                    "{step:?}"
+                );
+            }
+        }
+        previous = current;
+    }
+    let retired = tree.get_authority().get_name();
+    assert!(previous.iter().all(|it| !it.list_trusted_authorities().contains(retired)));
+}
+
+#[test]
+fn reload_refuses_a_bundle_without_the_issuer_of_the_own_certificate() {
+    let (root, name) = (tempfile::tempdir().unwrap(), parse_name("a"));
+    let mut tree = CredentialsTree::create(root.path()).unwrap();
+    let directory = tree.issue_credentials(Role::Node, &name, &[], DEFAULT_VALIDITY).unwrap();
+    let credentials = Credentials::load(&directory).unwrap();
+    tree.advance_rotation().unwrap();
+    let successor = tree.get_authority_directory().join("next").join(CA_CERTIFICATE_FILE);
+    fs::copy(successor, directory.join(CA_CERTIFICATE_FILE)).unwrap();
+    assert!(matches!(credentials.reload_files(), Err(CredentialsError::UntrustedIssuer(_))));
+    assert!(!credentials.get_revocations().is_revoked(&credentials.get_certificate()));
 }
