@@ -30,7 +30,6 @@ mod ended_owners;
 mod etcd_certificates;
 mod etcd_gaps;
 mod etcd_health;
-mod etcd_roles;
 mod etcd_stale_answers;
 mod etcd_usage;
 mod field_scenarios;
