@@ -161,6 +161,30 @@ impl Cluster {
     }
 }
 
+/// Removes the traces of a killed daemon that a reboot of its machine removes.
+pub fn simulate_reboot(process: &Process) -> Result<()> {
+    let Some(config_file) = &process.config_file else { return Ok(()) };
+    if let Some(socket) = &process.nbd_socket {
+        fs::remove_file(socket)?;
+        // The first has the attachments' sockets and the newest floors. The gateways share the second.
+        let directories =
+            [socket.with_extension("sock.d"), socket.with_file_name("mirrorvol-bindings")];
+        directories.iter().filter(|path| path.exists()).try_for_each(fs::remove_dir_all)?;
+    }
+    // A daemon recognizes its predecessor by the boot id and the inode of this directory. A new
+    // inode has the effect of a new boot id: the predecessor's registration must expire first.
+    let config: Table = fs::read_to_string(config_file)?.parse()?;
+    let directory = config.get("credentials_dir").and_then(Value::as_str);
+    let directory = Path::new(directory.context("the configuration lacks credentials_dir")?);
+    let replacement = directory.with_extension("new");
+    fs::create_dir(&replacement)?;
+    fs::set_permissions(&replacement, fs::metadata(directory)?.permissions())?;
+    for entry in fs::read_dir(directory)?.collect::<Result<Vec<_>, _>>()? {
+        fs::rename(entry.path(), replacement.join(entry.file_name()))?;
+    }
+    Ok(fs::rename(replacement, directory)?)
+}
+
 pub fn get_names<'a>(processes: &[&'a Process]) -> Vec<&'a str> {
     processes.iter().map(|process| process.name.as_str()).collect()
 }

@@ -24,8 +24,11 @@ pub enum Event {
         time: Time,
         text: String,
     },
-    /// No replica that has every acknowledged write was running in this interval.
-    RequiredRefusal(Range<Time>),
+    /// No running replica of the volume could be proven current in this interval.
+    RequiredRefusal {
+        volume_index: u64,
+        interval: Range<Time>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

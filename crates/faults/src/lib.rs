@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Context, Result};
 
-pub use self::faults::FaultKind;
+pub use self::faults::{FaultKind, SiteRecovery};
 
 /// Polls `probe` until it succeeds. Its last error explains a timeout.
 fn wait_until<T>(

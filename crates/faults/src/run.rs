@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use fastrand::Rng;
 use mirrorvol_api::{AttachmentStatus, VolumeStatus};
 use mirrorvol_bench::{client::NbdUri, local_cluster::Topology};
@@ -19,14 +20,14 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::{
-    FaultKind,
+    FaultKind, SiteRecovery,
     checker::{HistorySummary, check_history},
     cluster::Cluster,
     history::{Recorder, read_history},
     workload::{Clients, Progress, Volume},
 };
 
-const GATEWAY_COUNT: usize = 2;
+pub(crate) const GATEWAY_COUNT: usize = 2;
 
 #[derive(clap::Parser)]
 pub struct Options {
@@ -45,7 +46,7 @@ pub struct Options {
     /// Inject faults for at least this long
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
-    /// The kinds of faults, separated by commas [default: all]
+    /// The kinds of faults, separated by commas [default: all that --racks allows]
     #[arg(long, value_delimiter = ',', value_name = "KINDS")]
     pub faults: Vec<FaultKind>,
     /// The longest time for which a fault lasts. Registrations expire after 7s
@@ -54,7 +55,9 @@ pub struct Options {
     /// Use plain directories, and omit the faults that need FUSE: power loss and disk errors
     #[arg(long)]
     pub no_fuse: bool,
-    /// The number of nodes in each of the three racks
+    /// The site power losses need at least four racks, and the other scenarios three
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
+    pub racks: u8,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..))]
     pub nodes_per_rack: u16,
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
@@ -67,6 +70,29 @@ pub struct Options {
     pub request_interval: Duration,
 }
 
+impl Options {
+    pub(crate) fn get_history_path(&self) -> PathBuf {
+        self.directory.join("history.jsonl")
+    }
+
+    pub(crate) fn list_fault_kinds(&self) -> Result<Vec<FaultKind>> {
+        let racks = self.racks;
+        for kind in &self.faults {
+            let expected = if racks == 3 { "4 or more" } else { "3" };
+            ensure!(
+                kind.supports_rack_count(racks),
+                "{kind:?} needs --racks {expected}, not {racks}"
+            );
+        }
+        let all_kinds = FaultKind::value_variants();
+        let mut kinds = if self.faults.is_empty() { all_kinds.into() } else { self.faults.clone() };
+        kinds
+            .retain(|kind| kind.supports_rack_count(racks) && !(self.no_fuse && kind.needs_fuse()));
+        ensure!(!kinds.is_empty(), "--no-fuse excludes all of --faults");
+        Ok(kinds)
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub seed: u64,
@@ -74,6 +100,7 @@ pub struct Report {
     pub fault_counts: BTreeMap<FaultKind, u64>,
     /// Evidence that the faults had their effect, such as `lost_unsynced_sectors`.
     pub effect_counts: BTreeMap<&'static str, u64>,
+    pub site_recoveries: Vec<SiteRecovery>,
     /// The sum of the volumes' last generation numbers.
     pub generation_count: u64,
     pub zero_audit_counter_count: u64,
@@ -110,6 +137,7 @@ pub(crate) struct Run {
     pub recorder: Arc<Recorder>,
     pub quarantined_volume: Mutex<Option<VolumeStatus>>,
     pub fault_counts: Mutex<BTreeMap<FaultKind, u64>>,
+    pub site_recoveries: Mutex<Vec<SiteRecovery>>,
     /// A file was damaged since the last scrub.
     pub has_latent_corruption: AtomicBool,
     effect_counts: Mutex<BTreeMap<&'static str, u64>>,
@@ -122,7 +150,8 @@ pub(crate) fn format_attachment_id(volume_index: u64, gateway_index: usize) -> S
 }
 
 pub fn run_faults(options: Options) -> Result<Report> {
-    let (seed, history_path) = (options.seed, options.directory.join("history.jsonl"));
+    let (seed, history_path) = (options.seed, options.get_history_path());
+    options.list_fault_kinds()?;
     ensure!(
         !options.directory.exists(),
         "--directory {:?} exists: choose a new one",
@@ -149,6 +178,7 @@ pub fn run_faults(options: Options) -> Result<Report> {
         load_seconds,
         fault_counts: run.fault_counts.lock().clone(),
         effect_counts: run.effect_counts.lock().clone(),
+        site_recoveries: run.site_recoveries.lock().clone(),
         generation_count,
         zero_audit_counter_count: run.cluster.audit_check_count.load(Ordering::Relaxed),
         compared_image_count,
@@ -158,9 +188,8 @@ pub fn run_faults(options: Options) -> Result<Report> {
 
 impl Run {
     fn start(options: Options, recorder: Arc<Recorder>) -> Result<Self> {
-        let nodes_per_rack = options.nodes_per_rack.into();
-        let topology =
-            Topology { racks: 3, nodes_per_rack, gateways: GATEWAY_COUNT, etcd_members: 3 };
+        let (racks, nodes_per_rack) = (options.racks.into(), options.nodes_per_rack.into());
+        let topology = Topology { racks, nodes_per_rack, gateways: GATEWAY_COUNT, etcd_members: 3 };
         let directory = options.directory.canonicalize()?.join("cluster");
         let mut run = Self {
             volumes: Vec::new(),
@@ -169,6 +198,7 @@ impl Run {
             recorder,
             quarantined_volume: Mutex::default(),
             fault_counts: Mutex::default(),
+            site_recoveries: Mutex::default(),
             has_latent_corruption: false.into(),
             effect_counts: Mutex::default(),
             next_volume_index: 0.into(),

@@ -49,7 +49,7 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// Requests go to a range of this size, so that they overlap and most regions stay clean.
 const WINDOW_SECTOR_COUNT: u64 = 512;
 const REQUESTS_PER_WINDOW: u64 = 100;
-const FULL_READ_SECTOR_COUNT: u64 = 2048;
+const SEQUENTIAL_SECTOR_COUNT: u64 = 2048;
 
 /// One volume, from its creation to its deletion.
 pub struct Volume {
@@ -67,7 +67,9 @@ pub struct Progress {
     request_count: AtomicU64,
     /// The start of the newest acknowledged write.
     last_write_start: AtomicU64,
-    leader_index: AtomicUsize,
+    pub(crate) leader_index: AtomicUsize,
+    /// The leader keeps its role, and ends no working connection.
+    pub(crate) is_pinned: AtomicBool,
     /// All clients send, so the volume moves back and forth.
     pub is_migrating: AtomicBool,
 }
@@ -85,7 +87,7 @@ impl Progress {
     fn wait_until_sending(&self, gateway_index: usize, stop: &CancellationToken) {
         let (mut last_write_start, mut deadline) = (0, Instant::now() + STALL_TIMEOUT);
         while !self.should_send(gateway_index) && !stop.is_cancelled() {
-            if self.has_written_since(last_write_start) {
+            if self.has_written_since(last_write_start) || self.is_pinned.load(Ordering::Relaxed) {
                 last_write_start = self.last_write_start.load(Ordering::Relaxed);
                 deadline = Instant::now() + STALL_TIMEOUT;
             } else if Instant::now() >= deadline {
@@ -158,9 +160,27 @@ impl Volume {
         let mut attempt_count = 0;
         wait_until(&format!("volume {} is readable", self.index), RECOVERY_TIMEOUT, || {
             attempt_count += 1;
-            build_runtime()
-                .block_on(Session::new(self, attempt_count % self.uris.len()).read_all_sectors())
+            self.access_all_sectors(attempt_count % self.uris.len(), Operation::Read)
         })
+    }
+
+    /// Writes and records every sector, through the leader's gateway.
+    pub(crate) fn write_all_sectors(&self) -> Result<()> {
+        let gateway_index = self.progress.leader_index.load(Ordering::Relaxed);
+        wait_until(&format!("volume {} is writable", self.index), RECOVERY_TIMEOUT, || {
+            self.access_all_sectors(gateway_index, Operation::Write).map(drop)
+        })
+    }
+
+    fn access_all_sectors(&self, gateway_index: usize, operation: Operation) -> Result<Vec<u8>> {
+        let session = Session::new(self, gateway_index);
+        let result = build_runtime().block_on(session.access_all_sectors(operation));
+        session.fail_outstanding_requests();
+        result
+    }
+
+    pub(crate) fn record_required_refusal(&self, interval: Range<Time>) {
+        self.recorder.record_event(&Event::RequiredRefusal { volume_index: self.index, interval });
     }
 
     fn choose_sectors(
@@ -250,8 +270,14 @@ impl<'a> Session<'a> {
             (0..MIXED_SLOT_COUNT + READER_SLOT_COUNT)
                 .map(|index| run_slot(index >= MIXED_SLOT_COUNT, random.fork(), unanswered.pop())),
         );
+        let await_lifetime = async {
+            sleep(lifetime).await;
+            while self.volume.progress.is_pinned.load(Ordering::Relaxed) {
+                sleep(RECONNECT_INTERVAL).await;
+            }
+        };
         let run_timer = async {
-            stop.run_until_cancelled(self.standby.run_until_cancelled(sleep(lifetime))).await;
+            stop.run_until_cancelled(self.standby.run_until_cancelled(await_lifetime)).await;
             if is_clean {
                 is_ending.cancel();
                 sleep(DISCONNECT_TIMEOUT).await;
@@ -264,15 +290,15 @@ impl<'a> Session<'a> {
         client.abort_connection();
     }
 
-    async fn read_all_sectors(&self) -> Result<Vec<u8>> {
+    async fn access_all_sectors(&self, operation: Operation) -> Result<Vec<u8>> {
         let client = self.connect_client().await?;
         let sector_count = client.get_size_bytes() / SECTOR_BYTES as u64;
         let mut data = Vec::new();
-        for start in (0..sector_count).step_by(FULL_READ_SECTOR_COUNT as usize) {
-            let sectors = start..sector_count.min(start + FULL_READ_SECTOR_COUNT);
-            match self.send_request(&client, Operation::Read, sectors).await? {
+        for start in (0..sector_count).step_by(SEQUENTIAL_SECTOR_COUNT as usize) {
+            let sectors = start..sector_count.min(start + SEQUENTIAL_SECTOR_COUNT);
+            match self.send_request(&client, operation, sectors).await? {
                 Some(part) => data.extend(part),
-                None => bail!("the read at sector {start} failed"),
+                None => bail!("{operation:?} at sector {start} failed"),
             }
         }
         timeout(REPLY_TIMEOUT, client.disconnect()).await?;

@@ -29,7 +29,7 @@ pub enum ViolationKind {
     LostWrite,
     /// A failed write replaced an acknowledged one that started after the failure.
     LateFailedWrite,
-    /// A request succeeded while no current replica was running.
+    /// A request succeeded while no running replica could be proven current.
     MissingRefusal,
 }
 
@@ -68,11 +68,13 @@ pub struct HistorySummary {
 }
 
 pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
-    let (mut requests, mut refusals) = (Vec::new(), Vec::<&Range<Time>>::new());
+    let (mut requests, mut refusals) = (Vec::new(), Vec::new());
     for event in events {
         match event {
             Event::Request(request) => requests.push(request),
-            Event::RequiredRefusal(interval) => refusals.push(interval),
+            Event::RequiredRefusal { volume_index, interval } => {
+                refusals.push((*volume_index, interval))
+            }
             Event::Note { .. } => {}
         }
     }
@@ -83,12 +85,17 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
     for request in requests {
         let Range { start, end } = request.sectors;
         let is_read = request.operation == Operation::Read;
+        let is_in_refusal = |(volume_index, interval): &(u64, &Range<Time>)| {
+            *volume_index == request.volume_index
+                && interval.start < request.start
+                && request.end < interval.end
+        };
         if let Some(error) = &request.error {
             *summary.failed_request_counts.entry(error.clone()).or_default() += 1;
             if is_read {
                 continue;
             }
-        } else if refusals.iter().any(|it| it.start < request.start && request.end < it.end) {
+        } else if refusals.iter().any(is_in_refusal) {
             return Err(build_violation(ViolationKind::MissingRefusal, start, &[request]));
         } else if is_read {
             summary.successful_read_count += 1;

@@ -97,8 +97,12 @@ fn sector_of_another_index_or_volume_is_invalid() {
 
 #[test]
 fn success_during_required_refusal_is_rejected() {
-    let events = [Event::RequiredRefusal(1..4), Event::Request(build_read(2..3, Zeros))];
-    assert_eq!(check_history(&events).unwrap_err().kind, MissingRefusal);
+    let check_refusal = |volume_index| {
+        let refusal = Event::RequiredRefusal { volume_index, interval: 1..4 };
+        check_history(&[refusal, Event::Request(build_read(2..3, Zeros))])
+    };
+    assert_eq!(check_refusal(0).unwrap_err().kind, MissingRefusal);
+    assert!(check_refusal(1).is_ok(), "another volume's refusal must not apply");
 }
 
 /// The definition: tries every order that respects real time.

@@ -8,6 +8,7 @@ mod divergence;
 mod operator;
 mod processes;
 mod scenarios;
+mod site;
 mod storage;
 
 use std::{
@@ -16,12 +17,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use fastrand::Rng;
 use mirrorvol_bench::local_cluster::Process;
 use serde::Serialize;
 
+pub use self::site::SiteRecovery;
 use crate::{
     cluster::get_names,
     disk::DiskFault,
@@ -86,6 +88,13 @@ pub enum FaultKind {
     GenerationPowerLoss,
     /// While a rack is down, a node loses power between the files of a checkpoint
     BitmapPowerLoss,
+    // This kind and all later ones are power losses of the whole site.
+    /// The site loses power, and one node stays down until `cluster recover`. Needs --racks 4 or more
+    SiteWithoutNode,
+    /// The same with one rack
+    SiteWithoutRack,
+    /// The same with one gateway
+    SiteWithoutGateway,
 }
 
 use FaultKind::*;
@@ -94,6 +103,17 @@ impl FaultKind {
     pub fn needs_fuse(self) -> bool {
         matches!(self, PowerLoss | HungDisk | FullDisk | ReadErrors | WriteErrors | SyncErrors)
             || matches!(self, GenerationPowerLoss | BitmapPowerLoss)
+            || self.is_site_power_loss()
+    }
+
+    /// A site power loss needs volumes that lack a replica in some rack. The other scenarios need
+    /// a replica of each volume in every rack.
+    pub fn supports_rack_count(self, rack_count: u8) -> bool {
+        !self.is_scenario() || self.is_site_power_loss() == (rack_count > 3)
+    }
+
+    fn is_site_power_loss(self) -> bool {
+        self >= SiteWithoutNode
     }
 
     fn is_scenario(self) -> bool {
@@ -123,7 +143,7 @@ struct FreeTargets<'a> {
 impl<'a> FreeTargets<'a> {
     /// Returns `None` if `kind` lacks a free target.
     fn plan_fault(&mut self, run: &'a Run, kind: FaultKind, random: &mut Rng) -> Option<Fault<'a>> {
-        let rack = format!("rack-{}", random.u8(..3));
+        let rack = format!("rack-{}", random.u8(..run.options.racks));
         let nodes =
             [("node", 1), ("node", 1), ("node", 2), (&rack, usize::MAX), ("node", usize::MAX)];
         let control_plane = [("controller", 1), ("etcd", 1), ("etcd", 2), ("etcd", 3)];
@@ -153,12 +173,7 @@ impl<'a> FreeTargets<'a> {
 impl Run {
     pub(crate) fn inject_rounds(&self, random: &mut Rng) -> Result<()> {
         let (options, start) = (&self.options, Instant::now());
-        let mut kinds = options.faults.clone();
-        if kinds.is_empty() {
-            kinds = FaultKind::value_variants().into();
-        }
-        kinds.retain(|kind| !(options.no_fuse && kind.needs_fuse()));
-        ensure!(!kinds.is_empty(), "--no-fuse excludes all of --faults");
+        let mut kinds = options.list_fault_kinds()?;
         // After file damage the audit counters prove nothing, so it is confined to the last third.
         let mut late_kind = kinds
             .iter()
@@ -295,6 +310,7 @@ impl Fault<'_> {
             TwoRacksWiped => self.wipe_two_racks(),
             GenerationPowerLoss => self.cut_power_during_generation_changes(),
             BitmapPowerLoss => self.cut_power_during_checkpoints(),
+            SiteWithoutNode | SiteWithoutRack | SiteWithoutGateway => self.cut_site_power(),
         }
     }
 

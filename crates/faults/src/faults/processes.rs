@@ -53,9 +53,10 @@ impl Fault<'_> {
     /// Separates a few processes from all others, from all of one role, or from a random half.
     pub(super) fn partition_network(&mut self, is_one_way: bool) -> Result<()> {
         let cluster = &self.run.cluster;
-        let rack = format!("rack-{}", self.random.u8(..3));
+        let rack_count = self.run.options.racks;
+        let rack = format!("rack-{}", self.random.u8(..rack_count));
         let gateway = format!("gateway-{}", self.random.u8(..2));
-        let node = format!("node-{}-{}", self.random.u8(..3), self.random.u8(..2));
+        let node = format!("node-{}-{}", self.random.u8(..rack_count), self.random.u8(..2));
         let sides: [&[&str]; _] =
             [&[&node], &[&rack], &[&gateway], &[&gateway, &rack], &["controller"], &["etcd"]];
         let selectors = sides[self.random.usize(..sides.len())].iter();

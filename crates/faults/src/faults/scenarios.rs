@@ -12,7 +12,6 @@ use super::{Fault, storage::copy_directory};
 use crate::{
     cluster::get_names,
     disk::{OperationFilter, PowerCut},
-    history::Event,
     invariants::RECOVERY_TIMEOUT,
     run::VolumeSlot,
     wait_until,
@@ -100,7 +99,8 @@ impl<'a> Fault<'a> {
             })
         });
         self.hold_fault();
-        run.recorder.record_event(&Event::RequiredRefusal(start..run.recorder.read_clock()));
+        let end = run.recorder.read_clock();
+        run.volumes.iter().for_each(|slot| slot.get_volume().record_required_refusal(start..end));
         self.targets = current_nodes;
         result.and_then(|()| self.restart_targets())
     }

@@ -79,24 +79,25 @@ impl<'a> Fault<'a> {
         Ok(())
     }
 
-    /// Waits for `cut`, and kills the nodes. Returns false if it had to be forced after `timeout`.
+    /// Waits for `cut`, and kills `processes`. Returns false if it had to be forced after `timeout`.
     pub(super) fn complete_power_cut(
         &mut self,
-        nodes: &[&Process],
+        processes: &[&Process],
         cut: &PowerCut,
         timeout: Duration,
     ) -> Result<bool> {
+        let nodes = Vec::from_iter(processes.iter().filter(|process| process.role == "node"));
         let probe = || cut.has_occurred().then_some(()).context("too few operations matched");
         let has_occurred = wait_until("the power is cut", timeout, probe).is_ok();
         nodes
             .iter()
             .for_each(|node| self.get_disk(node).schedule_power_cut(PowerCut::new(0, |_, _| true)));
-        let signal_result = self.run.cluster.send_signal(nodes, Signal::KILL);
+        let signal_result = self.run.cluster.send_signal(processes, Signal::KILL);
         for node in nodes {
             let lost_sector_count = self.get_disk(node).restore_power(&mut self.random)?;
             self.run.count_effect("lost_unsynced_sectors", lost_sector_count);
         }
-        self.run.cluster.apply_action("kill", nodes)?;
+        self.run.cluster.apply_action("kill", processes)?;
         signal_result.map(|()| has_occurred)
     }
 
