@@ -14,6 +14,7 @@ use mirrorvol_core::{
     lineage::Member,
     node::Pacing,
     record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
+    saved_floor::{FloorVerdict, classify_floor},
 };
 use mirrorvol_policy::{assessment::is_scrub_pending, lineage::is_newer_than_record};
 
@@ -488,11 +489,10 @@ impl Run {
             (0..cluster.get_node_count()).filter_map(|node| cluster.get_replica(node, volume));
         let mut lineages = replicas.clone().map(|it| &it.summary.lineage);
         let ancestry = lineages.find(|it| it.get_last_id() == record.get_head_id());
-        if record.saved_floors.iter().any(|floor| {
-            let takeover = ancestry
-                .and_then(|it| it.find_takeover(it.find_since_promotion(floor.generation)?));
+        if record.saved_floors.iter().any(|&floor| {
             oracle.has_reset_below(floor.sequence)
-                && takeover.is_some_and(|it| it.start_sequence < floor.sequence)
+                && ancestry
+                    .is_some_and(|it| classify_floor(record, it, floor) == FloorVerdict::Lost)
         }) {
             return true;
         }

@@ -429,35 +429,6 @@ fn reset_adopts_no_later_request_whose_history_lacks_an_intact_write() {
     assert_eq!(find_failed_check(&mut script), Some(Check::LostWrite));
 }
 
-/// Known issue, from seed 94536094: etcd loses the promotion of B, whose disk is rolled back. The oracle
-/// counts the copy on C, which the promotion of A had given up.
-#[test]
-#[should_panic(expected = "starts with Stamp(0) in sector 0 of block 0")]
-fn generation_starts_with_every_acknowledged_write_after_the_loss_of_a_second_promotion() {
-    let mut script = Script::start_with(1, 1, 3);
-    script.inject_fault(Fault::BackUpDisk(B));
-    script.cut_power(&[A]);
-    script.write_block(BLOCKS[0]);
-    script.release_writer();
-    script.start_nodes(&[A]);
-    script.force_promote(A);
-    script.wait_until_quarantined(&[B, C]);
-    script.release_writer();
-    let backup = script.simulation.cluster.read_record(0);
-    script.cut_power(&[A]);
-    script.force_promote(B);
-    script.write_block(BLOCKS[1]);
-    script.crash_writer();
-    script.restart_from_backup(B);
-    script.start_nodes(&[A]);
-
-    script.simulation.cluster.restore_record(0, backup);
-    script.simulation.cluster.finish_rebuild();
-    script.update_record(|record| record.epoch += 2);
-    script.attach_writer();
-    script.run_for(20 * SECOND);
-}
-
 /// Every member is rolled back, and the client moves to another gateway.
 #[test]
 fn rollback_is_not_excused_while_the_owner_that_acknowledged_the_write_runs() {

@@ -4,11 +4,13 @@ use mirrorvol_core::{
     counter::Sequence,
     id::VolumeId,
     message::{OwnerRequest, Request},
+    rebuild::RebuildRefusal,
     replica::ReplicaRecord,
 };
 use mirrorvol_sim::{
     cluster::Message,
     content::Stamp,
+    naming::get_node_name,
     simulation::{Fault, switch_quorum},
 };
 use mirrorvol_storage::FileId;
@@ -146,5 +148,40 @@ fn rebuild_selects_no_promotion_beside_the_history_that_it_replaced() {
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt);
     script.force_promote(B);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// etcd loses the promotion of B, which has acknowledged a write and is rolled back. That write has no
+/// copy left. The earlier one is still on the quarantined C, so the rebuild must not serve A by itself.
+#[test]
+fn rebuild_refuses_the_first_promotion_after_the_loss_of_a_second() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.inject_fault(Fault::BackUpDisk(B));
+    script.cut_power(&[A]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.start_nodes(&[A]);
+    script.force_promote(A);
+    script.wait_until_quarantined(&[B, C]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_power(&[A]);
+    script.force_promote(B);
+    script.write_block(BLOCKS[1]);
+    script.crash_writer();
+    script.restart_from_backup(B);
+    script.start_nodes(&[A]);
+    script.simulation.cluster.restore_record(0, backup);
+
+    for lost_nodes in [&[][..], &[B], &[B, C]] {
+        let result = script.simulation.cluster.derive_record(lost_nodes);
+        assert!(matches!(result, Err(RebuildRefusal::DivergentBranches(_))), "{result:?}");
+    }
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[], A).unwrap();
+    assert!(rebuilt.quarantined.iter().any(|it| it.node == get_node_name(C)));
+    script.simulation.cluster.finish_rebuild();
+    script.update_record(|record| *record = rebuilt);
+    script.force_promote(C);
+    script.wait_until("the quarantine of A", |script| script.get_summary(A).is_quarantined);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
