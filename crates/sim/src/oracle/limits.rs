@@ -528,10 +528,15 @@ impl Oracle {
     pub(super) fn is_rebuilt_without_trace(&self, previous: &VolumeRecord) -> bool {
         let floor_sequence =
             previous.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
+        self.is_rebuilt_by_reset()
+            && previous.head.as_ref().is_some_and(|head| floor_sequence <= head.start_sequence)
+    }
+
+    /// Returns whether the current record comes from a rebuild that found no intact member of the last head.
+    pub(super) fn is_rebuilt_by_reset(&self) -> bool {
         let rebuilt = (self.record.get_head_id(), self.record.epoch);
         self.record.owner.is_none()
             && self.resets.last().is_some_and(|reset| (reset.head, reset.epoch) == rebuilt)
-            && previous.head.as_ref().is_some_and(|head| floor_sequence <= head.start_sequence)
     }
 
     fn iterate_rolled_back_members(&self) -> impl Iterator<Item = NodeIndex> {

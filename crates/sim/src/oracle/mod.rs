@@ -374,7 +374,16 @@ impl Oracle {
         let now = self.advance_clock();
         // The writes after the entry are checked on the members' disks below.
         let start_time = self.history.get_prepare_time(head.id).unwrap_or(now);
+        // A promotion has dropped the registers' values of that time, if the rebuild has returned from it.
+        // A register then keeps requiring a later write of the head, which the next commit must have.
+        let is_reset = self.is_rebuilt_by_reset();
+        let newest_image = self.history.get_newest_image(head.id).filter(|_| is_reset);
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
+            if newest_image
+                .is_some_and(|it| register.is_stale(stamp) && !register.is_stale(it[index]))
+            {
+                continue;
+            }
             ensure!(
                 register.observe_value(stamp, start_time, now),
                 LostWrite,
