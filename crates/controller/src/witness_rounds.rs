@@ -25,7 +25,8 @@ const URGENT_PAUSE_PER_NODE: Duration = Duration::from_millis(1);
 
 /// The result of the last round.
 struct FinishedRound {
-    end_time: Instant,
+    /// `None` if `witnesses` were only read.
+    end_time: Option<Instant>,
     /// `Term::rebuilt_at_ms` and `Continuity::gap_id`. `witnesses` may have changed with either.
     gap: (u64, u64),
     witnesses: Witnesses,
@@ -83,7 +84,9 @@ fn is_round_due(view: &View, last_round: Option<&FinishedRound>) -> bool {
     };
     view.outdated_reason.is_none()
         && !view.nodes.is_empty()
-        && last_round.is_none_or(|it| it.end_time.elapsed() >= pause * view.nodes.len() as u32)
+        && last_round
+            .and_then(|it| it.end_time)
+            .is_none_or(|time| time.elapsed() >= pause * view.nodes.len() as u32)
         && (has_decision || has_new_witnesses())
 }
 
@@ -113,6 +116,13 @@ async fn run_due_round(
         let view = &context.watcher.read_state().view;
         (get_gap(view), view.list_witnesses(), list_decisions(view, PendingDecisions::from_record))
     };
+    if decisions.is_empty()
+        && let Some(witnesses) = context.metadata.get_witnesses().await?
+        && witnesses.propose_nodes(&nodes).is_none()
+    {
+        *last_round = Some(FinishedRound { end_time: None, gap, witnesses });
+        return Ok(());
+    }
     let round = context.metadata.start_witness_round(change_count, &nodes).await?;
     if !wait_for_quorum(context, change_count, &round).await? {
         return Ok(());
@@ -125,7 +135,7 @@ async fn run_due_round(
     let results = stream::iter(decisions).map(mark_volume).buffer_unordered(MAX_CONCURRENT_WRITES);
     let results: Vec<_> = results.collect().await;
     let witnesses = round.finish_change().await?;
-    *last_round = Some(FinishedRound { end_time: Instant::now(), gap, witnesses });
+    *last_round = Some(FinishedRound { end_time: Some(Instant::now()), gap, witnesses });
     results.into_iter().collect::<Result<(), _>>()?;
     context.synchronize_view().await
 }

@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path, sync::Arc, time::Duration};
 
-use mirrorvol_core::{continuity::Continuity, id::Name, witness::WitnessCheck};
+use mirrorvol_core::{id::Name, witness::WitnessCheck};
 use mirrorvol_wire::durable_file::replace_file;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -196,7 +196,6 @@ impl Witness {
 struct VerifiedCounter {
     rebuilt_at_ms: u64,
     cluster_revision: i64,
-    continuity: Continuity,
     value: WitnessCounter,
     revision: i64,
 }
@@ -217,10 +216,17 @@ impl SharedState {
     /// Takes part in each round. The last one before the node's start may be unfinished too.
     async fn follow_rounds(&self) {
         let mut rounds = self.client.watch_value::<u64>(ROUND_KEY.into());
-        let mut recorded_round = None;
+        let (mut recorded_round, mut is_first) = (None, true);
         while let Some(mut round) = rounds.recv().await {
             while let Ok(later_round) = rounds.try_recv() {
                 round = later_round;
+            }
+            // After a power cut, every node would otherwise repeat a finished round.
+            if std::mem::take(&mut is_first)
+                && let (Some(stored), Ok(advanced)) = (&round, self.ensure_advance().await)
+                && advanced.value.durable_revision > stored.revision
+            {
+                recorded_round.clone_from(&round);
             }
             let mut pause = MIN_PAUSE;
             while round != recorded_round && self.record_round().await.is_err() {
@@ -236,15 +242,10 @@ impl SharedState {
     async fn follow_gaps(&self) {
         let mut continuity = self.client.cluster_monitor.continuity.subscribe();
         loop {
-            let latest = *continuity.borrow_and_update();
-            let mut state = self.state.lock().await;
-            let is_due = latest.is_some_and(|latest| {
-                state.last_advance.is_none_or(|it| !has_same_gap(it.continuity, latest))
-            });
-            if is_due && self.advance_locked_counter(&mut state).await.is_err() {
+            let is_known = continuity.borrow_and_update().is_some();
+            if is_known && self.ensure_advance().await.is_err() {
                 self.advance_request.notify_one();
             }
-            drop(state);
             if continuity.changed().await.is_err() {
                 return;
             }
@@ -268,8 +269,9 @@ impl SharedState {
 
     async fn run_advances(&self) {
         let mut pause = MIN_PAUSE;
+        let mut result = self.ensure_advance().await.map(drop);
         loop {
-            let interval = match self.advance_counter().await {
+            let interval = match result {
                 Ok(()) => ADVANCE_INTERVAL,
                 Err(error @ Error::WitnessFile { .. }) => {
                     tracing::warn!(%error);
@@ -281,6 +283,7 @@ impl SharedState {
             let pause_end = Instant::now();
             let _ = timeout(add_jitter(interval), self.advance_request.notified()).await;
             pause = if pause_end.elapsed() < pause { MAX_PAUSE.min(2 * pause) } else { MIN_PAUSE };
+            result = self.advance_counter().await;
         }
     }
 
@@ -313,13 +316,7 @@ impl SharedState {
             durable_revision: stored.durable_revision,
         };
         let rebuilt_at_ms = cluster.value.rebuilt_at_ms;
-        Ok(VerifiedCounter {
-            rebuilt_at_ms,
-            cluster_revision: cluster.revision,
-            continuity,
-            value,
-            revision,
-        })
+        Ok(VerifiedCounter { rebuilt_at_ms, cluster_revision: cluster.revision, value, revision })
     }
 
     /// Writes `verified.value`. Returns `None` if the counter or the cluster record has changed.
@@ -343,15 +340,29 @@ impl SharedState {
         self.advance_locked_counter(&mut *self.state.lock().await).await.map(drop)
     }
 
+    /// Advances the counter, unless that has been done since the start and the last gap.
+    async fn ensure_advance(&self) -> Result<VerifiedCounter, Error> {
+        let mut state = self.state.lock().await;
+        match state.last_advance.filter(|it| self.is_from_last_gap(it)) {
+            Some(advanced) => Ok(advanced),
+            None => self.advance_locked_counter(&mut state).await,
+        }
+    }
+
+    /// Two restores of one backup may store their gaps at the same revision, which a swap cannot detect.
+    fn is_from_last_gap(&self, verified: &VerifiedCounter) -> bool {
+        self.client.cluster_monitor.continuity.borrow().is_some_and(|latest| {
+            verified.value.checked_gap_id == Some(latest.gap_id)
+                && verified.rebuilt_at_ms == latest.terms.last.rebuilt_at_ms
+        })
+    }
+
     /// Costs one request unless etcd has changed, because every node of the fleet repeats it.
     async fn advance_locked_counter(
         &self,
         state: &mut CounterState,
     ) -> Result<VerifiedCounter, Error> {
-        // Two restores of one backup may store their gaps at the same revision.
-        let latest = *self.client.cluster_monitor.continuity.borrow();
-        let mut cached = (state.last_advance.take())
-            .filter(|it| latest.is_some_and(|latest| has_same_gap(it.continuity, latest)));
+        let mut cached = state.last_advance.take().filter(|it| self.is_from_last_gap(it));
         for _ in 0..MAX_ADVANCE_ATTEMPTS {
             let mut verified = match cached.take() {
                 Some(verified) => verified,
@@ -390,11 +401,6 @@ impl SharedState {
         let key = self.format_counter_key();
         Error::Rejected(format!("{key} or {CLUSTER_KEY} changed concurrently"))
     }
-}
-
-fn has_same_gap(first: Continuity, second: Continuity) -> bool {
-    first.gap_id == second.gap_id
-        && first.terms.last.rebuilt_at_ms == second.terms.last.rebuilt_at_ms
 }
 
 fn read_file(path: &Path) -> Result<WitnessFile, Error> {

@@ -148,7 +148,10 @@ impl Client {
         let raise_check = |history: &mut EtcdHistory| {
             history.set_witness_check(progress.check.max(history.get_witness_check()));
         };
-        self.update_gap(continuity.gap_id, raise_check).await
+        let stored = self.update_gap(continuity.gap_id, raise_check).await?;
+        let (check, awaited_count) = (progress.check, progress.awaited_nodes.len());
+        tracing::info!(?check, awaited_count, "the nodes have checked the restart of etcd");
+        Ok(stored)
     }
 
     /// Has no effect if another gap has followed the one with `gap_id`.
