@@ -162,6 +162,29 @@ fn node_that_has_returned_is_awaited_again_in_the_next_outage() {
 }
 
 #[test]
+fn sole_survivor_is_readable_at_the_risk_of_one_rollback() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.write(get_region(0));
+    cut_power(&cluster, &[NODE_B, NODE_C]);
+    wait_for_awaited(&cluster, &[(NODE_B, AwaitedKind::Node, 1), (NODE_C, AwaitedKind::Node, 1)]);
+    let report = proceed_without(&cluster, &[NODE_B]);
+    assert_eq!(list_volumes(&report, RecoveryOutcome::Waiting), BTreeSet::from([VOLUME]));
+    wait_for_awaited(&cluster, &[(NODE_C, AwaitedKind::Node, 1)]);
+
+    let report = proceed_without(&cluster, &[NODE_C]);
+    assert_eq!(list_volumes(&report, RecoveryOutcome::ReadOnly), BTreeSet::from([VOLUME]));
+    let risks = Vec::from_iter(report.risks.iter().map(|risk| risk.kind));
+    assert_eq!(risks, [RiskKind::OneRollback, RiskKind::RestoredEtcd]);
+    cluster.forget_clients(VOLUME);
+    let disk = cluster.attach(VOLUME);
+    disk.verify_writes();
+    cluster.detach(VOLUME, disk);
+    cluster.start_processes(&[NODE_B, NODE_C]);
+    cluster.assert_recovery();
+}
+
+#[test]
 fn running_node_stands_for_its_former_disk() {
     let cluster = TestCluster::start_with_volume(&[]);
     let disk = cluster.attach(VOLUME);

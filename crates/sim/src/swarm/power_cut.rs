@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mirrorvol_api::{RecoveryOutcome, RiskKind};
-use mirrorvol_core::record::Availability;
+use mirrorvol_api::RecoveryOutcome;
+use mirrorvol_core::{id::Name, record::Availability};
 use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
 
 use super::{Run, disruptions::Disruption};
@@ -61,23 +61,13 @@ impl Run {
 
         let machines =
             Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
-        let cluster = &self.simulation.cluster;
-        let assigned = cluster.get_record(volume).assignments.iter();
-        let replicas =
-            assigned.filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
-        let history_count = replicas.filter(|it| it.summary.lineage.get_last().is_some()).count();
+        let lacks_histories = self.lacks_histories_after_gap(volume);
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
         while !self.try_read(volume)? {
-            // The oracle requires two histories for a confirmation, so the operator declines this risk.
-            let is_declined = |plan: &VolumePlan| {
-                plan.risks.contains(&RiskKind::RestoredEtcd) && history_count < 2
-            };
-            let plan = self.proceed_without(volume, &machines, |plan| !is_declined(plan))?;
+            let plan = self.proceed_without(volume, &machines, |_| !lacks_histories)?;
             let is_refused =
-                plan.as_ref().is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
-            if plan.as_ref().is_some_and(is_declined)
-                || (is_refused && !self.has_enough_members(volume, dead_node))
-            {
+                plan.is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
+            if lacks_histories || (is_refused && !self.has_enough_members(volume, dead_node)) {
                 self.simulation.coverage.count_state("power cut: the dead node is needed");
                 return Ok(());
             }
@@ -111,6 +101,26 @@ impl Run {
             self.simulation.update_record(volume, "recover", |record| waiver.apply_to(record))?;
         }
         Ok(Some(plan))
+    }
+
+    /// Returns whether the record needs a confirmation, and fewer than two running replicas have a history
+    /// or a prepared generation names a blank one. The oracle accepts no confirmation by one history.
+    fn lacks_histories_after_gap(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let find_summary =
+            |node: &Name| cluster.get_replica(get_node_index(node), volume).map(|it| &it.summary);
+        let summaries = record.assignments.iter().filter_map(|it| find_summary(&it.node));
+        let is_blank = |node: &Name| {
+            cluster.get_node(get_node_index(node)).is_some()
+                && find_summary(node)
+                    .is_none_or(|it| it.lineage.get_last().is_none() && it.resync_epoch.is_none())
+        };
+        let mut successors =
+            summaries.clone().flat_map(|it| &it.prepared).flat_map(|it| &it.members);
+        !cluster.continuity.covers_record(record)
+            && (summaries.filter(|it| it.lineage.get_last().is_some()).count() < 2
+                || successors.any(|member| is_blank(&member.node)))
     }
 
     fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {
