@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     classification::settle_prepared,
-    counter::Sequence,
+    counter::{Epoch, Sequence},
     id::{DiskId, Name},
     lineage::Generation,
     record::VolumeRecord,
@@ -170,6 +170,8 @@ pub struct NodeSurvey<'a> {
     sequences: BTreeMap<&'a Name, Sequence>,
     /// An operator proceeds without the answers of these nodes.
     waived_nodes: BTreeSet<Name>,
+    /// No prepared child of this epoch was committed.
+    abandoned_epoch: Option<Epoch>,
 }
 
 impl<'a> NodeSurvey<'a> {
@@ -180,12 +182,19 @@ impl<'a> NodeSurvey<'a> {
             successors: BTreeSet::new(),
             sequences: BTreeMap::new(),
             waived_nodes: BTreeSet::new(),
+            abandoned_epoch: None,
         }
+    }
+
+    /// Starts a survey for the owner that committed the head, and has abandoned all its later entries.
+    pub fn for_head_owner(record: &'a VolumeRecord) -> Self {
+        Self { abandoned_epoch: Some(record.epoch), ..Self::new(record) }
     }
 
     pub fn add_answer(&mut self, node: &'a Name, summary: &'a ReplicaSummary) {
         let head_id = self.record.get_head_id();
         let child = summary.prepared.iter().filter(|entry| entry.parent_id == head_id);
+        let child = child.filter(|entry| Some(entry.epoch) != self.abandoned_epoch);
         self.successors.extend(child.flat_map(|entry| &entry.members).map(|member| &member.node));
         let mut settled = summary.clone();
         settle_prepared(self.record, None, &mut settled);

@@ -156,7 +156,10 @@ impl Attempt {
     fn build_survey<'a>(&self, volume: &'a OwnedVolume) -> NodeSurvey<'a> {
         let record = volume.record.get_stored();
         let own_head = record.head.as_ref().filter(|_| volume.owns_head());
-        let mut survey = NodeSurvey::new(record);
+        let mut survey = match own_head {
+            Some(_) => NodeSurvey::for_head_owner(record),
+            None => NodeSurvey::new(record),
+        };
         let checked = volume.sessions.iter().filter(|session| self.is_checked(session));
         for open in checked.filter_map(Session::get_open) {
             // Its summary may precede the head, but this process has held the head since.

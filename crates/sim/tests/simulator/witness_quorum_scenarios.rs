@@ -97,3 +97,21 @@ fn no_check_passes_after_a_restore_has_erased_a_round() {
     println!("rounds, changes, unnoticed restores, detected restores: {counts:?}");
     assert!(counts.iter().all(|&count| count > SEED_COUNT / 4), "{counts:?}");
 }
+
+/// Nodes 0 and 1 share a rack, and a check may omit both.
+#[test]
+fn check_without_one_rack_meets_two_nodes_of_a_round() {
+    let mut model = WitnessModel::new(5, build_nodes(&[0, 0, 1, 2, 3].map(Some)));
+    let backup = model.back_up_store();
+    model.back_up_disk(2);
+    model.start_round();
+    let last_node = (0..5).find(|&node| {
+        model.record_round(node);
+        model.finish_round()
+    });
+    model.restore_disk(2);
+    model.restore_store(backup);
+    (2..5).for_each(|node| model.check_counter(node));
+    let check = model.update_check().unwrap_or_else(|violation| panic!("{violation}"));
+    assert_eq!((last_node, check), (Some(3), WitnessCheck::Pending));
+}

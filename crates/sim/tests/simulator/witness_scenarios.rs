@@ -1,6 +1,7 @@
 //! The witness quorum: what waits for a round, and what waits for the check after a gap.
 
 use mirrorvol_core::{
+    message::OwnerRequest,
     record::{Assignment, StoredRecord},
     witness::WitnessCheck,
 };
@@ -11,7 +12,7 @@ use mirrorvol_sim::{
     witnesses::WitnessBackup,
 };
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
 const E: NodeIndex = 4;
 const F: NodeIndex = 5;
@@ -304,4 +305,32 @@ fn promotion_is_prepared_only_after_its_round() {
         it.get_record().last_forced_epoch == it.get_record().epoch
     });
     assert_eq!(script.get_count("witnesses: round finished"), 1);
+}
+
+/// B restarts with the prepared entry that would have added C, and C is wiped.
+#[test]
+fn owner_confirms_its_record_without_the_members_of_its_abandoned_entry() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the prepared entry", |script| {
+        script.get_summary(B).prepared.as_ref().is_some_and(|entry| entry.members.len() == 3)
+    });
+    script.run_for(SECOND / 500);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.inject_fault(Fault::KillNode(B));
+    script.inject_fault(Fault::WipeDisk(C));
+    script.simulation.cluster.restart_metadata();
+    script.simulation.cluster.resume_watches();
+    script.reconnect_host(script.host, &[Process::Metadata]);
+    script.run_for(SECOND / 100);
+    script.release_messages();
+    script.start_nodes(&[B, C]);
+    assert!(script.get_summary(B).prepared.is_some());
+    script.wait_until("the confirmation", is_confirmed);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
