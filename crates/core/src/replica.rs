@@ -177,6 +177,9 @@ pub struct ReplicaSummary {
     pub copy_targets: Vec<CopyTarget>,
     /// No promotion of format 2 in this history has damaged a snapshot of this epoch or a later one.
     pub intact_snapshot_epoch: Option<Epoch>,
+    /// The entry that was prepared when the damage was found, if any.
+    #[serde(default)]
+    pub entry_before_damage: Option<GenerationId>,
 }
 
 /// A node that has begun a resync from this replica, and has not been a member since.
@@ -207,7 +210,10 @@ impl ReplicaSummary {
         let Some(entry) = self.prepared.take() else { return };
         if entry.is_forced() {
             self.is_quarantined = false;
-            if self.resync_epoch < Some(entry.epoch) {
+            if self.is_damaged && self.entry_before_damage == Some(entry.id) {
+                // A promotion accepts the content as of its prepare, so it must not clear later damage.
+                self.resync_epoch = self.resync_epoch.max(Some(entry.epoch));
+            } else if self.resync_epoch < Some(entry.epoch) {
                 (self.resync_epoch, self.is_damaged) = (None, false);
                 (self.stream_acked_sequence, self.stream_generation) = (Sequence::ZERO, None);
             }
@@ -436,11 +442,8 @@ impl Replica {
             }
             ReplicaRecord::MarkDamaged => summary.mark_damaged(self.fence.epoch),
             ReplicaRecord::MarkFileDamaged => {
-                // A promotion accepts the content as of its prepare, so it must not clear later damage.
-                if let Some(entry) = summary.prepared.as_ref().filter(|it| it.is_forced())
-                    && !summary.is_damaged
-                {
-                    summary.resync_epoch = summary.resync_epoch.map(|it| it.max(entry.epoch));
+                if !summary.is_damaged {
+                    summary.entry_before_damage = summary.prepared.as_ref().map(|entry| entry.id);
                 }
                 summary.mark_damaged(self.fence.epoch);
             }

@@ -52,6 +52,18 @@ fn activation_of_a_promotion_keeps_the_damage_that_followed_its_prepare() {
     script.wait_until_in_sync(&[C]);
 }
 
+/// The promotion may never be committed. Its epoch would then attribute the unfinished copy to another
+/// owner, and the replica would be quarantined.
+#[test]
+fn damage_under_a_prepared_promotion_keeps_the_epoch_of_the_unfinished_copy() {
+    let mut script = start_with_inactive_promotion();
+    let expected = script.get_summary(C).resync_epoch;
+    script.inject_fault(Fault::RemoveFile(C, FileId::Table(VolumeId(0))));
+    script.start_nodes(&[C]);
+    assert!(script.get_summary(C).is_damaged);
+    assert_eq!(script.get_summary(C).resync_epoch, expected);
+}
+
 /// An earlier release has accepted writes after that activation, which its log must still replay.
 #[test]
 fn activation_of_a_promotion_clears_the_damage_record_of_disk_format_3() {

@@ -154,6 +154,8 @@ define_stored_struct!(StoredSummary for ReplicaSummary {
     copy_targets: Vec<StoredCopyTarget>,
     #[serde(default)]
     intact_snapshot_epoch: Option<u64>,
+    #[serde(default)]
+    entry_before_damage: Option<u128>,
 });
 
 define_stored_struct!(StoredCopyTarget for CopyTarget {
