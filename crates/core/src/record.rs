@@ -207,7 +207,8 @@ pub enum Availability {
 pub struct OwnerReport {
     pub availability: Availability,
     pub replicas: Vec<ReplicaReport>,
-    /// Set while the volume is unavailable.
+    /// Set while the volume is unavailable. It stays until the next owner has decided, so that status
+    /// predicts no service during each repeated takeover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub evidence: Option<ReportedEvidence>,
 }

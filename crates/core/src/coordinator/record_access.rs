@@ -580,7 +580,8 @@ impl RecordAccess {
                 }
                 record.epoch += 1;
                 record.owner = Some(context.owner.clone());
-                record.report = OwnerReport::default();
+                let evidence = record.report.evidence.take();
+                record.report = OwnerReport { evidence, ..OwnerReport::default() };
                 record.handover_request = None;
                 record.attachments.is_converted = false;
                 if context.owner.kind == OwnerKind::Gateway

@@ -186,7 +186,8 @@ impl Reporter<'_> {
 
     /// Describes the state in which the entry being committed, if any, is the head.
     pub fn build_report(&self) -> OwnerReport {
-        let availability = match self.membership.get_committable_entry(self.volume) {
+        let entry = self.membership.get_committable_entry(self.volume);
+        let availability = match entry {
             Some(entry) if !entry.is_forced() => Availability::Writable,
             _ => self.get_availability(),
         };
@@ -228,8 +229,13 @@ impl Reporter<'_> {
                 last_sequence: idle.map(|open| open.summary.sequence),
             }
         });
-        let is_refused = matches!(availability, Availability::Unavailable { .. });
-        let evidence = is_refused.then(|| self.takeover.report_evidence(self.volume));
+        let evidence = match availability {
+            Availability::Unavailable { .. } => Some(self.takeover.report_evidence(self.volume)),
+            Availability::Starting if entry.is_none() => {
+                self.volume.record.get_stored().report.evidence.clone()
+            }
+            _ => None,
+        };
         OwnerReport { availability, replicas: replicas.collect(), evidence }
     }
 

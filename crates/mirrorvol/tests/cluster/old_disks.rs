@@ -76,6 +76,15 @@ fn start_with_old_copy(cluster: &TestCluster, backup: &str) {
     cluster.start_processes(&[NODE_A]);
 }
 
+/// Status advises a removal of B only until A has shown that C was rolled back.
+#[track_caller]
+fn assert_waits_for_node_b(cluster: &TestCluster) {
+    cluster.assert_unavailable();
+    cluster.wait_for_status(VOLUME, "waits for B alone", |status| {
+        status.waiting_for.iter().map(|node| node.as_str()).eq([NODE_B])
+    });
+}
+
 /// Waits until the record's floor includes every write that a replica holds.
 fn wait_for_published_floor(cluster: &TestCluster) {
     let client = cluster.connect_etcd();
@@ -99,7 +108,7 @@ fn old_copy_from_inside_the_head_generation_is_not_trusted() {
         if is_sealed {
             cluster.attach(VOLUME).verify_writes();
         } else {
-            cluster.assert_awaited(NODE_B);
+            assert_waits_for_node_b(&cluster);
         }
         cluster.start_processes(&[NODE_B]);
         cluster.assert_recovery();
@@ -118,7 +127,7 @@ fn old_copy_that_reaches_the_floor_is_not_trusted_after_an_etcd_restart() {
     disk.write(2 * MIB..6 * MIB);
     cluster.crash_cluster();
     start_with_old_copy(&cluster, &backup);
-    cluster.assert_awaited(NODE_B);
+    assert_waits_for_node_b(&cluster);
     cluster.start_processes(&[NODE_B]);
     cluster.assert_recovery();
 }

@@ -84,6 +84,30 @@ fn waiver_does_not_lower_the_floor() {
 }
 
 #[test]
+fn evidence_of_a_rollback_stays_in_the_record_throughout_the_next_takeover() {
+    let mut script = Script::start(1);
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(11 * SECOND);
+    script.crash_writer();
+    script.cut_power(&[C]);
+    [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+    script.attach_writer();
+    script.assert_awaited(&[C]);
+    let (epoch, evidence) =
+        (script.get_record().epoch, script.get_record().report.evidence.clone());
+    assert!(evidence.is_some());
+
+    script.crash_writer();
+    script.attach_writer();
+    script.wait_until("the takeover", |script| script.get_record().epoch > epoch);
+    assert_eq!(script.get_record().report.evidence, evidence);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+    assert_eq!(script.get_record().report.evidence, None);
+}
+
+#[test]
 fn waiver_ends_when_its_node_answers() {
     let mut script = Script::start(1);
     let gateway = script.host;
