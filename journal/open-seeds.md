@@ -356,3 +356,25 @@ These failures are not traced. `96004267 --profile restores` fails with `LostWri
 | `MissingSpace: node _ has no space to apply the writes in its log` | 1 | `96756492 --profile restores` |
 
 `open_seeds.rs` pins 95830876, 96004267, 96756492 and 97155093, which fail at 073eba0. Seed 95669172 passes there, without a known fix.
+
+### Seeds from 130000000 on
+
+The causes are model-labelled. The seeds that the section above pins pass now, and `open_seeds.rs` is gone. `promotion_scenarios.rs` has the product's bugs among them.
+529,000 seeds from 130000000 on ran while the protocol changed, and 509,000 from 131000000 on ran afterwards. Each seed reproduces near the commit that its row names.
+
+| seeds | commit | check | cause | state |
+| --- | --- | --- | --- | --- |
+| 130103104 restores, and five more | ae178351 | `NoConvergence` | The model still returned a deleted volume's record under a reused name | model fixed |
+| 130114903 restores S | ae178351 | `WrongSnapshot` | The oracle knew only the first sender of a creating write that a successor had replayed | oracle fixed |
+| 130210609 restores | 2b225ab3 | `UnexpectedError` | An owner without a generation closed on a saved floor, correctly | oracle fixed |
+| 130214079 majority | 2b225ab3 | `LostWrite` | The oracle took a floor for a trace after a later generation's had replaced it. Every member was lost | oracle fixed |
+| 130207379 disk-faults S | 2b225ab3 | `Unavailable` | The check ended in the instant of the operator's deletion of a snapshot | check fixed |
+| 130306145 majority, 130301166 restores S | 6e974820 | `StaleReplicaUsed` | The owner had its proof before the gap, but had not served yet | oracle fixed |
+| 130407832 general | 80bc5eaa | `NoConvergence` | The operator did not promote for a lost floor of an erased generation | operator fixed |
+| 130400798 restores S | 80bc5eaa | `LostWrite` | A lost promotion had dropped the oracle's values of a prepared entry. No write was lost | oracle fixed |
+| 131109376 witnesses | f5e8b7d7 | `NoConvergence` | **Product:** an owner counted an entry that it had abandoned | fixed |
+| 131102745 disk-faults S | f5e8b7d7 | `FalseQuarantine` | **Product:** the first fix for damage under a prepared promotion raised `resync_epoch`, although that promotion was never committed | fixed |
+| 131011751 power-cut | 2ca7c418 | `Unavailable` | A prepared entry names a node that was unassigned since. Nobody asks it, so the confirmation needs the dead node | **open** |
+| 131101376, 131114121 power-cut | f5e8b7d7 | `Unavailable` | With `min_write_replicas` 1, a sole member and an assigned node that is still blank confirm no record. 131207425 has that signature and setting, and is not traced | **open** |
+| 131008348 attachments | 2ca7c418 | `Unavailable` | A rebuild prefers the later list of an erased history, and so ends an attachment | **open** |
+| 410000593 disk-faults | 6e9e929 | `UnrecoveredBlock` | A trim of a zero region stores nothing, so it does not repair undetected damage of the digest page | **open** |
