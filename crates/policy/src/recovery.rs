@@ -1,7 +1,7 @@
 //! The plan of `cluster recover`: which volumes can proceed without which machines, and at what risk.
 //!
 //! It applies the waivers to a copy of each record, and asks `proof::find_current_replica` again. A
-//! volume that would still have no proof gets no waiver, so it keeps waiting for every machine.
+//! volume that would still have no proof gets no waiver, so it keeps waiting for its own machines.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -126,11 +126,32 @@ pub(crate) fn assess_risks(
         Some(Proof::HighestOfSeveral) => Some(RiskKind::RollbackOfAllRemaining),
         Some(Proof::NotRestarted | Proof::ExactFloor) | None => None,
     });
+    // These proofs rest on registrations, which outlast a power cut. The waiver outlasts both.
+    let rollback_risk = match proof {
+        Some(Proof::NotRestarted | Proof::ExactFloor) => {
+            find_risk_after_restart(record, &Machines::from_wait(wait))
+        }
+        _ => rollback_risk,
+    };
     let is_uncompared = wait.missing_proof == Some(MissingProof::UncomparedMember);
     Ok((rollback_risk.into_iter())
         .chain(wait.unconfirmed.map(|_| RiskKind::RestoredEtcd))
         .chain(is_uncompared.then_some(RiskKind::UncomparedBlocks))
         .collect())
+}
+
+/// Returns what proceeding without `machines` risks if all other processes have restarted.
+fn find_risk_after_restart(record: &VolumeRecord, machines: &Machines) -> Option<RiskKind> {
+    let head = record.head.as_ref().filter(|_| !record.is_sealed())?;
+    let is_needed = record.iterate_evidence_nodes().any(|node| machines.nodes.contains(node))
+        || record.find_awaited_gateway().is_some_and(|it| machines.gateways.contains(it));
+    let remaining_count = (head.members.iter().map(|member| &member.node))
+        .filter(|node| !machines.nodes.contains(node) && !record.is_member_removed(node))
+        .count();
+    is_needed.then_some(match remaining_count < 2 || head.has_majority_quorum() {
+        true => RiskKind::OneRollback,
+        false => RiskKind::RollbackOfAllRemaining,
+    })
 }
 
 fn describe_risk(kind: RiskKind) -> &'static str {
@@ -184,7 +205,7 @@ impl fmt::Display for VolumeWaiver {
 #[derive(Clone, Debug)]
 pub struct VolumePlan {
     pub status: VolumeRecovery,
-    /// Empty unless the volume proceeds without a selected machine.
+    /// Empty unless the volume may proceed without a selected machine, now or later.
     pub risks: Vec<RiskKind>,
     pub waiver: Option<VolumeWaiver>,
 }
@@ -236,6 +257,7 @@ fn plan_undecided_volume(
         && record.report.availability != Availability::ReadOnly;
     let needs_other_witnesses =
         !is_confirmed && iter_absent_witnesses(view).any(|node| !witnesses.contains(node));
+    let may_be_restored = awaits_witnesses || (is_undecided && !is_confirmed);
     (awaits_witnesses || is_undecided || awaits_gateway).then(|| VolumePlan {
         status: VolumeRecovery {
             name: record.name.clone(),
@@ -247,7 +269,9 @@ fn plan_undecided_volume(
             waiting_for: Vec::new(),
             reason: "no owner has confirmed it since the outage".into(),
         },
-        risks: Vec::from_iter(awaits_witnesses.then_some(RiskKind::RestoredEtcd)),
+        risks: (find_risk_after_restart(record, selected).into_iter())
+            .chain(may_be_restored.then_some(RiskKind::RestoredEtcd))
+            .collect(),
         waiver: None,
     })
 }
@@ -278,12 +302,14 @@ fn plan_volume(
         machines.nodes.retain(|node| selected.nodes.contains(node));
         machines.gateways.retain(|gateway| selected.gateways.contains(gateway));
     }
-    plan.status.is_affected =
-        !machines.is_empty() || (wait.lacks_witnesses() && !witnesses.is_empty());
+    let waives_witnesses = wait.lacks_witnesses() && !witnesses.is_empty();
+    plan.status.is_affected = !machines.is_empty() || waives_witnesses;
     match assess_risks(view, record, wait) {
         Err(remaining) => {
             plan.status.outcome = RecoveryOutcome::Unrecoverable;
             plan.status.reason = describe_cause(Some(&remaining));
+            // All volumes share the witness check, so this one relies on it when its own nodes return.
+            plan.risks.extend(waives_witnesses.then_some(RiskKind::RestoredEtcd));
         }
         Ok(risks) => {
             let mut waived = record.clone();

@@ -6,6 +6,7 @@ use mirrorvol_core::{
     lineage::WriteQuorum,
     proof::{HeadState, ReplicaEvidence, ReportedEvidence},
     record::Availability,
+    witness::WitnessCheck,
 };
 
 use super::*;
@@ -167,4 +168,39 @@ fn summary_counts_the_volumes_of_each_awaited_machine() {
         "{warning}"
     );
     assert!(warning.contains("`mirrorvol cluster recover`"), "{warning}");
+}
+
+/// The witness check serves every volume, so its waiver also ends the wait of one that gets no other.
+#[test]
+fn waived_witness_is_a_risk_for_a_volume_that_cannot_proceed_yet() {
+    let mut fleet = cut_power(&NODES);
+    fleet.view.continuity.terms.first.raft_term = 1;
+    fleet.view.continuity.witness_check = WitnessCheck::Pending;
+    let plan = proceed_without(&mut fleet, &["node-0-0"]);
+    assert_eq!((plan.status.outcome, &plan.risks[..]), (Unrecoverable, &[RestoredEtcd][..]));
+}
+
+/// The registrations from before a power cut outlast it by a lease.
+#[test]
+fn rollback_risk_is_listed_while_the_members_appear_not_to_have_restarted() {
+    let mut fleet = Fleet::with_one_volume(3, 1);
+    fleet.attach_gateway();
+    fleet.view.gateways.values_mut().for_each(|gateway| gateway.incarnation.0 += 1);
+    fleet.view.continuity.terms.first.raft_term = 1;
+    NODES[..2].iter().for_each(|node| fleet.stop_node(node));
+    let plan = proceed_without(&mut fleet, &NODES[..2]);
+    fleet.start_node(NODES[2]);
+    let proof = crate::prediction::predict_proof(&fleet.view, fleet.get_record());
+    assert_eq!(proof, Ok(Some(Proof::SoleSurvivor)));
+    assert_eq!(plan.risks, [OneRollback, RestoredEtcd]);
+}
+
+#[test]
+fn preview_lists_the_risk_of_a_volume_that_still_appears_available() {
+    let mut fleet = Fleet::with_one_volume(3, 1);
+    fleet.attach_gateway();
+    fleet.stop_node(NODES[0]);
+    let plan = proceed_without(&mut fleet, &NODES[..1]);
+    assert_eq!((plan.status.outcome, plan.waiver), (Pending, None));
+    assert_eq!(plan.risks, [RollbackOfAllRemaining]);
 }
