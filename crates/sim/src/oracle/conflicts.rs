@@ -12,18 +12,32 @@ use crate::{
     violation::{CheckResult, ensure},
 };
 
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct OldCopy {
+    stamp: Stamp,
+    /// What the model of its replica had in that block.
+    expected_stamp: Option<Stamp>,
+}
+
 impl Oracle {
     /// `node` has got a copy of `block` with the old `stamp` that passes its checksum.
     pub fn record_old_copy(&mut self, node: NodeIndex, block: u64, stamp: Stamp) {
         self.record_changed_block(node, block);
-        self.old_copies.insert((block, node), stamp);
+        let latest = self.nodes[node].replica.get_latest();
+        let expected_stamps = latest.and_then(|it| self.layout.get_block_stamps(&it.image, block));
+        let expected_stamp = expected_stamps.map(|stamps| stamps[0]);
+        self.old_copies.insert((block, node), OldCopy { stamp, expected_stamp });
     }
 
     /// Treats the old copies that `node` has recovered like other corrupt blocks, which are part of
-    /// no position's image.
+    /// no position's image. After a durable overwrite, the return of such a copy is a lost write.
     pub(super) fn mask_old_copies(&self, node: NodeIndex, image: &mut Image) {
-        for (&(block, _), &stamp) in self.old_copies.iter().filter(|(key, _)| key.1 == node) {
-            if self.layout.get_block_stamps(image, block) == Some([stamp; _]) {
+        for (&(block, _), copy) in self.old_copies.iter().filter(|(key, _)| key.1 == node) {
+            let states = self.nodes[node].replica.iterate_states().flatten();
+            let may_remain = states
+                .filter_map(|it| self.layout.get_block_stamps(&it.image, block))
+                .any(|it| it[0] == Stamp::UNREADABLE || Some(it[0]) == copy.expected_stamp);
+            if may_remain && self.layout.get_block_stamps(image, block) == Some([copy.stamp; _]) {
                 self.layout.fill_extent(image, Extent::from_block(block), Stamp::UNREADABLE);
             }
         }

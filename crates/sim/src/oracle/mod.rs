@@ -88,7 +88,7 @@ pub struct Oracle {
     /// The start and end of each range of blocks that `may_be_lost` covers.
     possibly_lost_ranges: BTreeSet<(u64, u64)>,
     /// By block and node, the old copies with a valid checksum that a scenario has installed.
-    old_copies: BTreeMap<(u64, NodeIndex), Stamp>,
+    old_copies: BTreeMap<(u64, NodeIndex), conflicts::OldCopy>,
     /// The histories that the operator has chosen to discard.
     discards: Vec<Branch>,
     /// The last head of which the operator has named every member as lost.

@@ -100,7 +100,7 @@ impl ReplicaModel {
         self.unsynced.back().map_or(&self.durable, |(_, snapshot)| snapshot).as_ref()
     }
 
-    fn iterate_states(&self) -> impl Iterator<Item = &Option<Arc<ReplicaSnapshot>>> {
+    pub fn iterate_states(&self) -> impl Iterator<Item = &Option<Arc<ReplicaSnapshot>>> {
         self.unsynced.iter().map(|(_, snapshot)| snapshot).chain([&self.durable])
     }
 

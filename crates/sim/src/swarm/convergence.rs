@@ -513,7 +513,8 @@ impl Run {
         let Some(node) = nodes.find(has_history) else {
             // Before generation 1 there is nothing to lose, unless a restore has erased that generation.
             let record = cluster.get_record(volume);
-            let has_lost_writes = record.saved_floors.iter().any(|it| it.sequence > Sequence::ZERO);
+            let has_lost_writes = cluster.get_oracle(volume).is_restored()
+                && record.saved_floors.iter().any(|it| it.sequence > Sequence::ZERO);
             return Ok(record.head.is_none() && !has_lost_writes);
         };
         self.simulation.coverage.count_state("operator: promotion needed to converge");

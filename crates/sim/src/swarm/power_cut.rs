@@ -6,7 +6,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_api::RecoveryOutcome;
-use mirrorvol_core::{id::Name, record::Availability};
+use mirrorvol_core::{
+    record::Availability,
+    replica::{Replica, ReplicaSummary},
+};
 use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
 
 use super::{Run, disruptions::Disruption};
@@ -62,6 +65,7 @@ impl Run {
         let machines =
             Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
         let lacks_histories = self.lacks_histories_after_gap(volume);
+        let has_blank_successor = self.has_blank_successor_after_gap(volume);
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
         while !self.try_read(volume)? {
             let plan = self.proceed_without(volume, &machines, |_| !lacks_histories)?;
@@ -69,6 +73,10 @@ impl Run {
                 plan.is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
             if lacks_histories || (is_refused && !self.has_enough_members(volume, dead_node)) {
                 self.simulation.coverage.count_state("power cut: the dead node is needed");
+                return Ok(());
+            }
+            if is_refused && has_blank_successor {
+                self.simulation.coverage.count_state("power cut: refused beside a blank successor");
                 return Ok(());
             }
             ensure!(
@@ -103,24 +111,35 @@ impl Run {
         Ok(Some(plan))
     }
 
-    /// Returns whether the record needs a confirmation, and fewer than two running replicas have a history
-    /// or a prepared generation names a blank one. The oracle accepts no confirmation by one history.
-    fn lacks_histories_after_gap(&self, volume: VolumeIndex) -> bool {
+    /// Returns the summaries of the running assigned replicas, or `None` if the record is confirmed.
+    fn list_summaries_after_gap(&self, volume: VolumeIndex) -> Option<Vec<&ReplicaSummary>> {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let find_summary =
-            |node: &Name| cluster.get_replica(get_node_index(node), volume).map(|it| &it.summary);
-        let summaries = record.assignments.iter().filter_map(|it| find_summary(&it.node));
-        let is_blank = |node: &Name| {
-            cluster.get_node(get_node_index(node)).is_some()
-                && find_summary(node)
-                    .is_none_or(|it| it.lineage.get_last().is_none() && it.resync_epoch.is_none())
+        let replicas = (record.assignments.iter())
+            .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
+        (!cluster.continuity.covers_record(record))
+            .then(|| replicas.map(|it| &it.summary).collect())
+    }
+
+    /// The oracle accepts no confirmation by one history.
+    fn lacks_histories_after_gap(&self, volume: VolumeIndex) -> bool {
+        self.list_summaries_after_gap(volume).is_some_and(|summaries| {
+            summaries.iter().filter(|it| it.lineage.get_last().is_some()).count() < 2
+        })
+    }
+
+    /// A blank node that a prepared generation names equals one that was wiped after that generation.
+    fn has_blank_successor_after_gap(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let is_blank = |node| {
+            cluster.get_node(node).is_some()
+                && cluster.get_replica(node, volume).is_none_or(|Replica { summary, .. }| {
+                    summary.lineage.get_last().is_none() && summary.resync_epoch.is_none()
+                })
         };
-        let mut successors =
-            summaries.clone().flat_map(|it| &it.prepared).flat_map(|it| &it.members);
-        !cluster.continuity.covers_record(record)
-            && (summaries.filter(|it| it.lineage.get_last().is_some()).count() < 2
-                || successors.any(|member| is_blank(&member.node)))
+        let summaries = self.list_summaries_after_gap(volume).into_iter().flatten();
+        let mut successors = summaries.flat_map(|it| &it.prepared).flat_map(|it| &it.members);
+        successors.any(|member| is_blank(get_node_index(&member.node)))
     }
 
     fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {
