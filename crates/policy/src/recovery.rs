@@ -129,7 +129,7 @@ pub(crate) fn assess_risks(
     // These proofs rest on registrations, which outlast a power cut. The waiver outlasts both.
     let rollback_risk = match proof {
         Some(Proof::NotRestarted | Proof::ExactFloor) => {
-            find_risk_after_restart(record, &Machines::from_wait(wait))
+            find_risk_after_restart(view, record, &Machines::from_wait(wait))
         }
         _ => rollback_risk,
     };
@@ -141,12 +141,17 @@ pub(crate) fn assess_risks(
 }
 
 /// Returns what proceeding without `machines` risks if all other processes have restarted.
-fn find_risk_after_restart(record: &VolumeRecord, machines: &Machines) -> Option<RiskKind> {
+fn find_risk_after_restart(
+    view: &View,
+    record: &VolumeRecord,
+    machines: &Machines,
+) -> Option<RiskKind> {
     let head = record.head.as_ref().filter(|_| !record.is_sealed())?;
     let is_needed = record.iterate_evidence_nodes().any(|node| machines.nodes.contains(node))
         || record.find_awaited_gateway().is_some_and(|it| machines.gateways.contains(it));
+    let waived_nodes = &machines.nodes | record.list_waived_nodes(Some(view.continuity));
     let remaining_count = (head.members.iter().map(|member| &member.node))
-        .filter(|node| !machines.nodes.contains(node) && !record.is_member_removed(node))
+        .filter(|node| !waived_nodes.contains(node) && !record.is_member_removed(node))
         .count();
     is_needed.then_some(match remaining_count < 2 || head.has_majority_quorum() {
         true => RiskKind::OneRollback,
@@ -269,7 +274,7 @@ fn plan_undecided_volume(
             waiting_for: Vec::new(),
             reason: "no owner has confirmed it since the outage".into(),
         },
-        risks: (find_risk_after_restart(record, selected).into_iter())
+        risks: (find_risk_after_restart(view, record, selected).into_iter())
             .chain(may_be_restored.then_some(RiskKind::RestoredEtcd))
             .collect(),
         waiver: None,

@@ -188,7 +188,8 @@ fn rollback_risk_is_listed_while_the_members_appear_not_to_have_restarted() {
     fleet.view.gateways.values_mut().for_each(|gateway| gateway.incarnation.0 += 1);
     fleet.view.continuity.terms.first.raft_term = 1;
     NODES[..2].iter().for_each(|node| fleet.stop_node(node));
-    let plan = proceed_without(&mut fleet, &NODES[..2]);
+    proceed_without(&mut fleet, &NODES[..1]);
+    let plan = proceed_without(&mut fleet, &NODES[1..2]);
     fleet.start_node(NODES[2]);
     let proof = crate::prediction::predict_proof(&fleet.view, fleet.get_record());
     assert_eq!(proof, Ok(Some(Proof::SoleSurvivor)));
