@@ -193,3 +193,59 @@ The verdicts are model-labelled, and it ran nothing. No change must be reverted.
 
 b77551f split a test in `snapshot_loss_scenarios.rs` with the same steps and both expected counts, so it is as strict. It added an expected failure for the opposite count of format 2.
 7cf4d092 only adds tests.
+
+## Seventh check
+
+A model that wrote none of the changes read those to the simulator's oracle and operator, the fault runner and the tests outside attachments, from 6e9e929 to **2c7c142b**.
+The verdicts are model-labelled. It ran 13,000 seeds and the affected scenarios, and no planted bug. Changes that are not listed are as strict, or stricter.
+
+### Wider than needed, and narrowed
+
+| change | what it could hide | now |
+| --- | --- | --- |
+| `mask_old_copies` | `UNREADABLE` matches every stamp, so the injected copy could return after an acknowledged overwrite | It applies only while some crash state lacks an overwrite |
+| `promote_any_replica` | A false saved floor made the operator delete a volume that was never written | It needs a restore |
+| 68907bd7, `power_cut.rs`: a prepared generation names a blank node | The operator applied no waiver, and the run required nothing | It applies the waiver. Only the plan's explicit refusal ends the check, under a counter of its own. That volume stays unavailable after a power cut that lost nothing |
+
+### Wider, and accepted
+
+| change | reason | what remains unchecked |
+| --- | --- | --- |
+| `degraded.rs`: no service is expected from an unwitnessed replacement without a quorum | The quorum requires that wait. It applied 3 times in 9,000 seeds, each with 3 of 5 nodes working, which only the rule for racks refuses | It calls the product's `has_quorum`, so only unit tests detect a quorum that is too strict |
+| `degraded.rs`: `has_takeover_position` | A limit that 6e9e929 documents. It never applied in 9,000 seeds | It trusts the record's position. Convergence still requires service |
+| Seeded runs use file systems of 170 MiB | 6e9e929 documents 85 MiB for each replica, so 16 MiB tested no promise | Only scenarios cover smaller ones |
+| The operator follows `FormerDiskNeeded` at every `io_timeout` | Only an operator may give up a last copy. Faults must explain the unreadable block, and the write must then be served | The failure of that write is a known issue, which no seed reports any more |
+| `has_gateway_shown_exempt_loss` calls `classify_floor` | The oracle must already have excused a loss below that floor | A false `Lost` verdict in such a run |
+| The operator resolves to the newest history after a rebuild | It needs a refusal and a head that lacks the last commit. `check_commit` judges the rebuilt record first | The operator compares histories with the oracle's knowledge |
+| The attachment simulator repeats a rebuild after an earlier owner's list | The product refuses, and advises that. No check of access changes | The flag covers any changed list, so another false refusal in that run |
+| The power-cut operator declines a waiver with one history | `check_confirmation` needs two | About 8% of that profile's seeds require no service. One cluster test covers a sole survivor |
+| The fault runner's second client waits for a stall of 2 s | Both clients are listed writers, and would otherwise move the volume constantly | Refused opens of a second gateway |
+
+### Corrections of a wrong check
+
+| change | reason |
+| --- | --- |
+| `record_unanswered_commit` | It applies the rule of `GenerationCommitted` to a head that is already stored, and only at a failed read or write. Every other member still needs a fault |
+| `check_confirmation` accepts answers from before the gap | All members must have answered while that owner's record was confirmed, so the record is no restored one |
+| `check_commit` skips a sector after a reset | The head's newest image must have the value, and the register keeps requiring it |
+| "Can both write" asks the replica model | A write needs every replica there, so one refusal excludes it. The pair must have been shared, and `check_write` has no exemption |
+| `creation_fences`, `read_by_name`, `SavedFloorMissing` before generation 1 | Errors of the model. No data check changes |
+
+### Tests
+
+| change | verdict |
+| --- | --- |
+| 1642506c and 43ab76ef: five expected failures assert their documented results | As strict: each fails if the result changes, and each limit is documented. Two of them still return old data. The mixed target of a resync is a choice of the design, not an undetectable case |
+| c9b99cce: the test of a lagging majority member uses real processes | Justified, since the fix is in the controller, which the scenario lacked. It accepts `in_sync` after a takeover, so a slow run can pass without the fix |
+| Rebuild tests pass `--keep-generation` | Stricter where they assert the refusal first, and otherwise as strict |
+| `urgent_replacement_in_a_used_rack...` removes two spares, and `restart_without_spare_node` has four nodes | Justified by the quorum. The assertions remain |
+| `every_node_remembers_a_generation_with_an_urgent_replacement` is replaced | As strict for replacements. No test covers `request_witness_advance` now, although the simulator assumes it after a generation with one member |
+
+### The witness quorum and the waivers
+
+Reading found no counterexample to the quorum within the documented limits, nor a waiver that lowers a floor or promotes.
+The plan of `cluster recover` omitted a risk without a proof in three cases, which `policy/src/recovery/tests.rs` now covers:
+
+- A volume that cannot proceed yet relies on the waived witness check once its own nodes return.
+- Registrations outlast a power cut, so the plan predicted `NotRestarted`. The stored waiver then gave `SoleSurvivor`.
+- The preview had no risk for a volume that still appeared available.
