@@ -196,7 +196,7 @@ b77551f split a test in `snapshot_loss_scenarios.rs` with the same steps and bot
 
 ## Seventh check
 
-A model that wrote none of the changes read those to the simulator's oracle and operator, the fault runner and the tests outside attachments, from 6e9e929 to **2c7c142b**.
+A model that wrote none of the changes read those to the simulator's oracle and operator, the fault runner and the tests outside attachments, from 6e9e929 to **2c7c142b**, and the tests of 54e828c6.
 The verdicts are model-labelled. It ran 13,000 seeds and the affected scenarios, and no planted bug. Changes that are not listed are as strict, or stricter.
 
 ### Wider than needed, and narrowed
@@ -205,7 +205,7 @@ The verdicts are model-labelled. It ran 13,000 seeds and the affected scenarios,
 | --- | --- | --- |
 | `mask_old_copies` | `UNREADABLE` matches every stamp, so the injected copy could return after an acknowledged overwrite | It applies only while some crash state lacks an overwrite |
 | `promote_any_replica` | A false saved floor made the operator delete a volume that was never written | It needs a restore |
-| 68907bd7, `power_cut.rs`: a prepared generation names a blank node | The operator applied no waiver, and the run required nothing | It applies the waiver. Only the plan's explicit refusal ends the check, under a counter of its own. That volume stays unavailable after a power cut that lost nothing |
+| 68907bd7, `power_cut.rs`: a prepared generation names a blank node | The operator applied no waiver, and the run required nothing | It applies the waiver. Only the plan's explicit refusal ends the check, under a counter of its own. **It hid a product fault:** in seed 7004035 the volume stays unavailable, and the plan does not say so. That is an expected failure now |
 
 ### Wider, and accepted
 
@@ -237,6 +237,7 @@ The verdicts are model-labelled. It ran 13,000 seeds and the affected scenarios,
 | --- | --- |
 | 1642506c and 43ab76ef: five expected failures assert their documented results | As strict: each fails if the result changes, and each limit is documented. Two of them still return old data. The mixed target of a resync is a choice of the design, not an undetectable case |
 | c9b99cce: the test of a lagging majority member uses real processes | Justified, since the fix is in the controller, which the scenario lacked. It accepts `in_sync` after a takeover, so a slow run can pass without the fix |
+| 54e828c6: two tests of `old_disks.rs` require `waiting_for` to be B alone, instead of the advice to remove B | Justified: that removal does not end the wait. Both still require the refusal and the recovery |
 | Rebuild tests pass `--keep-generation` | Stricter where they assert the refusal first, and otherwise as strict |
 | `urgent_replacement_in_a_used_rack...` removes two spares, and `restart_without_spare_node` has four nodes | Justified by the quorum. The assertions remain |
 | `every_node_remembers_a_generation_with_an_urgent_replacement` is replaced | As strict for replacements. No test covers `request_witness_advance` now, although the simulator assumes it after a generation with one member |
