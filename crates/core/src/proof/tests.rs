@@ -208,3 +208,30 @@ fn proof_under_a_majority_quorum_follows_the_decision_table() {
         assert_eq!(actual, expected, "states={states:?}, floor_state={floor_state:?}");
     }
 }
+
+/// Known issue: a power cut during the addition of a replica can leave it blank. The volume then needs
+/// a promotion, although both members are intact.
+#[test]
+#[should_panic(expected = "a blank member of a prepared generation prevents the confirmation")]
+fn waiver_confirms_a_record_whose_prepared_generation_names_a_blank_replica() {
+    let members = Vec::from_iter((0..4).map(|index| create_member(index, 1)));
+    let create_generation = |parent, member_count: usize, reason| {
+        Generation::new(parent, Sequence::ZERO, Epoch(1), members[..member_count].into(), reason, 0)
+    };
+    let head = create_generation(None, 2, ChangeReason::Created);
+    let prepared = Some(create_generation(Some(&head), 3, ChangeReason::MemberAdded));
+    let mut summary = ReplicaSummary { prepared, ..ReplicaSummary::default() };
+    summary.lineage.append_generation(head.clone());
+    let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
+    let nodes = members.iter().map(|member| member.node.clone());
+    let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 1, nodes);
+    (record.epoch, record.head) = (Epoch(1), Some(head));
+
+    let blank_summary = ReplicaSummary::default();
+    let mut survey = crate::continuity::NodeSurvey::new(&record);
+    members[..2].iter().for_each(|member| survey.add_answer(&member.node, &summary));
+    survey.add_answer(&members[2].node, &blank_summary);
+    survey.waive_node(&members[3].node);
+    let result = survey.confirm_record();
+    assert!(result.is_ok(), "a blank member of a prepared generation prevents the confirmation");
+}
