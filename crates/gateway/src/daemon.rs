@@ -34,6 +34,7 @@ use crate::{
     attached_exports::ExportDirectory,
     client_certificates::CertificateCounts,
     connection::Transport,
+    former_fences::import_fences,
     host_table::{HostTable, HostTableError},
     listener::Acceptor,
     provider::ExportScope,
@@ -212,6 +213,9 @@ impl Gateway {
             lock_state_dir(&path).map_err(|cause| Error::StateDirectory { path, cause })?;
         let host_table =
             config.nbd_socket.as_ref().map(|socket| HostTable::open(socket, &name)).transpose()?;
+        if let Some(table) = &host_table {
+            import_fences(&config.resolve_state_dir(), table, &name)?;
+        }
         let saved_floors = Arc::new(
             SavedFloors::open(export_directory.get_socket_directory(), &config.resolve_state_dir())
                 .map_err(Error::SavedFloors)?,

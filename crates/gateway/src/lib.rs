@@ -6,6 +6,7 @@ mod config;
 mod connection;
 mod daemon;
 mod export;
+mod former_fences;
 mod host_table;
 mod limiter;
 mod listener;

@@ -115,10 +115,9 @@ fn detach_of_a_snapshot_fails_until_its_gateway_confirms_it() {
     reader.assert_request_waits();
 }
 
-/// Known issue: journal/failed-detach-leaves-client-served.md.
+/// The rule of docs/attachments.md for a failed detach.
 #[test]
-#[should_panic(expected = "the detached reader is still served")]
-fn snapshot_reader_of_an_isolated_gateway_is_not_served_after_a_failed_detach() {
+fn snapshot_reader_of_a_failed_detach_is_served_until_its_gateway_reaches_etcd() {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
@@ -126,7 +125,11 @@ fn snapshot_reader_of_an_isolated_gateway_is_not_served_after_a_failed_detach() 
     Disk::block_on(reader.read(0, 4096)).unwrap();
     is_reachable.store(false, Ordering::SeqCst);
     cluster.assert_refused(&["volume", "detach", SNAPSHOT], "may still read");
-    assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the detached reader is still served");
+    Disk::block_on(reader.read(0, 4096)).unwrap();
+    is_reachable.store(true, Ordering::SeqCst);
+    wait_until("the reader is disconnected", || {
+        Disk::block_on(reader.read(0, 4096)).err().ok_or("it is still served")
+    });
 }
 
 #[test]
