@@ -378,3 +378,20 @@ The causes are model-labelled. The seeds that the section above pins pass now, a
 | 131101376, 131114121 power-cut | f5e8b7d7 | `Unavailable` | With `min_write_replicas` 1, a sole member and an assigned node that is still blank confirm no record. 131207425 has that signature and setting, and is not traced | **open** |
 | 131008348 attachments | 2ca7c418 | `Unavailable` | A rebuild prefers the later list of an erased history, and so ends an attachment | **open** |
 | 410000593 disk-faults | 6e9e929 | `UnrecoveredBlock` | A trim of a zero region stores nothing, so it does not repair undetected damage of the digest page | **open** |
+
+### Seeds from 132000000 on
+
+Seven of 1,000,000 fail at 6f56f883. All are open, and none has a scenario yet.
+
+| seed | check | cause |
+| --- | --- | --- |
+| 132015375 witnesses S | `LostWrite`: a generation replaces another | One member of an empty generation is wiped and the other rolled back. The operator keeps its parent with `--keep-generation`, of which the oracle is not told. All 5 writes are in that parent |
+| 132104973 majority | the same | Two members are rolled back, and the rebuild continues from the parent of an empty generation. The last write is 14, and the new generation starts there |
+| 132125269 general | `LostDurableState` | Misdirected writes truncate the log of a blank replica, which recovery marks as damaged. The oracle does not expect the mark. No write was acknowledged. It fails at 6e9e929 too |
+| 132134205 witnesses | `UnexpectedError` | After a restore, an owner closes on the saved floor of an erased generation, and the oracle does not explain that. Not traced further |
+| 132133748 power-cut | `Unavailable` | Not traced. The volume waits for the dead node, as in 131011751 |
+| 132112924 attachments | `Unavailable` | Not traced. It has the signature of 131008348 |
+| 132107984 space S | `NoConvergence` | Not traced. The volume stays unavailable after a rebuild |
+
+Of 345 planted bugs, `waiver-lowers-floor` and `witness-quorum-fits-in-one-rack` survived at 1bf7beeb. The first has a new patch, and the runner now includes the unit tests that catch the second.
+`release-without-drain-reports-lagging-member` still survives.
