@@ -55,7 +55,8 @@ pub struct SetEnabled {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RemovedNode {
-    /// The number of volumes that had a replica on the node, or that lacked the gateway's floor.
+    /// The number of volumes that had a replica on the node, or that lacked the gateway's acked
+    /// position.
     pub volume_count: usize,
 }
 

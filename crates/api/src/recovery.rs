@@ -10,7 +10,7 @@ pub enum AwaitedKind {
     Node,
     /// The node runs, on another disk than the one that has the replicas.
     FormerDisk,
-    /// It is down, or runs without the `state_dir` that has its saved floors.
+    /// It is down, or runs without the `state_dir` that has its saved acked positions.
     Gateway,
 }
 

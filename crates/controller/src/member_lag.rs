@@ -30,14 +30,14 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
 const STATUS_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-type Replica = (VolumeId, Name);
+type ReplicaKey = (VolumeId, Name);
 
 /// Updates `View::unconfirmed_members` for the volumes that `is_selected` accepts.
 pub async fn survey_members(context: &Context, is_selected: impl Fn(&VolumeRecord) -> bool) {
     let records = list_owned_majorities(context, is_selected);
     let unconfirmed = list_unconfirmed_members(context, &records, STATUS_QUERY_TIMEOUT).await;
     let surveyed: BTreeSet<_> = records.iter().map(|stored| stored.record.volume.id).collect();
-    let is_surveyed = |(volume, _): &&Replica| surveyed.contains(volume);
+    let is_surveyed = |(volume, _): &&ReplicaKey| surveyed.contains(volume);
     let is_unchanged = (context.watcher.read_state().view.unconfirmed_members.iter())
         .filter(is_surveyed)
         .eq(&unconfirmed);
@@ -92,7 +92,7 @@ fn list_owned_majorities(
         .collect()
 }
 
-fn iterate_members(record: &VolumeRecord) -> impl Iterator<Item = Replica> {
+fn iterate_members(record: &VolumeRecord) -> impl Iterator<Item = ReplicaKey> {
     let members = record.head.iter().flat_map(|head| &head.members);
     members.map(|member| (record.volume.id, member.node.clone()))
 }
@@ -103,7 +103,7 @@ async fn list_unconfirmed_members(
     context: &Context,
     records: &[Arc<StoredRecord>],
     query_timeout: Duration,
-) -> BTreeSet<Replica> {
+) -> BTreeSet<ReplicaKey> {
     let members = records.iter().flat_map(|stored| iterate_members(&stored.record)).collect();
     let sequences = query_sequences(context, members, query_timeout).await;
     let mut unconfirmed = BTreeSet::new();
@@ -138,9 +138,9 @@ async fn list_unconfirmed_members(
 /// Omits the replicas whose nodes are down, or do not answer within `query_timeout`.
 async fn query_sequences(
     context: &Context,
-    replicas: Vec<Replica>,
+    replicas: Vec<ReplicaKey>,
     query_timeout: Duration,
-) -> HashMap<Replica, Sequence> {
+) -> HashMap<ReplicaKey, Sequence> {
     let mut volumes_by_node: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (volume, node) in replicas {
         if context.watcher.read_state().view.find_live_process(&node).is_some() {

@@ -13,7 +13,7 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest},
     record::{OwnerKind, StoredRecord, VolumeRecord},
 };
-use mirrorvol_owner::{OwnedVolume, VolumeStatus};
+use mirrorvol_owner::{OwnedVolumeHandle, VolumeStatus};
 use tokio::time::timeout;
 
 use crate::{context::Context, failure::Failure, replicas::call_node};
@@ -45,7 +45,7 @@ impl Drop for Claim {
 }
 
 pub struct Ownership {
-    volume: OwnedVolume,
+    volume: OwnedVolumeHandle,
     claim: Arc<Claim>,
 }
 
@@ -71,7 +71,7 @@ impl Ownership {
         Self { volume: context.owners.promote(stored, node), claim }
     }
 
-    pub fn get_volume(&self) -> &OwnedVolume {
+    pub fn get_volume(&self) -> &OwnedVolumeHandle {
         &self.volume
     }
 
@@ -91,7 +91,7 @@ impl Ownership {
         })
     }
 
-    /// Seals the record if possible, and returns once the view shows that.
+    /// Records a clean release if possible, and returns once the view shows that.
     pub async fn release(self) {
         let _ = timeout(STEP_TIMEOUT, release_volume(&self.claim.context, &self.volume)).await;
     }
@@ -109,7 +109,7 @@ impl Drop for Ownership {
     }
 }
 
-async fn release_volume(context: &Context, volume: &OwnedVolume) {
+async fn release_volume(context: &Context, volume: &OwnedVolumeHandle) {
     volume.release();
     volume.wait_until_closed().await;
     // The claim lasts until then, or the reconciler would see an owner that nothing releases.

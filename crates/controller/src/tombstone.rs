@@ -1,8 +1,9 @@
 //! The evidence that a volume was deleted, and the replicas to which it applies.
 //!
 //! A volume can be revived and written while etcd lacks its tombstone, and a restore can bring that
-//! tombstone back. Neither clocks nor epochs order the two. So after a gap or a rebuild, a tombstone
-//! applies only to the generations that it names. Each later owner writes in a generation of its own.
+//! tombstone back. Neither clocks nor epochs order the two. So after an etcd restart or a rebuild,
+//! a tombstone applies only to the generations that it names. Each later owner writes in a
+//! generation of its own.
 
 use std::collections::BTreeSet;
 
@@ -249,7 +250,7 @@ mod tests {
     }
 
     #[test]
-    fn tombstone_covers_an_unknown_generation_only_until_a_gap_or_a_rebuild() {
+    fn tombstone_covers_an_unknown_generation_only_until_an_etcd_restart_or_a_rebuild() {
         let (mut details, tombstone) = build_deleted_replica();
         let (parent, members) = (details.summary.lineage.get_last(), vec![details.member.clone()]);
         let reason = ChangeReason::OwnerChanged;

@@ -356,17 +356,18 @@ impl WatchedEntry for GatewayRegistration {
     }
 
     fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
-        let gateway =
-            entry.map(|Stored { value: Self { incarnation, load, floor_file_id, .. }, .. }| {
+        let gateway = entry.map(
+            |Stored { value: Self { incarnation, load, acked_position_file_id, .. }, .. }| {
                 GatewayView {
                     incarnation,
-                    floor_file_id,
+                    acked_position_file_id,
                     writes_per_second: load.writes_per_second,
                     write_p99_micros: (load.write_p99_us > 0).then_some(load.write_p99_us),
                     failed_requests_per_second: load.failed_requests_per_second,
                     stalled_volume_count: load.stalled_volume_count,
                 }
-            });
+            },
+        );
         replace_value(&mut state.view.gateways, &name, gateway);
     }
 }

@@ -27,8 +27,9 @@ const URGENT_PAUSE_PER_NODE: Duration = Duration::from_millis(1);
 struct FinishedRound {
     /// `None` if `witnesses` were only read.
     end_time: Option<Instant>,
-    /// `Term::rebuilt_at_ms` and `Continuity::gap_id`. `witnesses` may have changed with either.
-    gap: (u64, u64),
+    /// `Term::rebuilt_at_ms` and `Continuity::etcd_restart_id`. `witnesses` may have changed with
+    /// either.
+    etcd_restart: (u64, u64),
     witnesses: Witnesses,
 }
 
@@ -67,8 +68,8 @@ fn list_decisions(
         .collect()
 }
 
-fn get_gap(view: &View) -> (u64, u64) {
-    (view.continuity.terms.last.rebuilt_at_ms, view.continuity.gap_id)
+fn get_etcd_restart(view: &View) -> (u64, u64) {
+    (view.continuity.terms.last.rebuilt_at_ms, view.continuity.etcd_restart_id)
 }
 
 fn is_round_due(view: &View, last_round: Option<&FinishedRound>) -> bool {
@@ -78,7 +79,7 @@ fn is_round_due(view: &View, last_round: Option<&FinishedRound>) -> bool {
     let is_urgent = waiting.any(|record| record.report.availability != Availability::Writable);
     let pause = if is_urgent { URGENT_PAUSE_PER_NODE } else { PAUSE_PER_NODE };
     let has_new_witnesses = || {
-        let known = last_round.filter(|round| round.gap == get_gap(view));
+        let known = last_round.filter(|round| round.etcd_restart == get_etcd_restart(view));
         view.continuity.witness_check == WitnessCheck::Complete
             && known.is_none_or(|it| it.witnesses.propose_nodes(&view.list_witnesses()).is_some())
     };
@@ -112,15 +113,19 @@ async fn run_due_round(
     }
     let (start_time, change_count) = (Instant::now(), context.metadata.get_change_count());
     context.refresh_view().await?;
-    let (gap, nodes, decisions) = {
+    let (etcd_restart, nodes, decisions) = {
         let view = &context.watcher.read_state().view;
-        (get_gap(view), view.list_witnesses(), list_decisions(view, PendingDecisions::from_record))
+        (
+            get_etcd_restart(view),
+            view.list_witnesses(),
+            list_decisions(view, PendingDecisions::from_record),
+        )
     };
     if decisions.is_empty()
         && let Some(witnesses) = context.metadata.get_witnesses().await?
         && witnesses.propose_nodes(&nodes).is_none()
     {
-        *last_round = Some(FinishedRound { end_time: None, gap, witnesses });
+        *last_round = Some(FinishedRound { end_time: None, etcd_restart, witnesses });
         return Ok(());
     }
     let round = context.metadata.start_witness_round(change_count, &nodes).await?;
@@ -135,7 +140,7 @@ async fn run_due_round(
     let results = stream::iter(decisions).map(mark_volume).buffer_unordered(MAX_CONCURRENT_WRITES);
     let results: Vec<_> = results.collect().await;
     let witnesses = round.finish_change().await?;
-    *last_round = Some(FinishedRound { end_time: Some(Instant::now()), gap, witnesses });
+    *last_round = Some(FinishedRound { end_time: Some(Instant::now()), etcd_restart, witnesses });
     results.into_iter().collect::<Result<(), _>>()?;
     context.synchronize_view().await
 }

@@ -2,8 +2,8 @@
 //!
 //! Invariant: the set bits cover every region that changed after sequence `base`.
 //!
-//! The base waits for the replica that left first. So each departure starts a set of its own, which
-//! shows exactly the writes that its replica has missed.
+//! The base waits for the replica that left first. So each peer dirty set starts a set of its own,
+//! which shows exactly the writes that its replica has missed.
 
 mod changes;
 #[cfg(test)]
@@ -14,7 +14,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use self::changes::{
-    BitmapSummary, Changes, Departure, MAX_ADOPTED_BYTES, list_departed_members,
+    BitmapSummary, Changes, MAX_ADOPTED_BYTES, PeerDirtySet, list_departed_members,
 };
 use crate::{block::Extent, counter::Sequence, id::Name, index_set::IndexSet, lineage::Member};
 
@@ -31,11 +31,12 @@ fn list_regions(extent: Extent) -> Range<u64> {
     extent.first_block / REGION_BLOCKS..extent.get_end().div_ceil(REGION_BLOCKS)
 }
 
-/// Replaces any earlier departure of the same disk, so there is at most one for each. No other is
-/// dropped, since only its departure may prove that a disk holds the last copy of a block.
-fn push_departure(departures: &mut Vec<Departure>, departure: Departure) {
-    departures.retain(|it| (&it.node, it.disk_id) != (&departure.node, departure.disk_id));
-    departures.push(departure);
+/// Replaces any earlier peer dirty set of the same disk, so there is at most one for each. No other is
+/// dropped, since only its peer dirty set may prove that a disk holds the last copy of a block.
+fn push_peer_dirty_set(peer_dirty_sets: &mut Vec<PeerDirtySet>, peer_dirty_set: PeerDirtySet) {
+    peer_dirty_sets
+        .retain(|it| (&it.node, it.disk_id) != (&peer_dirty_set.node, peer_dirty_set.disk_id));
+    peer_dirty_sets.push(peer_dirty_set);
 }
 
 /// The exact blocks behind a set of regions, or `None` if they are unknown.
@@ -60,7 +61,8 @@ pub struct IntentBitmap {
     pub older_blocks: ChangedBlocks,
     pub newer_blocks: ChangedBlocks,
     /// Oldest first. Like `older`, each covers the changes up to and including `split`.
-    pub departures: Vec<Departure>,
+    #[serde(rename = "departures")]
+    pub peer_dirty_sets: Vec<PeerDirtySet>,
 }
 
 impl IntentBitmap {
@@ -104,9 +106,10 @@ impl IntentBitmap {
         if sequence >= self.split {
             return newer;
         }
-        let departure = (self.departures.iter().filter(|it| it.covers_sequence(sequence)))
-            .max_by_key(|departure| departure.changes.base.min(sequence));
-        let mut changes = departure
+        let peer_dirty_set =
+            (self.peer_dirty_sets.iter().filter(|it| it.covers_sequence(sequence)))
+                .max_by_key(|peer_dirty_set| peer_dirty_set.changes.base.min(sequence));
+        let mut changes = peer_dirty_set
             .map_or_else(|| self.get_older_changes(), |it| it.list_changes_since(sequence));
         changes.insert_all(&newer);
         changes
@@ -114,18 +117,20 @@ impl IntentBitmap {
 
     /// Returns what the replica on `target` adopts at the end of its resync.
     pub fn build_summary(&self, target: &Name) -> BitmapSummary {
-        let others =
-            self.departures.iter().filter(|departure| departure.node.as_ref() != Some(target));
-        let mut departures: Vec<_> = others.cloned().collect();
-        departures.iter_mut().for_each(|it| it.changes.insert_all(&self.get_newer_changes()));
+        let others = self
+            .peer_dirty_sets
+            .iter()
+            .filter(|peer_dirty_set| peer_dirty_set.node.as_ref() != Some(target));
+        let mut peer_dirty_sets: Vec<_> = others.cloned().collect();
+        peer_dirty_sets.iter_mut().for_each(|it| it.changes.insert_all(&self.get_newer_changes()));
         let mut summary =
-            BitmapSummary { base: self.base, regions: self.get_regions(), departures };
+            BitmapSummary { base: self.base, regions: self.get_regions(), peer_dirty_sets };
         summary.limit_size();
         summary
     }
 
     /// Starts a set for `member` after write `sequence`. `last_writes` end with that write.
-    pub fn add_departure(
+    pub fn add_peer_dirty_set(
         &mut self,
         member: Option<&Member>,
         last_writes: Vec<Extent>,
@@ -133,12 +138,14 @@ impl IntentBitmap {
     ) {
         let (mut older, newer) = (self.get_older_changes(), self.get_newer_changes());
         older.insert_all(&newer);
-        self.departures.iter_mut().for_each(|departure| departure.changes.insert_all(&newer));
+        self.peer_dirty_sets
+            .iter_mut()
+            .for_each(|peer_dirty_set| peer_dirty_set.changes.insert_all(&newer));
         (self.older, self.older_blocks) = (older.regions, ChangedBlocks(older.blocks));
         (self.newer, self.newer_blocks, self.split) =
             (RegionSet::default(), ChangedBlocks::default(), sequence);
-        let departure = Departure::new(member, last_writes, Changes::new(sequence));
-        push_departure(&mut self.departures, departure);
+        let peer_dirty_set = PeerDirtySet::new(member, last_writes, Changes::new(sequence));
+        push_peer_dirty_set(&mut self.peer_dirty_sets, peer_dirty_set);
     }
 
     /// Returns the blocks of `extent` that may have changed after write `sequence`, or at any time.
@@ -178,7 +185,7 @@ impl IntentBitmap {
             self.older = std::mem::take(&mut self.newer);
             self.older_blocks = std::mem::take(&mut self.newer_blocks);
             self.split = sequence;
-            self.departures.clear();
+            self.peer_dirty_sets.clear();
         }
     }
 
@@ -187,7 +194,7 @@ impl IntentBitmap {
         &mut self,
         source_base: Sequence,
         source_regions: &RegionSet,
-        source_departures: &[Departure],
+        source_peer_dirty_sets: &[PeerDirtySet],
         sequence: Sequence,
     ) {
         let mut older = self.get_regions();
@@ -197,7 +204,7 @@ impl IntentBitmap {
             older,
             split: sequence,
             older_blocks: ChangedBlocks(None),
-            departures: source_departures.to_vec(),
+            peer_dirty_sets: source_peer_dirty_sets.to_vec(),
             ..Self::default()
         };
     }

@@ -2,12 +2,12 @@
 //!
 //! A restored record names an old head, and a replica that was ejected from that head matches it
 //! exactly. etcd cannot tell a restart of all its members from a restore of their data directories,
-//! so each such restart is a **gap** in its history. A record from before the last gap proves
-//! nothing until the volume's own nodes have confirmed it, and the witness quorum has excluded a later
-//! decision that involves other nodes.
+//! so each such restart is an **etcd restart** in its history. A record from before the last etcd
+//! restart proves nothing until the volume's own nodes have confirmed it, and the witness quorum
+//! has excluded a later decision that involves other nodes.
 //!
 //! Invariants:
-//! - No commit and no confirmation reaches an etcd on the other side of a gap.
+//! - No commit and no confirmation reaches an etcd on the other side of an etcd restart.
 //! - A blank, damaged or rolled-back replica confirms nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +34,7 @@ pub struct Term {
     pub raft_term: u64,
 }
 
-/// Consecutive terms without a gap. Both bounds are inclusive.
+/// Consecutive terms without an etcd restart. Both bounds are inclusive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TermRange {
     pub first: Term,
@@ -42,7 +42,7 @@ pub struct TermRange {
 }
 
 /// Disjoint ranges, oldest first. The earlier ones are kept because the process that can show that
-/// an election was no gap may report after one that cannot.
+/// an election was no etcd restart may report after one that cannot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermHistory {
     earlier: Vec<TermRange>,
@@ -60,7 +60,7 @@ impl TermHistory {
         self.latest
     }
 
-    /// Returns the range before the last gap.
+    /// Returns the range before the last etcd restart.
     pub fn get_previous(&self) -> Option<TermRange> {
         self.earlier.last().copied()
     }
@@ -85,15 +85,16 @@ impl TermHistory {
 /// What is known about etcd's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Continuity {
-    /// From the last gap to the present. It starts at `Term::default()` if there was no gap.
+    /// From the last etcd restart to the present. It starts at `Term::default()` if there was no
+    /// etcd restart.
     pub terms: TermRange,
-    /// Identifies the last gap. Two restores of one backup start the same term.
-    pub gap_id: u64,
+    /// Identifies the last etcd restart. Two restores of one backup start the same term.
+    pub etcd_restart_id: u64,
     pub witness_check: WitnessCheck,
 }
 
 impl Continuity {
-    /// Returns whether no gap has followed the last confirmation of `record`.
+    /// Returns whether no etcd restart has followed the last confirmation of `record`.
     pub fn covers_record(&self, record: &VolumeRecord) -> bool {
         self.terms.first <= record.confirmed_term
     }
@@ -131,10 +132,13 @@ impl NodeHistory {
                 || (entry.is_forced() && entry.epoch > record.last_forced_epoch)
         };
         let has_expected_history = if head.find_member(node).is_some() {
-            // A member of a majority may lag behind the floor without a rollback.
-            let floor = record.get_head_floor().filter(|_| !head.has_majority_quorum());
+            // A member of a majority may lag behind the acked position without a rollback.
+            let acked_position =
+                record.get_head_acked_position().filter(|_| !head.has_majority_quorum());
             summary.lineage.contains(head)
-                && floor.is_none_or(|floor| summary.sequence >= floor.position.sequence)
+                && acked_position.is_none_or(|acked_position| {
+                    summary.sequence >= acked_position.position.sequence
+                })
         } else {
             // The target of a first copy has no lineage yet, but knows what was acknowledged.
             summary.lineage.get_last().is_some() || summary.resync_epoch.is_some()
@@ -152,14 +156,15 @@ impl NodeHistory {
 /// Why a volume's own nodes do not exclude a generation after the record's head.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ConfirmationWait {
-    /// These assigned nodes have not answered since the gap, or have answered from another disk.
+    /// These assigned nodes have not answered since the etcd restart, or have answered from another
+    /// disk.
     AbsentNodes(BTreeSet<Name>),
     /// These nodes lack their histories, or only a prepared generation names them. They may have formed
     /// a writable generation by themselves.
     LostHistories(BTreeSet<Name>),
 }
 
-/// The answers of a volume's nodes since the last gap, for an owner or a rebuild.
+/// The answers of a volume's nodes since the last etcd restart, for an owner or a rebuild.
 pub struct NodeSurvey<'a> {
     record: &'a VolumeRecord,
     histories: BTreeMap<&'a Name, NodeHistory>,

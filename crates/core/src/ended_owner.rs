@@ -5,8 +5,8 @@
 
 use crate::record::{Owner, OwnerReport, VolumeRecord};
 
-/// Returns the next version of `record`, if `has_ended` holds for its owner. The floor is unchanged,
-/// so the next owner needs the same proof as after a crash of the gateway.
+/// Returns the next version of `record`, if `has_ended` holds for its owner. The acked position is
+/// unchanged, so the next owner needs the same proof as after a crash of the gateway.
 pub fn build_release(
     record: &VolumeRecord,
     has_ended: impl FnOnce(&Owner) -> bool,

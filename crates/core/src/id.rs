@@ -31,8 +31,8 @@ define_random_ids! {
     VolumeId,
     /// Random per formatted data directory.
     DiskId,
-    /// Random per durable file of a gateway's saved floors.
-    FloorFileId,
+    /// Random per durable file of a gateway's saved acked positions.
+    AckedPositionFileId,
     /// Random per process start.
     Incarnation,
     /// Distinguishes successive replicas of one volume on one node.

@@ -26,7 +26,7 @@ pub mod proof;
 pub mod rebuild;
 pub mod record;
 pub mod replica;
-pub mod saved_floor;
+pub mod saved_acked_position;
 pub mod snapshot;
 pub mod store;
 pub mod waiver;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     counter::{Epoch, Sequence},
-    id::{DiskId, FloorFileId, Incarnation, InstanceId, Name},
+    id::{AckedPositionFileId, DiskId, Incarnation, InstanceId, Name},
 };
 
 /// A lineage keeps this many of its newest generations.
@@ -140,15 +140,17 @@ pub struct Generation {
     /// one member. Earlier formats lack it.
     #[serde(default)]
     pub is_compared: bool,
-    /// The gateway that owns it, and so saves its floors. Earlier formats lack it.
+    /// The gateway that owns it, and so saves its acked positions. Earlier formats lack it.
     #[serde(default)]
     pub gateway: Option<Name>,
     /// The file in which `gateway` saves them.
     #[serde(default)]
-    pub floor_file_id: Option<FloorFileId>,
-    /// `VolumeRecord::get_min_floor_epoch` at its start, which thus outlasts a loss of etcd.
+    #[serde(rename = "floor_file_id")]
+    pub acked_position_file_id: Option<AckedPositionFileId>,
+    /// `VolumeRecord::get_min_acked_position_epoch` at its start, which thus outlasts a loss of etcd.
     #[serde(default)]
-    pub min_floor_epoch: Option<Epoch>,
+    #[serde(rename = "min_floor_epoch")]
+    pub min_acked_position_epoch: Option<Epoch>,
     /// `VolumeRecord::is_importing` at its start, for a rebuild. Fields are positional on the wire, so
     /// only the last one may be skipped.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -183,8 +185,8 @@ impl Generation {
             is_importing: false,
             is_compared: false,
             gateway: None,
-            floor_file_id: None,
-            min_floor_epoch: None,
+            acked_position_file_id: None,
+            min_acked_position_epoch: None,
         };
         Self { id: entry.compute_id(), ..entry }
     }
@@ -204,13 +206,17 @@ impl Generation {
         Self { id: self.compute_id(), ..self }
     }
 
-    pub fn with_gateway(mut self, gateway: Option<Name>, file_id: Option<FloorFileId>) -> Self {
-        (self.gateway, self.floor_file_id) = (gateway, file_id);
+    pub fn with_gateway(
+        mut self,
+        gateway: Option<Name>,
+        file_id: Option<AckedPositionFileId>,
+    ) -> Self {
+        (self.gateway, self.acked_position_file_id) = (gateway, file_id);
         Self { id: self.compute_id(), ..self }
     }
 
-    pub fn with_min_floor_epoch(mut self, epoch: Option<Epoch>) -> Self {
-        self.min_floor_epoch = epoch;
+    pub fn with_min_acked_position_epoch(mut self, epoch: Option<Epoch>) -> Self {
+        self.min_acked_position_epoch = epoch;
         Self { id: self.compute_id(), ..self }
     }
 
@@ -263,11 +269,11 @@ impl Generation {
             hasher.update(b"gateway");
             hasher.update(gateway.as_str().as_bytes());
         }
-        if let Some(file_id) = self.floor_file_id {
+        if let Some(file_id) = self.acked_position_file_id {
             hasher.update(b"\0floor file");
             hasher.update(&file_id.0.to_le_bytes());
         }
-        if let Some(epoch) = self.min_floor_epoch {
+        if let Some(epoch) = self.min_acked_position_epoch {
             hasher.update(b"\0floor epoch");
             hasher.update(&epoch.0.to_le_bytes());
         }

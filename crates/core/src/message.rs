@@ -182,7 +182,7 @@ pub enum OwnerRequest {
     DeleteEmpty,
     /// Shows that the owner works, while its registration in the metadata store may have lapsed.
     Heartbeat,
-    /// Like `Confirm`, for the confirmation of the record after a gap in etcd's history.
+    /// Like `Confirm`, for the confirmation of the record after an etcd restart.
     CheckFence {
         id: u64,
     },

@@ -3,7 +3,7 @@
 //! A disk restored from a copy taken inside the head generation has the right lineage and old data.
 //! So holding the head proves nothing without further evidence that excludes such a rollback.
 //! A proof that is not exact needs an answer from every replica that could know of a later write,
-//! and the saved floor of the head's gateway.
+//! and the saved acked position of the head's gateway.
 //!
 //! Owners, status and `cluster recover` all call `find_current_replica`.
 
@@ -35,24 +35,24 @@ pub struct Evidence<'a> {
     pub replicas: &'a [ReplicaEvidence],
     /// See `VolumeRecord::list_waived_nodes`.
     pub waived_nodes: &'a BTreeSet<Name>,
-    /// The gateway that may have acknowledged writes above `floor_sequence`.
+    /// The gateway that may have acknowledged writes above `recorded_acked_sequence`.
     pub awaited_gateway: Option<&'a Name>,
     /// The owner committed the head, or has already proved a member.
-    pub is_floor_known_to_owner: bool,
-    /// The highest sequence that is known to be acknowledged. See `compute_floor`.
-    pub floor_sequence: Sequence,
-    /// A saved floor is `FloorVerdict::Lost`.
-    pub has_lost_floor: bool,
+    pub is_acked_position_known_to_owner: bool,
+    /// The highest sequence that is known to be acknowledged. See `compute_acked_position`.
+    pub recorded_acked_sequence: Sequence,
+    /// A saved acked position is `AckedPositionVerdict::Lost`.
+    pub has_lost_acked_position: bool,
 }
 
-/// Why a member at or above the recorded floor cannot have lost an acknowledged write.
+/// Why a member at or above the recorded acked position cannot have lost an acknowledged write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Proof {
+pub enum ProofKind {
     /// It has reached the positions of a takeover quorum of members that have not restarted since the
     /// generation began. If all members store each write, that is one, which may be itself.
     NotRestarted,
-    /// The last acknowledged sequence is known exactly, from a seal or to the owner itself.
-    ExactFloor,
+    /// The last acknowledged sequence is known exactly, from a clean release or to the owner itself.
+    ExactAckedPosition,
     /// A second member that holds the head has answered, and none has a higher position.
     HighestOfSeveral,
     /// An operator has removed or waived every other member.
@@ -71,7 +71,7 @@ pub enum Current<'a> {
     /// The volume has no generation, so no write was acknowledged.
     Empty,
     /// A member has `proof`. It is current once it has the retained writes of `source`.
-    Member { proof: Proof, source: Source<'a> },
+    Member { proof: ProofKind, source: Source<'a> },
 }
 
 /// Returns the position that includes every acknowledged write, or the reason why none is known to.
@@ -84,14 +84,15 @@ pub fn find_current_replica<'a>(evidence: &Evidence<'a>) -> Result<Current<'a>, 
 
 impl<'a> Evidence<'a> {
     fn prove_position(&self) -> Result<Current<'a>, MissingProof> {
-        if self.has_lost_floor {
-            return Err(MissingProof::LostFloor);
+        if self.has_lost_acked_position {
+            return Err(MissingProof::LostAckedPosition);
         }
         let Some(head) = &self.record.head else { return Ok(Current::Empty) };
         // Every proof of a member also holds for one with a higher position.
         let members = self.replicas.iter().filter(|it| it.head_state == HeadState::Intact);
         let candidate = members.max_by_key(|it| it.sequence);
-        let proof = self.find_proof(head, candidate.ok_or(MissingProof::NoMemberAtFloor)?)?;
+        let proof =
+            self.find_proof(head, candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?)?;
         let source = self.select_source().ok_or(MissingProof::LaterWriteUnavailable)?;
         Ok(Current::Member { proof, source })
     }
@@ -130,11 +131,11 @@ impl<'a> Evidence<'a> {
         &self,
         head: &Generation,
         candidate: &ReplicaEvidence,
-    ) -> Result<Proof, MissingProof> {
+    ) -> Result<ProofKind, MissingProof> {
         let (record, sequence) = (self.record, candidate.sequence);
         let is_intact = |replica: &ReplicaEvidence| replica.head_state == HeadState::Intact;
-        if !is_intact(candidate) || sequence < self.floor_sequence {
-            return Err(MissingProof::NoMemberAtFloor);
+        if !is_intact(candidate) || sequence < self.recorded_acked_sequence {
+            return Err(MissingProof::NoMemberAtAckedPosition);
         }
         let has_returned = |node| self.find_replica(node).is_some_and(is_intact);
         let others = (head.members.iter().map(|member| &member.node))
@@ -168,9 +169,9 @@ impl<'a> Evidence<'a> {
         if awaits_comparison {
             Err(MissingProof::UncomparedMember)
         } else if running_count >= head.count_takeover_quorum() {
-            Ok(Proof::NotRestarted)
-        } else if record.is_sealed() || self.is_floor_known_to_owner {
-            Ok(Proof::ExactFloor)
+            Ok(ProofKind::NotRestarted)
+        } else if record.is_clean_release() || self.is_acked_position_known_to_owner {
+            Ok(ProofKind::ExactAckedPosition)
         } else if is_later_write_unavailable {
             Err(MissingProof::LaterWriteUnavailable)
         } else if self.awaited_gateway.is_some() || !have_all_answered {
@@ -181,12 +182,12 @@ impl<'a> Evidence<'a> {
             let is_highest = position_holders.clone().all(|replica| replica.sequence <= sequence);
             let have_all_positions = position_holders.count() == others.clone().count() + 1;
             (second_sequence.is_some() && is_highest && have_all_positions)
-                .then_some(Proof::HighestOfSeveral)
+                .then_some(ProofKind::HighestOfSeveral)
                 .ok_or(MissingProof::TooFewMembers)
         } else if second_sequence.is_some_and(|second_sequence| sequence >= second_sequence) {
-            Ok(Proof::HighestOfSeveral)
+            Ok(ProofKind::HighestOfSeveral)
         } else if others.count() == 0 {
-            Ok(Proof::SoleSurvivor)
+            Ok(ProofKind::SoleSurvivor)
         } else {
             Err(MissingProof::TooFewMembers)
         }
@@ -197,7 +198,7 @@ impl<'a> Evidence<'a> {
 ///
 /// A replica that is damaged or resyncing counts too: it can lose an `acked_sequence`, but it never
 /// stores one that an owner did not send.
-pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> Sequence {
+pub fn compute_acked_position(record: &VolumeRecord, answers: &[Answer]) -> Sequence {
     let Some(head) = &record.head else { return Sequence::ZERO };
     let holders = answers.iter().filter(|answer| answer.summary.lineage.get_last_id() == head.id);
     // Sequences continue across generations, and only a forced one gives up acknowledged writes.
@@ -207,7 +208,9 @@ pub fn compute_floor(record: &VolumeRecord, answers: &[Answer]) -> Sequence {
     });
     (holders.map(|answer| answer.summary.acked_sequence))
         .chain(targets.map(|answer| answer.summary.stream_acked_sequence))
-        .chain(record.get_head_floor().map(|floor| floor.position.sequence))
+        .chain(
+            record.get_head_acked_position().map(|acked_position| acked_position.position.sequence),
+        )
         .fold(head.start_sequence, Sequence::max)
 }
 

@@ -1,6 +1,6 @@
 //! A volume's record, derived from its replicas after the metadata store was lost or restored.
 //!
-//! The head is the newest generation that may have been committed. The record gets no seal, so
+//! The head is the newest generation that may have been committed. The record gets no clean release, so
 //! the next owner must prove a replica current in the usual way, and its epoch is above every
 //! fence. Nothing is written while a node or a disk is missing, since it could hold a newer
 //! generation, or where another history exists and no operator has selected one.
@@ -28,7 +28,7 @@ use crate::{
     id::{Name, OwnerId, join_names},
     lineage::{GenerationId, Position},
     message::ReplicaDetails,
-    record::{Assignment, Branch, Floor, REPLICA_COUNT, VolumeRecord},
+    record::{AckedPosition, Assignment, Branch, REPLICA_COUNT, VolumeRecord},
 };
 
 /// A rebuilt epoch exceeds every known one by this, and so also those of owners that only absent nodes
@@ -125,14 +125,18 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         let epoch = epochs.fold(Epoch::ZERO, Epoch::max);
         return Err(RebuildRefusal::UnfencedOwner { epoch });
     }
-    // A lost node does not show which other member was rolled back, so only a promotion gives up the floor.
-    let stored_sequence = rebuilt.get_head_floor().map(|floor| floor.position.sequence);
+    // A lost node does not show which other member was rolled back, so only a promotion gives up
+    // the acked position.
+    let stored_sequence =
+        rebuilt.get_head_acked_position().map(|acked_position| acked_position.position.sequence);
     let sequence = find_acked_sequence(input, head).max(stored_sequence.unwrap_or_default());
-    rebuilt.floor =
-        Floor { position: Position { generation: head.entry.id, sequence }, is_sealed: false };
+    rebuilt.acked_position = AckedPosition {
+        position: Position { generation: head.entry.id, sequence },
+        is_clean_release: false,
+    };
     let has_given_up_writes = may_give_up_writes(input, head);
     if has_given_up_writes {
-        rebuilt.min_floor_epoch = Some(rebuilt.epoch);
+        rebuilt.min_acked_position_epoch = Some(rebuilt.epoch);
     }
     let is_complete = rebuilt.has_running_members(input.replicas)
         && !input.kept_generations.contains(&head.entry.id);
@@ -205,8 +209,8 @@ fn copy_retained_fields(record: &VolumeRecord) -> VolumeRecord {
         periodic_scrub_millis: record.periodic_scrub_millis,
         last_scrub: record.last_scrub,
         // Evidence of writes and of losses.
-        floor: record.floor,
-        saved_floors: record.saved_floors,
+        acked_position: record.acked_position,
+        saved_acked_positions: record.saved_acked_positions,
         min_takeover_position: record.min_takeover_position,
         successor_sequences: record.successor_sequences,
         lost_blocks: record.lost_blocks,
@@ -217,8 +221,8 @@ fn copy_retained_fields(record: &VolumeRecord) -> VolumeRecord {
     }
 }
 
-/// Keeps the stored floor. The replicas of a running owner answered at different times, so one may
-/// be below what another knows to be acknowledged without having been rolled back.
+/// Keeps the stored acked position. The replicas of a running owner answered at different times, so
+/// one may be below what another knows to be acknowledged without having been rolled back.
 fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let RebuildInput { record, replicas, answered_nodes, term, .. } = *input;
     let holders = head.iterate_holders(input);

@@ -17,7 +17,7 @@ use crate::{
     lost_blocks::LostBlocks,
     proof::ReportedEvidence,
     replica::{ReplicaSummary, VolumeDescriptor},
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
     snapshot::{Snapshot, SnapshotList},
     waiver::Waiver,
 };
@@ -109,10 +109,11 @@ impl Owner {
 
 /// An acknowledged position. It says nothing about any other generation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Floor {
+pub struct AckedPosition {
     pub position: Position,
     /// No later write was issued in this generation, and none will be.
-    pub is_sealed: bool,
+    #[serde(rename = "is_sealed")]
+    pub is_clean_release: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -323,17 +324,22 @@ pub struct VolumeRecord {
     /// The epoch of an owner that is to commit a promotion, until a witness quorum has recorded it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unwitnessed_promotion: Option<Epoch>,
-    pub floor: Floor,
+    #[serde(rename = "floor")]
+    pub acked_position: AckedPosition,
     /// Positions that ended owners had acknowledged. Gateways add them, and an owner removes those
-    /// that are `FloorVerdict::Obsolete`.
+    /// that are `AckedPositionVerdict::Obsolete`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub saved_floors: Vec<SavedFloor>,
-    /// The gateway of this generation has published its last floor, or an operator has removed it.
+    #[serde(rename = "saved_floors")]
+    pub saved_acked_positions: Vec<SavedAckedPosition>,
+    /// The gateway of this generation has published its last acked position, or an operator has
+    /// removed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub final_floor_generation: Option<GenerationId>,
-    /// A rebuild has given up writes of lower epochs, and so their saved floors.
+    #[serde(rename = "final_floor_generation")]
+    pub final_acked_position_generation: Option<GenerationId>,
+    /// A rebuild has given up writes of lower epochs, and so their saved acked positions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub min_floor_epoch: Option<Epoch>,
+    #[serde(rename = "min_floor_epoch")]
+    pub min_acked_position_epoch: Option<Epoch>,
     /// An etcd term in which this record was known not to come from a restored copy.
     #[serde(default)]
     pub confirmed_term: Term,
@@ -408,10 +414,10 @@ impl VolumeRecord {
             last_forced_epoch: Epoch::ZERO,
             last_forced_id: None,
             unwitnessed_promotion: None,
-            floor: Floor::default(),
-            saved_floors: Vec::new(),
-            final_floor_generation: None,
-            min_floor_epoch: None,
+            acked_position: AckedPosition::default(),
+            saved_acked_positions: Vec::new(),
+            final_acked_position_generation: None,
+            min_acked_position_epoch: None,
             confirmed_term: Term::default(),
             min_takeover_position: None,
             successor_sequences: BTreeMap::new(),
@@ -432,9 +438,10 @@ impl VolumeRecord {
         self.head.as_ref().map_or(GenerationId::NONE, |head| head.id)
     }
 
-    /// Returns the floor if it belongs to the head.
-    pub fn get_head_floor(&self) -> Option<Floor> {
-        Some(self.floor).filter(|floor| floor.position.generation == self.get_head_id())
+    /// Returns the acked position if it belongs to the head.
+    pub fn get_head_acked_position(&self) -> Option<AckedPosition> {
+        Some(self.acked_position)
+            .filter(|acked_position| acked_position.position.generation == self.get_head_id())
     }
 
     /// Returns the sequence of `min_takeover_position` if that belongs to the head, without the writes
@@ -510,8 +517,8 @@ impl VolumeRecord {
             .filter(|it| list.is_damaged(it) || list.lost_ranges.contains_key(&it.id))
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.get_head_floor().is_some_and(|floor| floor.is_sealed)
+    pub fn is_clean_release(&self) -> bool {
+        self.get_head_acked_position().is_some_and(|acked_position| acked_position.is_clean_release)
     }
 
     /// Returns whether an operator has given up the head's member on `node`.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     attachment::AttachmentList,
-    bitmap::{Departure, IntentBitmap, RegionSet, list_departed_members},
+    bitmap::{IntentBitmap, PeerDirtySet, RegionSet, list_departed_members},
     block::{
         BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
     },
@@ -272,7 +272,8 @@ pub enum ReplicaRecord {
         /// It is false only in a log of disk format 1.
         covers_stream: bool,
         /// They include the streamed writes.
-        source_departures: Vec<Departure>,
+        #[serde(rename = "source_departures")]
+        source_peer_dirty_sets: Vec<PeerDirtySet>,
     },
     Quarantine,
     /// Makes the replica blank. Its blocks stay, so that the resync copies only differences.
@@ -375,7 +376,7 @@ impl Replica {
                 summary.copy_targets.push(target.clone());
             }
             ReplicaRecord::Activate => {
-                self.record_departures();
+                self.record_peer_dirty_sets();
                 let summary = &mut self.summary;
                 let ordinary_entry = summary.prepared.as_ref().filter(|entry| !entry.is_forced());
                 let last_dropped = ordinary_entry.map_or(Sequence::MAX, |it| it.start_sequence);
@@ -400,7 +401,7 @@ impl Replica {
                 let is_first_attempt = summary.resync_epoch.is_none()
                     || (summary.is_damaged && summary.stream_generation.is_none());
                 if is_first_attempt && generation.is_some() {
-                    self.add_departure(None);
+                    self.add_peer_dirty_set(None);
                 }
                 let summary = &mut self.summary;
                 // As for a write, the owner has activated the prepared entry if it was committed.
@@ -416,7 +417,7 @@ impl Replica {
                 source_base,
                 source_regions,
                 covers_stream,
-                source_departures,
+                source_peer_dirty_sets,
             } => {
                 let sequence = self.stream_sequence;
                 summary.lineage.apply_suffix(lineage);
@@ -429,7 +430,12 @@ impl Replica {
                 if *covers_stream {
                     self.bitmap = IntentBitmap::default();
                 }
-                self.bitmap.adopt_source(*source_base, source_regions, source_departures, sequence);
+                self.bitmap.adopt_source(
+                    *source_base,
+                    source_regions,
+                    source_peer_dirty_sets,
+                    sequence,
+                );
                 self.store_acked_sequence(*acked_sequence);
             }
             ReplicaRecord::Quarantine => summary.is_quarantined = true,
@@ -451,7 +457,8 @@ impl Replica {
     }
 
     /// Returns the bitmap for a resync. Its request can overtake an `Activate`, so the result includes
-    /// the departures of the prepared entry. Any member of a majority may lag without such an entry.
+    /// the peer dirty sets of the prepared entry. Any member of a majority may lag without such an
+    /// entry.
     pub fn get_source_bitmap(&self) -> Cow<'_, IntentBitmap> {
         let Some(last) = self.summary.lineage.get_last() else {
             return Cow::Borrowed(&self.bitmap);
@@ -463,34 +470,39 @@ impl Replica {
         }
         let mut replica = self.clone();
         if self.is_majority_source() {
-            replica.add_departure(None);
-            // That replaces the departure of the last `Advance`, which may reach back further.
+            replica.add_peer_dirty_set(None);
+            // That replaces the peer dirty set of the last `Advance`, which may reach back further.
             if let Some(mut earlier) =
-                self.bitmap.departures.iter().find(|it| it.node.is_none()).cloned()
+                self.bitmap.peer_dirty_sets.iter().find(|it| it.node.is_none()).cloned()
             {
                 earlier.changes.insert_all(&self.bitmap.list_changes_since(self.bitmap.split));
-                replica.bitmap.departures.insert(replica.bitmap.departures.len() - 1, earlier);
+                replica
+                    .bitmap
+                    .peer_dirty_sets
+                    .insert(replica.bitmap.peer_dirty_sets.len() - 1, earlier);
             }
         }
         for departed_member in members {
-            replica.add_departure(Some(departed_member));
+            replica.add_peer_dirty_set(Some(departed_member));
         }
         Cow::Owned(replica.bitmap)
     }
 
     /// Notes in the bitmap the members that the prepared entry adds and removes.
-    fn record_departures(&mut self) {
+    fn record_peer_dirty_sets(&mut self) {
         let Some(entry) = &self.summary.prepared else { return };
         // A promoted replica may be damaged or partly resynced, and its history replaces the others'.
         if entry.is_forced() || self.summary.resync_epoch.is_some() {
-            return self.bitmap.departures.clear();
+            return self.bitmap.peer_dirty_sets.clear();
         }
         let has_rejoined =
-            |it: &Departure| entry.members.iter().any(|member| it.is_of_member(member));
-        self.bitmap.departures.retain(|departure| !has_rejoined(departure));
+            |it: &PeerDirtySet| entry.members.iter().any(|member| it.is_of_member(member));
+        self.bitmap.peer_dirty_sets.retain(|peer_dirty_set| !has_rejoined(peer_dirty_set));
         let parent = self.summary.lineage.get_last();
         let members = parent.into_iter().flat_map(|parent| list_departed_members(parent, entry));
-        Vec::from_iter(members.cloned()).iter().for_each(|member| self.add_departure(Some(member)));
+        Vec::from_iter(members.cloned())
+            .iter()
+            .for_each(|member| self.add_peer_dirty_set(Some(member)));
     }
 
     fn is_majority_source(&self) -> bool {
@@ -506,15 +518,15 @@ impl Replica {
         let Some(excess_count) = known_count.checked_sub(lag_count) else { return };
         self.majority_writes.drain(..excess_count.min(self.majority_writes.len()));
         if self.is_majority_source() {
-            self.add_departure(None);
+            self.add_peer_dirty_set(None);
         }
     }
 
     /// Requires that the replica is not resyncing, so that its retained writes end at its position.
-    fn add_departure(&mut self, member: Option<&Member>) {
+    fn add_peer_dirty_set(&mut self, member: Option<&Member>) {
         let retained_extents = self.retained_writes.iter().map(|write| write.extent);
         let last_writes = self.majority_writes.iter().copied().chain(retained_extents).collect();
-        self.bitmap.add_departure(member, last_writes, self.summary.sequence);
+        self.bitmap.add_peer_dirty_set(member, last_writes, self.summary.sequence);
     }
 
     /// A resyncing replica keeps its old `acked_sequence`, which belongs to its old position.

@@ -1,9 +1,11 @@
 //! An operator's decision that a volume proceeds without the answers of some of its nodes.
 //!
 //! A waiver only removes nodes from the set that a confirmation and a proof wait for. It changes no
-//! assignment, floor or quarantine, so a node that returns is classified like any other absent one.
+//! assignment, acked position or quarantine, so a node that returns is classified like any other
+//! absent one.
 //!
-//! It covers one outage. It ends with the next commit or gap, and for each node with that node's answer.
+//! It covers one outage. It ends with the next commit or etcd restart, and for each node with that
+//! node's answer.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +22,8 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Outage {
     head_id: GenerationId,
-    gap_id: u64,
+    #[serde(rename = "gap_id")]
+    etcd_restart_id: u64,
     rebuilt_at_ms: u64,
 }
 
@@ -35,7 +38,7 @@ impl VolumeRecord {
     fn identify_outage(&self, continuity: Continuity) -> Outage {
         Outage {
             head_id: self.get_head_id(),
-            gap_id: continuity.gap_id,
+            etcd_restart_id: continuity.etcd_restart_id,
             rebuilt_at_ms: continuity.terms.last.rebuilt_at_ms,
         }
     }

@@ -2,13 +2,14 @@
 //!
 //! A restored record names neither a later replacement nor a later promotion, so its own nodes cannot
 //! always show that it is outdated. Each node therefore keeps a counter in etcd and on its disk. In a
-//! **round**, the nodes advance their counters. After a gap, each node compares the two copies.
+//! **round**, the nodes advance their counters. After an etcd restart, each node compares the two
+//! copies.
 //!
 //! Invariants:
 //! - A new assignment, a promotion or a change of the witnesses takes effect only after a quorum has
 //!   finished a round that began after etcd stored it.
 //! - The nodes of a complete check include two of every quorum, so one disk may be rolled back.
-//! - The witnesses do not change between a gap and the completion of its check.
+//! - The witnesses do not change between an etcd restart and the completion of its check.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +24,7 @@ use crate::{
 /// How many nodes every quorum shares with a complete check.
 const SHARED_NODE_COUNT: usize = 2;
 
-/// How far the nodes' checks since the last gap exclude the loss of a witnessed decision.
+/// How far the nodes' checks since the last etcd restart exclude the loss of a witnessed decision.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -35,7 +36,7 @@ pub enum WitnessCheck {
     Complete,
 }
 
-/// The nodes that have found no restore since the last gap, and those that are not awaited.
+/// The nodes that have found no restore since the last etcd restart, and those that are not awaited.
 #[derive(Clone, Debug, Default)]
 pub struct NodeChecks {
     pub checked_nodes: BTreeSet<Name>,

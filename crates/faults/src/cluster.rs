@@ -166,7 +166,8 @@ pub fn simulate_reboot(process: &Process) -> Result<()> {
     let Some(config_file) = &process.config_file else { return Ok(()) };
     if let Some(socket) = &process.nbd_socket {
         fs::remove_file(socket)?;
-        // The first has the attachments' sockets and the newest floors. The gateways share the second.
+        // The first has the attachments' sockets and the newest acked positions. The gateways share
+        // the second.
         let directories =
             [socket.with_extension("sock.d"), socket.with_file_name("mirrorvol-bindings")];
         directories.iter().filter(|path| path.exists()).try_for_each(fs::remove_dir_all)?;

@@ -120,7 +120,7 @@ impl Clients {
                 let mut unanswered = Vec::new();
                 volume.progress.wait_until_sending(gateway_index, &stop);
                 while !stop.is_cancelled() {
-                    let session = Session::new(&volume, gateway_index);
+                    let session = WorkloadConnection::new(&volume, gateway_index);
                     build_runtime().block_on(session.run_load(&stop, &mut unanswered, &mut random));
                     let is_standby = session.standby.is_cancelled();
                     unanswered.extend(session.fail_outstanding_requests());
@@ -173,7 +173,7 @@ impl Volume {
     }
 
     fn access_all_sectors(&self, gateway_index: usize, operation: Operation) -> Result<Vec<u8>> {
-        let session = Session::new(self, gateway_index);
+        let session = WorkloadConnection::new(self, gateway_index);
         let result = build_runtime().block_on(session.access_all_sectors(operation));
         session.fail_outstanding_requests();
         result
@@ -209,7 +209,7 @@ impl Volume {
 }
 
 /// One connection.
-struct Session<'a> {
+struct WorkloadConnection<'a> {
     volume: &'a Volume,
     gateway_index: usize,
     connection_id: u64,
@@ -218,7 +218,7 @@ struct Session<'a> {
     standby: CancellationToken,
 }
 
-impl<'a> Session<'a> {
+impl<'a> WorkloadConnection<'a> {
     fn new(volume: &'a Volume, gateway_index: usize) -> Self {
         let connection_id = volume.recorder.read_clock();
         let (outstanding, standby) = Default::default();

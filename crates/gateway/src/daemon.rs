@@ -16,7 +16,7 @@ use mirrorvol_core::{
     record::OwnerKind,
 };
 use mirrorvol_metadata::{Client, GatewayLoad, GatewayRegistration, Registration};
-use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess, SavedFloors};
+use mirrorvol_owner::{OwnerIdentity, OwnerPool, OwnerProcess, SavedAckedPositions};
 use mirrorvol_telemetry::{Endpoint, EndpointError, Health, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role, ShardError, ShardSet, count_cores,
@@ -67,7 +67,7 @@ pub enum Error {
     )]
     StateDirectory { path: PathBuf, cause: io::Error },
     #[error(transparent)]
-    SavedFloors(io::Error),
+    SavedAckedPositions(io::Error),
     #[error(transparent)]
     HostTable(#[from] HostTableError),
     #[error(transparent)]
@@ -90,7 +90,7 @@ pub struct Gateway {
     pub registration: Registration<GatewayRegistration>,
     pub certificate_counts: CertificateCounts,
     pub owners: Arc<OwnerProcess>,
-    saved_floors: Arc<SavedFloors>,
+    saved_acked_positions: Arc<SavedAckedPositions>,
     pub shards: ShardSet<OwnerPool>,
     pub volumes: Volumes,
     pub export_directory: ExportDirectory,
@@ -99,7 +99,7 @@ pub struct Gateway {
     pub snapshot_readers: SnapshotReaders,
     _state_dir_lock: File,
     /// Closed and empty once the attachments that existed at the start are exported,
-    /// and the first attempt to publish the saved floors has ended.
+    /// and the first attempt to publish the saved acked positions has ended.
     pub initial_reads: TaskTracker,
     /// The connections and volumes. They end after `shutdown` is cancelled.
     pub tasks: TaskTracker,
@@ -139,8 +139,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
-    services.spawn(gateway.saved_floors.clone().copy_periodically());
-    services.spawn(gateway.clone().publish_saved_floors(gateway.initial_reads.token()));
+    services.spawn(gateway.saved_acked_positions.clone().copy_periodically());
+    services.spawn(gateway.clone().publish_saved_acked_positions(gateway.initial_reads.token()));
     services.spawn(gateway.owners.clone().release_ended_owners());
     services.spawn(follow_snapshot_attachments(gateway.clone(), gateway.initial_reads.token()));
     services.spawn(follow_index(gateway.clone()));
@@ -171,7 +171,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         );
     }
     // The host may restart next, which removes the runtime file.
-    let final_copy = timeout(SHUTDOWN_TIMEOUT, gateway.saved_floors.clone().copy_to_durable_file());
+    let final_copy =
+        timeout(SHUTDOWN_TIMEOUT, gateway.saved_acked_positions.clone().copy_to_durable_file());
     if tokio::join!(final_copy, gateway.registration.deregister()).0.is_err() {
         tracing::warn!("the last acknowledged positions were not copied to state_dir");
     }
@@ -216,24 +217,27 @@ impl Gateway {
         if let Some(table) = &host_table {
             import_fences(&config.resolve_state_dir(), table, &name)?;
         }
-        let saved_floors = Arc::new(
-            SavedFloors::open(export_directory.get_socket_directory(), &config.resolve_state_dir())
-                .map_err(Error::SavedFloors)?,
+        let saved_acked_positions = Arc::new(
+            SavedAckedPositions::open(
+                export_directory.get_socket_directory(),
+                &config.resolve_state_dir(),
+            )
+            .map_err(Error::SavedAckedPositions)?,
         );
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
-        let floor_file_id = Some(saved_floors.get_file_id());
+        let acked_position_file_id = Some(saved_acked_positions.get_file_id());
         let owners = OwnerProcess::new(
             OwnerIdentity { kind: OwnerKind::Gateway, name: name.clone(), incarnation },
             CoordinatorConfig {
                 io_timeout,
                 eject_timeout,
-                floor_file_id,
+                acked_position_file_id,
                 ..CoordinatorConfig::default()
             },
             metadata.clone(),
-            Some(saved_floors.clone()),
+            Some(saved_acked_positions.clone()),
             registry,
         );
         let create_pool = || Ok(owners.create_pool(credentials));
@@ -247,7 +251,7 @@ impl Gateway {
             incarnation,
             load,
             client_certificates: Vec::new(),
-            floor_file_id,
+            acked_position_file_id,
         });
         let (volumes, initial_reads, tasks) = Default::default();
         Ok(Self {
@@ -256,7 +260,7 @@ impl Gateway {
             registration,
             certificate_counts: CertificateCounts::default(),
             owners,
-            saved_floors,
+            saved_acked_positions,
             shards,
             volumes,
             export_directory,
@@ -295,9 +299,9 @@ impl Gateway {
     }
 
     /// Delays readiness, so that no other gateway starts to serve old data once this one is ready.
-    async fn publish_saved_floors(self: Arc<Self>, _initial_read: TaskTrackerToken) {
+    async fn publish_saved_acked_positions(self: Arc<Self>, _initial_read: TaskTrackerToken) {
         self.registration.wait_until_registered().await;
-        self.owners.publish_saved_floors().await;
+        self.owners.publish_saved_acked_positions().await;
     }
 
     /// The attachments' sockets exist only once the gateway has read them from etcd.

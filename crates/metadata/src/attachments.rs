@@ -3,8 +3,9 @@
 //! - `entries/obsolete-deletions/VOLUME` marks a name whose missing record proves no deletion.
 //! - `gateway-volumes/GATEWAY/VOLUME` is written with each new attachment, so that a gateway finds
 //!   its attachments without reading every record. The gateway deletes it after the last one.
-//! - `floor-requests/GATEWAY/VOLUME` is written when a takeover waits for that gateway's saved floor,
-//!   since the gateway may not remember the volume. The gateway deletes it after its answer.
+//! - `floor-requests/GATEWAY/VOLUME` is written when a takeover waits for that gateway's saved
+//!   acked position, since the gateway may not remember the volume. The gateway deletes it after
+//!   its answer.
 
 use bytes::Bytes;
 use mirrorvol_core::{
@@ -38,7 +39,7 @@ impl Entry for ObsoleteDeletion {
 }
 
 const ATTACHMENT_INDEX: &str = "gateway-volumes";
-const FLOOR_REQUEST_INDEX: &str = "floor-requests";
+const ACKED_POSITION_REQUEST_INDEX: &str = "floor-requests";
 
 fn format_index_prefix(index: &str, gateway: &Name) -> String {
     format_key(index, format_args!("{gateway}/"))
@@ -48,8 +49,8 @@ fn format_index_key(index: &str, gateway: &Name, volume: &Name) -> String {
     format!("{}{volume}", format_index_prefix(index, gateway))
 }
 
-/// Returns the keys of the gateways that have an attachment or a floor request in `record` which
-/// `previous` lacks.
+/// Returns the keys of the gateways that have an attachment or an acked position request in
+/// `record` which `previous` lacks.
 pub(crate) fn list_index_keys(
     record: &VolumeRecord,
     previous: Option<&VolumeRecord>,
@@ -64,7 +65,7 @@ pub(crate) fn list_index_keys(
     let gateway = record
         .find_requested_gateway()
         .filter(|_| previous.and_then(VolumeRecord::find_requested_gateway).is_none());
-    keys.extend(gateway.map(|it| format_index_key(FLOOR_REQUEST_INDEX, it, &record.name)));
+    keys.extend(gateway.map(|it| format_index_key(ACKED_POSITION_REQUEST_INDEX, it, &record.name)));
     keys.sort();
     keys.dedup();
     keys
@@ -156,17 +157,19 @@ impl Client {
         GatewayVolumeWatch(self.watch_prefix(format_index_prefix(ATTACHMENT_INDEX, gateway)))
     }
 
-    pub fn watch_floor_requests(&self, gateway: &Name) -> GatewayVolumeWatch {
-        GatewayVolumeWatch(self.watch_prefix(format_index_prefix(FLOOR_REQUEST_INDEX, gateway)))
+    pub fn watch_acked_position_requests(&self, gateway: &Name) -> GatewayVolumeWatch {
+        GatewayVolumeWatch(
+            self.watch_prefix(format_index_prefix(ACKED_POSITION_REQUEST_INDEX, gateway)),
+        )
     }
 
     /// Deletes the key of `volume`, unless the request was repeated after `volume.revision`.
-    pub async fn delete_floor_request(
+    pub async fn delete_acked_position_request(
         &self,
         gateway: &Name,
         volume: &Stored<Name>,
     ) -> Result<(), Error> {
-        self.delete_index_key(FLOOR_REQUEST_INDEX, gateway, volume).await
+        self.delete_index_key(ACKED_POSITION_REQUEST_INDEX, gateway, volume).await
     }
 
     /// Deletes the key of `volume`, unless an attachment was added after `volume.revision`.

@@ -2,7 +2,7 @@
 //!
 //! Only `initialize_cluster` and `finish_rebuild` create the record, so an etcd that lost its data
 //! is never mistaken for an empty cluster. Any process with evidence of a restore marks the record,
-//! and the mark stays until `finish_rebuild`. The record also lists the gaps in etcd's history, in
+//! and the mark stays until `finish_rebuild`. The record also lists the etcd restarts, in
 //! which a restore could have happened without evidence.
 
 mod member_processes;
@@ -61,7 +61,7 @@ impl Client {
     }
 
     /// Checks the cluster again unless the last check covers `record`. Another process may have
-    /// shown since then that an election was no gap.
+    /// shown since then that an election was no etcd restart.
     pub async fn refresh_continuity(&self, record: &VolumeRecord) -> Result<(), Error> {
         if !self.get_continuity().is_some_and(|continuity| continuity.covers_record(record)) {
             self.check_cluster().await?;
@@ -132,7 +132,7 @@ impl Client {
         Ok(())
     }
 
-    /// Returns a record whose history has no gap, and so covers every volume record.
+    /// Returns a record whose history has no etcd restart, and so covers every volume record.
     async fn build_trusted_record(&self, rebuilt_at_ms: u64) -> Result<ClusterRecord, Error> {
         let (start, last) = self.read_log_position(rebuilt_at_ms).await?;
         let history = EtcdHistory::new(start, TermRange { first: Term::default(), last });

@@ -6,7 +6,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    id::{DiskId, FloorFileId, Incarnation, Name},
+    id::{AckedPositionFileId, DiskId, Incarnation, Name},
     record::VolumeRecord,
     store::space::SpaceReport,
 };
@@ -81,7 +81,8 @@ pub struct GatewayRegistration {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub client_certificates: Vec<(Serial, String)>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub floor_file_id: Option<FloorFileId>,
+    #[serde(rename = "floor_file_id")]
+    pub acked_position_file_id: Option<AckedPositionFileId>,
 }
 
 /// Present while the controller process is running.

@@ -33,7 +33,7 @@ const FILE_NAME: &str = "etcd-witness.json";
 const REQUEST_KEY: &str = "/mirrorvol/witness-request";
 /// Every node advances its counter without a pause when this key changes, and reports that.
 pub(crate) const ROUND_KEY: &str = "/mirrorvol/witness-round";
-/// The cluster record changes a few times after a gap, and each change fails an advance.
+/// The cluster record changes a few times after an etcd restart, and each change fails an advance.
 const MAX_ADVANCE_ATTEMPTS: usize = 5;
 const FORMAT_VERSION: u32 = 1;
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
@@ -57,8 +57,9 @@ struct WitnessFile {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WitnessCounter {
     counter: u64,
-    /// The last gap, when the node found etcd as recent as its file.
-    pub checked_gap_id: Option<u64>,
+    /// The last etcd restart, when the node found etcd as recent as its file.
+    #[serde(rename = "checked_gap_id")]
+    pub checked_etcd_restart_id: Option<u64>,
     /// The file was missing or old at that check, so the check proves nothing.
     pub is_blank: bool,
     /// The revision of an advance whose counter is on the node's disk.
@@ -156,7 +157,7 @@ impl Witness {
                     shared.run_advances(),
                     shared.follow_requests(),
                     shared.follow_rounds(),
-                    shared.follow_gaps(),
+                    shared.follow_etcd_restarts(),
                     shared.follow_creations()
                 )
             }
@@ -237,9 +238,9 @@ impl SharedState {
         }
     }
 
-    /// Advances the counter after each gap and rebuild, without the pause between advances: owners wait
-    /// for that.
-    async fn follow_gaps(&self) {
+    /// Advances the counter after each etcd restart and rebuild, without the pause between
+    /// advances: owners wait for that.
+    async fn follow_etcd_restarts(&self) {
         let mut continuity = self.client.cluster_monitor.continuity.subscribe();
         loop {
             let is_known = continuity.borrow_and_update().is_some();
@@ -310,7 +311,7 @@ impl SharedState {
         let is_file_lost = stored.counter > file.counter + u64::from(file.counter > 0);
         let value = WitnessCounter {
             counter: stored.counter.max(file.counter),
-            checked_gap_id: Some(continuity.gap_id),
+            checked_etcd_restart_id: Some(continuity.etcd_restart_id),
             is_blank: (is_file_lost || stored.is_blank)
                 && continuity.witness_check != WitnessCheck::Complete,
             durable_revision: stored.durable_revision,
@@ -340,19 +341,20 @@ impl SharedState {
         self.advance_locked_counter(&mut *self.state.lock().await).await.map(drop)
     }
 
-    /// Advances the counter, unless that has been done since the start and the last gap.
+    /// Advances the counter, unless that has been done since the start and the last etcd restart.
     async fn ensure_advance(&self) -> Result<VerifiedCounter, Error> {
         let mut state = self.state.lock().await;
-        match state.last_advance.filter(|it| self.is_from_last_gap(it)) {
+        match state.last_advance.filter(|it| self.is_from_last_etcd_restart(it)) {
             Some(advanced) => Ok(advanced),
             None => self.advance_locked_counter(&mut state).await,
         }
     }
 
-    /// Two restores of one backup may store their gaps at the same revision, which a swap cannot detect.
-    fn is_from_last_gap(&self, verified: &VerifiedCounter) -> bool {
+    /// Two restores of one backup may store their etcd restarts at the same revision, which a swap
+    /// cannot detect.
+    fn is_from_last_etcd_restart(&self, verified: &VerifiedCounter) -> bool {
         self.client.cluster_monitor.continuity.borrow().is_some_and(|latest| {
-            verified.value.checked_gap_id == Some(latest.gap_id)
+            verified.value.checked_etcd_restart_id == Some(latest.etcd_restart_id)
                 && verified.rebuilt_at_ms == latest.terms.last.rebuilt_at_ms
         })
     }
@@ -362,7 +364,7 @@ impl SharedState {
         &self,
         state: &mut CounterState,
     ) -> Result<VerifiedCounter, Error> {
-        let mut cached = state.last_advance.take().filter(|it| self.is_from_last_gap(it));
+        let mut cached = state.last_advance.take().filter(|it| self.is_from_last_etcd_restart(it));
         for _ in 0..MAX_ADVANCE_ATTEMPTS {
             let mut verified = match cached.take() {
                 Some(verified) => verified,

@@ -44,7 +44,7 @@ pub struct SessionParameters {
     pub bitmap_count: usize,
 }
 
-pub struct Session<E> {
+pub struct NegotiatedExport<E> {
     pub export: E,
     pub replies: Arc<ReplyQueue>,
     pub parameters: SessionParameters,
@@ -53,7 +53,7 @@ pub struct Session<E> {
 /// A connection whose client has selected an export.
 pub struct NegotiatedConnection<S, E> {
     pub(crate) stream: Either<S, Box<TlsStream<S>>>,
-    pub(crate) session: Session<E>,
+    pub(crate) session: NegotiatedExport<E>,
 }
 
 impl<S, E> NegotiatedConnection<S, E> {
@@ -75,7 +75,7 @@ enum NextStep<E> {
     SendList(Arc<[String]>),
     Abort,
     StartTls,
-    Transmit(Session<E>),
+    Transmit(NegotiatedExport<E>),
 }
 
 enum TlsState {
@@ -226,7 +226,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
     async fn handle_export_name(
         &mut self,
         name: Option<&[u8]>,
-    ) -> Result<Session<P::Export>, ConnectionError> {
+    ) -> Result<NegotiatedExport<P::Export>, ConnectionError> {
         match &self.tls_state {
             TlsState::Required => return Err(ConnectionError::TlsRequired),
             TlsState::Unauthorized(refusal) => return Err(refusal.clone().into()),
@@ -306,7 +306,10 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         Ok(())
     }
 
-    async fn open_session(&self, name: &str) -> Result<(ExportInfo, Session<P::Export>), Refusal> {
+    async fn open_session(
+        &self,
+        name: &str,
+    ) -> Result<(ExportInfo, NegotiatedExport<P::Export>), Refusal> {
         let replies = Arc::new(ReplyQueue::default());
         let has_selection = self.contexts.export_name == name;
         let bitmap_names = if has_selection { &self.contexts.bitmap_names[..] } else { &[] };
@@ -318,7 +321,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             has_allocation_context: has_selection && self.contexts.has_allocation,
             bitmap_count: bitmap_names.len(),
         };
-        Ok((info, Session { export, replies, parameters }))
+        Ok((info, NegotiatedExport { export, replies, parameters }))
     }
 
     fn build_details(&self, info: ExportInfo) -> ExportDetails {

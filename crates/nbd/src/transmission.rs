@@ -20,7 +20,7 @@ use crate::{
     ConnectionError, Export, ReplyQueue, Submission,
     command::{Command, CommandError, split_range, validate_command},
     memory::{REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window},
-    negotiation::{Session, SessionParameters, Stream},
+    negotiation::{NegotiatedExport, SessionParameters, Stream},
     protocol::*,
     reply::{MAX_EXTENT_COUNT, PendingRequest, ReplyBatch, ReplyFormat, RequestPart, SegmentGroup},
 };
@@ -36,10 +36,10 @@ const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Serves commands until the client disconnects.
 pub async fn serve_commands<E: Export>(
     stream: Box<dyn Stream>,
-    session: Session<E>,
+    session: NegotiatedExport<E>,
     window: &Window<'_>,
 ) -> Result<(), ConnectionError> {
-    let Session { export, replies, parameters, .. } = session;
+    let NegotiatedExport { export, replies, parameters, .. } = session;
     let (input, mut output) = io::split(stream);
     let reader = CommandReader {
         input,

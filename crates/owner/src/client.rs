@@ -8,7 +8,7 @@ use mirrorvol_core::{
 };
 use parking_lot::Mutex;
 
-use crate::{OwnedVolume, driver::Driver, metrics::RequestSample, pool::PoolState};
+use crate::{OwnedVolumeHandle, driver::Driver, metrics::RequestSample, pool::PoolState};
 
 pub type SharedConnection = Arc<dyn ClientConnection + Send + Sync>;
 pub(crate) type Requests = RequestTable<SharedConnection>;
@@ -52,7 +52,7 @@ impl VolumeClients {
     }
 
     /// Gives the unanswered and all further requests to `volume`.
-    pub fn start_forwarding(&self, volume: &OwnedVolume) {
+    pub fn start_forwarding(&self, volume: &OwnedVolumeHandle) {
         let mut location = self.location.lock();
         let previous = std::mem::replace(&mut *location, Location::Owned(volume.0.clone()));
         let Location::Unowned(requests) = previous else { panic!("the volume has two owners") };

@@ -21,7 +21,7 @@ use mirrorvol_core::{
         may_send_swap, select_swap_preparation, shows_rollback,
     },
     record::{OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
 };
 use mirrorvol_metadata::Error as MetadataError;
 use mirrorvol_wire::PollingPolicy;
@@ -36,7 +36,7 @@ use crate::{
     client::Requests,
     metrics::RequestSample,
     pool::PoolState,
-    saved_floors::SavedFloors,
+    saved_acked_positions::SavedAckedPositions,
     volume_load::{VolumeMeter, VolumeSample},
 };
 
@@ -65,8 +65,8 @@ pub struct DriverState {
     pub requests: Requests,
     owner_kind: OwnerKind,
     close_reason: Option<CloseReason>,
-    /// The last position that this owner has given to `SavedFloors`, and its epoch.
-    saved_floor: Option<(SavedFloor, Epoch)>,
+    /// The last position that this owner has given to `SavedAckedPositions`, and its epoch.
+    saved_acked_position: Option<(SavedAckedPosition, Epoch)>,
     /// Any task can make it earlier without waking the task that waits for it.
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires.
@@ -79,15 +79,17 @@ pub struct DriverState {
 impl Driver {
     pub fn new(pool: Arc<PoolState>, mut coordinator: Coordinator) -> Self {
         coordinator.set_continuity(pool.process.metadata.get_continuity());
-        if let Some(floors) = &pool.process.saved_floors {
-            coordinator.set_saved_floor(floors.find_floor(coordinator.get_record().volume.id));
+        if let Some(acked_positions) = &pool.process.saved_acked_positions {
+            coordinator.set_saved_acked_position(
+                acked_positions.find_acked_position(coordinator.get_record().volume.id),
+            );
         }
         let state = DriverState {
             coordinator,
             requests: Requests::default(),
             owner_kind: pool.process.identity.kind,
             close_reason: None,
-            saved_floor: None,
+            saved_acked_position: None,
             timer: Box::pin(sleep(Duration::ZERO)),
             timer_deadline: Duration::ZERO,
             samples: Vec::new(),
@@ -158,12 +160,14 @@ impl Driver {
             state.coordinator.handle_tick(now);
         }
 
-        let (mut events, floors) = (Vec::new(), self.pool.process.saved_floors.as_deref());
+        let (mut events, acked_positions) =
+            (Vec::new(), self.pool.process.saved_acked_positions.as_deref());
         while let Some(action) = state.coordinator.poll_action() {
             match action {
                 Action::Send { node, request } => self.pool.links.send(&node, request),
                 Action::Complete { id, result } => {
-                    floors.inspect(|floors| state.save_floor(floors));
+                    acked_positions
+                        .inspect(|acked_positions| state.save_acked_position(acked_positions));
                     let finished = state.requests.complete_request(id, result);
                     state.samples.push(RequestSample::new(finished, now));
                 }
@@ -172,13 +176,15 @@ impl Driver {
                         revision: expected_revision,
                         record: state.coordinator.get_record().clone(),
                     };
-                    let gap_id = state.coordinator.get_swap_gap_id();
-                    tokio::spawn(self.clone().swap_record(known, record, gap_id));
+                    let etcd_restart_id = state.coordinator.get_swap_etcd_restart_id();
+                    tokio::spawn(self.clone().swap_record(known, record, etcd_restart_id));
                 }
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
                 Action::Report(event) => events.push(event),
                 Action::Close(reason) => {
-                    floors.inspect(|floors| state.update_final_floor(floors, &reason));
+                    acked_positions.inspect(|acked_positions| {
+                        state.update_final_acked_position(acked_positions, &reason)
+                    });
                     state.requests.stop_forwarding();
                     state.close_reason = Some(reason);
                     break;
@@ -237,7 +243,7 @@ impl Driver {
         self: Arc<Self>,
         known: StoredRecord,
         record: Box<VolumeRecord>,
-        gap_id: Option<u64>,
+        etcd_restart_id: Option<u64>,
     ) {
         let StoredRecord { revision, record: known } = known;
         let metadata = &self.pool.process.metadata;
@@ -249,7 +255,7 @@ impl Driver {
             SwapPreparation::None => Ok(None),
         };
         let mut outcome = match continuity {
-            Ok(continuity) if may_send_swap(&known, &record, gap_id, continuity) => {
+            Ok(continuity) if may_send_swap(&known, &record, etcd_restart_id, continuity) => {
                 metadata.replace_record(revision, &known, &record).await
             }
             Ok(_) => SwapOutcome::Unknown,
@@ -343,24 +349,30 @@ async fn delay_if_outdated(error: &MetadataError) {
 }
 
 impl DriverState {
-    fn save_floor(&mut self, floors: &SavedFloors) {
+    fn save_acked_position(&mut self, acked_positions: &SavedAckedPositions) {
         let VolumeRecord { volume, name, epoch, .. } = self.coordinator.get_record();
         if let Some(position) = self.coordinator.get_acked_position()
-            && self.saved_floor.is_none_or(|(saved, _)| saved != position)
+            && self.saved_acked_position.is_none_or(|(saved, _)| saved != position)
         {
-            self.saved_floor = Some((position, *epoch));
-            floors.save_floor(volume.id, name.clone(), position);
+            self.saved_acked_position = Some((position, *epoch));
+            acked_positions.save_acked_position(volume.id, name.clone(), position);
         }
     }
 
-    /// A release publishes the floor, unless a successor has acquired the record first.
-    fn update_final_floor(&self, floors: &SavedFloors, reason: &CloseReason) {
+    /// A release publishes the acked position, unless a successor has acquired the record first.
+    fn update_final_acked_position(
+        &self,
+        acked_positions: &SavedAckedPositions,
+        reason: &CloseReason,
+    ) {
         let record = self.coordinator.get_record();
-        let Some((position, epoch)) = self.saved_floor else { return };
+        let Some((position, epoch)) = self.saved_acked_position else { return };
         match reason {
-            CloseReason::Deleted => floors.remove_floor(record.volume.id, position),
+            CloseReason::Deleted => {
+                acked_positions.remove_acked_position(record.volume.id, position)
+            }
             CloseReason::Released if record.epoch == epoch => {
-                floors.mark_recorded(record.volume.id, position)
+                acked_positions.mark_recorded(record.volume.id, position)
             }
             _ => {}
         }

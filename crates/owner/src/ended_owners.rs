@@ -1,4 +1,5 @@
-//! Releases the records that name an ended owner of this process, and publishes the saved floors.
+//! Releases the records that name an ended owner of this process, and publishes the saved acked
+//! positions.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +12,7 @@ use mirrorvol_core::{
     ended_owner::build_release,
     id::{Name, VolumeId},
     record::{Availability, Owner, SwapOutcome, VolumeRecord},
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
 };
 use mirrorvol_metadata::{DeletionUpdate, Error, Stored};
 use tokio::task::JoinSet;
@@ -19,20 +20,22 @@ use tokio::task::JoinSet;
 use crate::OwnerProcess;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Published floors are checked at this multiple of `CHECK_INTERVAL`.
-const FLOOR_CHECK_MULTIPLE: u64 = 60;
+/// Published acked positions are checked at this multiple of `CHECK_INTERVAL`.
+const ACKED_POSITION_CHECK_MULTIPLE: u64 = 60;
 const MAX_CONCURRENT_CHECKS: usize = 64;
 
 #[derive(Default)]
 pub struct EndedOwners {
-    /// The volumes whose record can name an ended owner, or lack a saved floor, after a restore of etcd.
+    /// The volumes whose record can name an ended owner, or lack a saved acked position, after a
+    /// restore of etcd.
     volumes: BTreeSet<Name>,
     /// The volumes whose record is due to be read.
     unchecked_volumes: BTreeSet<Name>,
-    /// The saved floors that are pending in their records, each with etcd's continuity at that time.
-    published_floors: BTreeMap<Name, (SavedFloor, Continuity)>,
-    /// The revision of each unanswered floor request.
-    floor_requests: BTreeMap<Name, i64>,
+    /// The saved acked positions that are pending in their records, each with etcd's continuity at
+    /// that time.
+    published_acked_positions: BTreeMap<Name, (SavedAckedPosition, Continuity)>,
+    /// The revision of each unanswered acked position request.
+    acked_position_requests: BTreeMap<Name, i64>,
 }
 
 impl EndedOwners {
@@ -46,10 +49,13 @@ impl EndedOwners {
 }
 
 impl OwnerProcess {
-    /// Tries once to publish the floors that an earlier process has saved.
+    /// Tries once to publish the acked positions that an earlier process has saved.
     /// `release_ended_owners` repeats the attempts that fail.
-    pub async fn publish_saved_floors(self: &Arc<Self>) {
-        let volumes = self.saved_floors.iter().flat_map(|floors| floors.list_volume_names());
+    pub async fn publish_saved_acked_positions(self: &Arc<Self>) {
+        let volumes = self
+            .saved_acked_positions
+            .iter()
+            .flat_map(|acked_positions| acked_positions.list_volume_names());
         let volumes = BTreeSet::from_iter(volumes);
         if !volumes.is_empty() && self.metadata.check_cluster().await.is_ok() {
             self.check_volumes(volumes).await;
@@ -59,10 +65,11 @@ impl OwnerProcess {
     }
 
     /// Never returns. It reads a record only after its owner has ended without a release, after
-    /// etcd has started another term, on a floor request or a deletion, and while a published floor is pending.
+    /// etcd has started another term, on an acked position request or a deletion, and while a
+    /// published acked position is pending.
     pub async fn release_ended_owners(self: Arc<Self>) {
         let mut checked_continuity = None;
-        let mut request_watch = self.metadata.watch_floor_requests(&self.identity.name);
+        let mut request_watch = self.metadata.watch_acked_position_requests(&self.identity.name);
         let mut deletion_watch = self.metadata.watch_deletions();
         for check_count in 1u64.. {
             tokio::select! {
@@ -72,7 +79,7 @@ impl OwnerProcess {
                     let mut ended_owners = self.ended_owners.lock();
                     for Stored { revision, value: volume } in requests {
                         ended_owners.unchecked_volumes.insert(volume.clone());
-                        ended_owners.floor_requests.insert(volume, revision);
+                        ended_owners.acked_position_requests.insert(volume, revision);
                     }
                 }
             }
@@ -87,8 +94,8 @@ impl OwnerProcess {
                 if is_changed {
                     volumes.extend(ended_owners.volumes.iter().cloned());
                 }
-                if check_count.is_multiple_of(FLOOR_CHECK_MULTIPLE) {
-                    volumes.extend(ended_owners.published_floors.keys().cloned());
+                if check_count.is_multiple_of(ACKED_POSITION_CHECK_MULTIPLE) {
+                    volumes.extend(ended_owners.published_acked_positions.keys().cloned());
                 }
                 volumes
             };
@@ -105,17 +112,17 @@ impl OwnerProcess {
             let process = self.clone();
             checks.spawn(async move {
                 let request_revision =
-                    process.ended_owners.lock().floor_requests.get(&volume).copied();
+                    process.ended_owners.lock().acked_position_requests.get(&volume).copied();
                 if !process.try_update_record(&volume).await {
                     process.ended_owners.lock().unchecked_volumes.insert(volume);
                 } else if let Some(revision) = request_revision
-                    && process.ended_owners.lock().floor_requests.remove(&volume).is_some()
+                    && process.ended_owners.lock().acked_position_requests.remove(&volume).is_some()
                 {
                     let request = Stored { revision, value: volume };
                     // A remaining key costs the next process one read.
                     process
                         .metadata
-                        .delete_floor_request(&process.identity.name, &request)
+                        .delete_acked_position_request(&process.identity.name, &request)
                         .await
                         .ok();
                 }
@@ -124,11 +131,12 @@ impl OwnerProcess {
         while checks.join_next().await.is_some() {}
     }
 
-    /// Returns `false` if the record of `volume` may still name an ended owner, or lack its floor.
+    /// Returns `false` if the record of `volume` may still name an ended owner, or lack its acked
+    /// position.
     async fn try_update_record(&self, volume: &Name) -> bool {
         let Ok(stored) = self.metadata.read_record(volume).await else { return false };
         let continuity = self.metadata.get_continuity();
-        let published = self.ended_owners.lock().published_floors.remove(volume);
+        let published = self.ended_owners.lock().published_acked_positions.remove(volume);
         let is_outdated = (stored.as_ref()).is_some_and(|it| {
             matches!(it.record.report.availability, Availability::MetadataOutdated { .. })
         });
@@ -141,81 +149,99 @@ impl OwnerProcess {
         }
         let Some(stored) = stored else { return continuity.is_some() };
         let (previous, id) = (&stored.record, stored.record.volume.id);
-        // A running owner checks the floor itself, and `record_close` follows its end.
+        // A running owner checks the acked position itself, and `record_close` follows its end.
         let may_publish = !self.has_running_owner(volume) && !is_outdated;
-        let (gateway, floors) =
-            (&self.identity.name, self.saved_floors.as_ref().filter(|_| may_publish));
-        let has_floor_file = previous.matches_floor_file(self.config.floor_file_id);
-        if !has_floor_file && previous.find_awaited_gateway() == Some(gateway) {
+        let (gateway, acked_positions) =
+            (&self.identity.name, self.saved_acked_positions.as_ref().filter(|_| may_publish));
+        let has_acked_position_file =
+            previous.matches_acked_position_file(self.config.acked_position_file_id);
+        if !has_acked_position_file && previous.find_awaited_gateway() == Some(gateway) {
             // The request stays in etcd for a later process that has the file.
-            self.ended_owners.lock().floor_requests.remove(volume);
-        } else if floors.is_none() && previous.find_requested_gateway() == Some(gateway) {
+            self.ended_owners.lock().acked_position_requests.remove(volume);
+        } else if acked_positions.is_none() && previous.find_requested_gateway() == Some(gateway) {
             return false;
         }
-        let floor = floors.and_then(|floors| floors.find_floor(id));
+        let acked_position =
+            acked_positions.and_then(|acked_positions| acked_positions.find_acked_position(id));
         let release = build_release(previous, |owner| self.has_owner_ended(owner));
         let is_release = release.is_some();
         let mut record = release
             .unwrap_or_else(|| VolumeRecord { version: previous.version + 1, ..previous.clone() });
-        let is_published = (published.is_some() && published == floor.zip(continuity))
-            || (floors.is_some_and(|floors| !floors.has_unrecorded_floor(id))
-                && floor
+        let is_published = (published.is_some() && published == acked_position.zip(continuity))
+            || (acked_positions
+                .is_some_and(|acked_positions| !acked_positions.has_unrecorded_acked_position(id))
+                && acked_position
                     .is_some_and(|it| record.may_descend_from(it) || record.may_have_given_up(it)));
-        let has_new_floor =
-            (floors.is_some() && has_floor_file && record.add_final_floor(gateway, floor))
-                || (!is_published && floor.is_some_and(|floor| record.add_saved_floor(floor)));
-        if is_release || has_new_floor {
+        let has_new_acked_position = (acked_positions.is_some()
+            && has_acked_position_file
+            && record.add_final_acked_position(gateway, acked_position))
+            || (!is_published
+                && acked_position
+                    .is_some_and(|acked_position| record.add_saved_acked_position(acked_position)));
+        if is_release || has_new_acked_position {
             let outcome = self.metadata.replace_record(stored.revision, previous, &record).await;
             if !matches!(outcome, SwapOutcome::Written { .. }) {
                 return false;
             }
-            tracing::info!(%volume, is_release, has_new_floor, "recorded the end of an owner");
+            tracing::info!(%volume, is_release, has_new_acked_position, "recorded the end of an owner");
         }
-        let Some((floors, floor)) = floors.zip(floor) else { return true };
+        let Some((acked_positions, acked_position)) = acked_positions.zip(acked_position) else {
+            return true;
+        };
         let Some(continuity) = continuity else { return false };
         self.ended_owners.lock().volumes.insert(volume.clone());
-        if record.is_floor_pending(floor) {
-            self.ended_owners.lock().published_floors.insert(volume.clone(), (floor, continuity));
-        } else if record.may_have_given_up(floor) {
-            floors.remove_floor(id, floor);
+        if record.is_acked_position_pending(acked_position) {
+            self.ended_owners
+                .lock()
+                .published_acked_positions
+                .insert(volume.clone(), (acked_position, continuity));
+        } else if record.may_have_given_up(acked_position) {
+            acked_positions.remove_acked_position(id, acked_position);
         } else {
-            floors.mark_recorded(id, floor);
+            acked_positions.mark_recorded(id, acked_position);
         }
         true
     }
 
     fn note_deletions(&self, update: DeletionUpdate) {
-        let Some(floors) = &self.saved_floors else { return };
+        let Some(acked_positions) = &self.saved_acked_positions else { return };
         let volumes = match update {
-            DeletionUpdate::Unknown => floors.list_volume_names(),
+            DeletionUpdate::Unknown => acked_positions.list_volume_names(),
             DeletionUpdate::Deleted(ids) => {
-                ids.into_iter().filter_map(|id| floors.find_volume_name(id)).collect()
+                ids.into_iter().filter_map(|id| acked_positions.find_volume_name(id)).collect()
             }
         };
         self.ended_owners.lock().unchecked_volumes.extend(volumes);
     }
 
-    /// Removes what this process keeps for the volumes named `name`, except for `current_id`. A floor
-    /// that no record has included needs a tombstone, since a restore of etcd also removes records.
+    /// Removes what this process keeps for the volumes named `name`, except for `current_id`. An
+    /// acked position that no record has included needs a tombstone, since a restore of etcd also
+    /// removes records.
     async fn forget_deleted_volumes(
         &self,
         name: &Name,
         current_id: Option<VolumeId>,
     ) -> Result<(), Error> {
-        if let Some(floors) = &self.saved_floors {
-            let all_floors = floors.list_floors(name).into_iter();
-            for (id, floor) in all_floors.filter(|&(id, _)| Some(id) != current_id) {
-                if !floors.has_unrecorded_floor(id)
-                    || self.metadata.find_deletion_epoch(id).await? >= Some(floor.epoch)
+        if let Some(acked_positions) = &self.saved_acked_positions {
+            let all_acked_positions = acked_positions.list_acked_positions(name).into_iter();
+            for (id, acked_position) in
+                all_acked_positions.filter(|&(id, _)| Some(id) != current_id)
+            {
+                if !acked_positions.has_unrecorded_acked_position(id)
+                    || self.metadata.find_deletion_epoch(id).await? >= Some(acked_position.epoch)
                 {
-                    floors.remove_floor(id, floor);
+                    acked_positions.remove_acked_position(id, acked_position);
                 }
             }
         }
-        let has_floor = self.saved_floors.iter().any(|it| !it.list_floors(name).is_empty());
+        let has_acked_position =
+            self.saved_acked_positions.iter().any(|it| !it.list_acked_positions(name).is_empty());
         let mut ended_owners = self.ended_owners.lock();
         // `record_close` may have followed the read, for a later volume of this name.
-        if current_id.is_none() && !has_floor && !ended_owners.unchecked_volumes.contains(name) {
+        if current_id.is_none()
+            && !has_acked_position
+            && !ended_owners.unchecked_volumes.contains(name)
+        {
             ended_owners.volumes.remove(name);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Runs [`mirrorvol_core::coordinator::Coordinator`]s against real nodes, etcd and time.
 //!
-//! An [`OwnerPool`] holds what a shard's volumes share. It creates an [`OwnedVolume`] for each
+//! An [`OwnerPool`] holds what a shard's volumes share. It creates an [`OwnedVolumeHandle`] for each
 //! takeover, and [`VolumeClients`] gives the connections' requests to each in turn.
 
 mod client;
@@ -10,7 +10,7 @@ mod events;
 mod metrics;
 mod pool;
 mod process;
-mod saved_floors;
+mod saved_acked_positions;
 mod slow_nodes;
 mod snapshot_reader;
 mod volume;
@@ -20,6 +20,6 @@ pub use client::VolumeClients;
 pub use events::describe_availability;
 pub use pool::OwnerPool;
 pub use process::{OwnerIdentity, OwnerProcess};
-pub use saved_floors::SavedFloors;
+pub use saved_acked_positions::SavedAckedPositions;
 pub use snapshot_reader::SnapshotReader;
-pub use volume::{OwnedVolume, VolumeStatus};
+pub use volume::{OwnedVolumeHandle, VolumeStatus};

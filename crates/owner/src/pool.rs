@@ -14,7 +14,7 @@ use mirrorvol_wire::{
 };
 
 use crate::{
-    OwnedVolume, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
+    OwnedVolumeHandle, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers},
     metrics::RequestMeter,
 };
@@ -63,19 +63,23 @@ impl OwnerPool {
     }
 
     /// Starts a takeover. The caller has decided that it may displace `stored.record.owner`.
-    pub fn acquire(&self, stored: StoredRecord) -> OwnedVolume {
+    pub fn acquire(&self, stored: StoredRecord) -> OwnedVolumeHandle {
         self.start_driver(|config, owner, now| Coordinator::new(config, owner, stored, now))
     }
 
     /// Like `acquire`, and makes the changes of `record` in the same swap.
-    pub fn acquire_with_change(&self, stored: StoredRecord, record: VolumeRecord) -> OwnedVolume {
+    pub fn acquire_with_change(
+        &self,
+        stored: StoredRecord,
+        record: VolumeRecord,
+    ) -> OwnedVolumeHandle {
         self.start_driver(|config, owner, now| {
             Coordinator::new(config, owner, stored, now).with_record_change(record.into())
         })
     }
 
     /// Like `acquire`, and makes the replica on `node` the head, whatever it lacks.
-    pub fn promote(&self, stored: StoredRecord, node: Name) -> OwnedVolume {
+    pub fn promote(&self, stored: StoredRecord, node: Name) -> OwnedVolumeHandle {
         self.start_driver(|config, owner, now| {
             Coordinator::new_promotion(config, owner, stored, node, now)
         })
@@ -88,7 +92,7 @@ impl OwnerPool {
     fn start_driver(
         &self,
         create_coordinator: impl FnOnce(CoordinatorConfig, Owner, Duration) -> Coordinator,
-    ) -> OwnedVolume {
+    ) -> OwnedVolumeHandle {
         let OwnerIdentity { kind, name, incarnation } = self.0.process.identity.clone();
         let id = OwnerId(u64::from_le_bytes(generate_random_bytes()));
         let owner = Owner { kind, name, incarnation, id };
@@ -101,15 +105,17 @@ impl OwnerPool {
         self.0.drivers.write().insert(id, driver.clone());
         self.0.process.metrics.owned_volumes.inc();
         driver.apply_input(|_, _| {});
-        let (pool, volume) = (self.0.clone(), OwnedVolume(driver.clone()));
+        let (pool, volume) = (self.0.clone(), OwnedVolumeHandle(driver.clone()));
         tokio::spawn(async move {
-            let status = OwnedVolume(driver.clone()).watch_status();
+            let status = OwnedVolumeHandle(driver.clone()).watch_status();
             driver.run_until_closed().await;
             pool.drivers.write().remove(&id);
             let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
-            let floors = pool.process.saved_floors.as_ref();
+            let acked_positions = pool.process.saved_acked_positions.as_ref();
             let is_recorded = close_reason == Some(CloseReason::Released)
-                && floors.is_none_or(|floors| !floors.has_unrecorded_floor(record.volume.id));
+                && acked_positions.is_none_or(|acked_positions| {
+                    !acked_positions.has_unrecorded_acked_position(record.volume.id)
+                });
             pool.process.ended_owners.lock().record_close(&record.name, is_recorded);
             pool.process.metrics.owned_volumes.dec();
         });

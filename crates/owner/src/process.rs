@@ -19,7 +19,7 @@ use crate::{
     ended_owners::EndedOwners,
     events::EventReporter,
     metrics::Metrics,
-    saved_floors::SavedFloors,
+    saved_acked_positions::SavedAckedPositions,
     slow_nodes::SlowNodes,
     volume_load::{RecentSamples, SAMPLE_INTERVAL},
 };
@@ -43,7 +43,7 @@ pub struct OwnerProcess {
     pub(crate) events: EventReporter,
     pub(crate) slow_nodes: SlowNodes,
     /// `None` for a controller, which acknowledges no client's write.
-    pub(crate) saved_floors: Option<Arc<SavedFloors>>,
+    pub(crate) saved_acked_positions: Option<Arc<SavedAckedPositions>>,
     /// The origin of the coordinators' time.
     pub(crate) start_time: Instant,
 }
@@ -54,7 +54,7 @@ impl OwnerProcess {
         identity: OwnerIdentity,
         config: CoordinatorConfig,
         metadata: Client,
-        saved_floors: Option<Arc<SavedFloors>>,
+        saved_acked_positions: Option<Arc<SavedAckedPositions>>,
         registry: &mut Registry,
     ) -> Arc<Self> {
         let registry = registry.sub_registry_with_prefix("mirrorvol");
@@ -67,7 +67,7 @@ impl OwnerProcess {
             drivers: Mutex::default(),
             ended_owners: Mutex::default(),
             metadata,
-            saved_floors,
+            saved_acked_positions,
             start_time: Instant::now(),
         })
     }

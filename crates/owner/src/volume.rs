@@ -23,10 +23,10 @@ pub struct VolumeStatus {
 
 /// The ownership outlives its handles. It ends by `release`, or when it is lost.
 #[derive(Clone)]
-pub struct OwnedVolume(pub(crate) Arc<Driver>);
+pub struct OwnedVolumeHandle(pub(crate) Arc<Driver>);
 
-impl OwnedVolume {
-    /// Stops accepting requests, answers the outstanding ones, and seals the record.
+impl OwnedVolumeHandle {
+    /// Stops accepting requests, answers the outstanding ones, and records a clean release.
     pub fn release(&self) {
         self.0.apply_input(|state, now| {
             state.requests.stop_forwarding();

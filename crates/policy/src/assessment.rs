@@ -1,8 +1,8 @@
 //! The state of a volume and its replicas, from its record and the live registrations.
 //!
 //! A replica is in sync only if it is a member of the head, its node is up with a working disk and
-//! has not restarted since, and a live owner reports it current or the record is sealed. A record from
-//! before a gap in etcd's history shows none of that until it is confirmed.
+//! has not restarted since, and a live owner reports it current or the record has a clean release.
+//! A record from before an etcd restart shows none of that until it is confirmed.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
@@ -274,15 +274,16 @@ fn assess_replica(
         Some(record::ReplicaState::InSync) if has_not_restarted && has_live_owner => {
             ReplicaState::InSync
         }
-        Some(record::ReplicaState::InSync) if has_not_restarted && record.is_sealed() => {
+        Some(record::ReplicaState::InSync) if has_not_restarted && record.is_clean_release() => {
             ReplicaState::InSync
         }
-        // A majority seals the record although the third member lacks writes. A saved floor can show
-        // that all members lack one, and each takeover erases the report that says so.
+        // A majority records a clean release although the third member lacks writes. A saved acked
+        // position can show that all members lack one, and each takeover erases the report that
+        // says so.
         None if has_not_restarted
-            && record.is_sealed()
+            && record.is_clean_release()
             && !record.has_majority_head()
-            && record.saved_floors.is_empty() =>
+            && record.saved_acked_positions.is_empty() =>
         {
             ReplicaState::InSync
         }
@@ -319,16 +320,17 @@ mod tests {
 
     /// Each takeover of a refused volume starts with an empty report.
     #[test]
-    fn sealed_members_without_a_report_are_unproven_while_a_saved_floor_is_pending() {
+    fn cleanly_released_members_without_a_report_are_unproven_while_a_saved_acked_position_is_pending()
+     {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.edit_record().report = Default::default();
         assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
-        fleet.edit_record().saved_floors.push(Default::default());
+        fleet.edit_record().saved_acked_positions.push(Default::default());
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
     }
 
     #[test]
-    fn absent_member_of_a_sealed_majority_is_unproven() {
+    fn absent_member_of_a_cleanly_released_majority_is_unproven() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.edit_record();
         record.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
@@ -369,7 +371,8 @@ mod tests {
     }
 
     #[test]
-    fn restarted_members_of_an_unsealed_volume_are_unavailable_until_all_have_started() {
+    fn restarted_members_of_a_volume_without_a_clean_release_are_unavailable_until_all_have_started()
+     {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.attach_gateway();
         fleet.view.gateways.clear();
@@ -400,7 +403,7 @@ mod tests {
     }
 
     #[test]
-    fn record_from_before_a_gap_shows_no_replica_in_sync() {
+    fn record_from_before_an_etcd_restart_shows_no_replica_in_sync() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.view.continuity.terms.first.raft_term = 5;
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));

@@ -13,7 +13,7 @@ use mirrorvol_core::{
     message::ReplicaDetails,
     record::{Branch, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
-    saved_floor::{FloorVerdict, classify_floor},
+    saved_acked_position::{AckedPositionVerdict, classify_acked_position},
 };
 
 use super::{
@@ -248,18 +248,21 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
     let (node, summary) = (&kept.member.node, &kept.summary);
     let mut risks = Vec::new();
     if let Some(head) = &record.head {
-        let floor =
-            record.get_head_floor().map_or(head.start_sequence, |floor| floor.position.sequence);
-        if head.id != summary.lineage.get_last_id() || summary.sequence < floor {
+        let acked_position = record
+            .get_head_acked_position()
+            .map_or(head.start_sequence, |acked_position| acked_position.position.sequence);
+        if head.id != summary.lineage.get_last_id() || summary.sequence < acked_position {
             risks.push(format!(
                 "The volume's present history was acknowledged up to at least generation {}, write \
-                 {floor}. {node} is not at that position.",
+                 {acked_position}. {node} is not at that position.",
                 head.number
             ));
         }
     }
-    let mut floors = record.saved_floors.iter();
-    if floors.any(|&it| classify_floor(record, &summary.lineage, it) == FloorVerdict::Lost) {
+    let mut acked_positions = record.saved_acked_positions.iter();
+    if acked_positions.any(|&it| {
+        classify_acked_position(record, &summary.lineage, it) == AckedPositionVerdict::Lost
+    }) {
         risks.push(format!(
             "{node} lacks writes that a gateway acknowledged in an earlier generation."
         ));

@@ -9,8 +9,8 @@ use mirrorvol_core::{
     lineage::{ChangeReason, Generation, Member, Position},
     message::ReplicaDetails,
     record::{
-        Availability, Branch, Floor, Owner, OwnerKind, OwnerReport, REPLICA_COUNT, ReplicaReport,
-        ReplicaState, StoredRecord, VolumeRecord,
+        AckedPosition, Availability, Branch, Owner, OwnerKind, OwnerReport, REPLICA_COUNT,
+        ReplicaReport, ReplicaState, StoredRecord, VolumeRecord,
     },
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel},
     store::space::SpaceReport,
@@ -128,7 +128,7 @@ impl Fleet {
         self.view.gateways.insert(name.clone(), gateway);
         let record = self.edit_record();
         record.owner = Some(Owner { kind: OwnerKind::Gateway, name, incarnation, id: OwnerId(1) });
-        record.floor.is_sealed = false;
+        record.acked_position.is_clean_release = false;
     }
 
     pub fn settle_volumes(&mut self) {
@@ -201,7 +201,7 @@ fn find_member(view: &View, node: &Name) -> Option<Member> {
     Some(Member { node: node.clone(), disk_id, incarnation, instance: InstanceId::default() })
 }
 
-/// Does what an owner would: makes the live replicas the members, and seals the record.
+/// Does what an owner would: makes the live replicas the members, and records a clean release.
 fn settle_record(view: &View, record: &mut VolumeRecord) {
     let usable = record.assignments.iter().filter(|entry| !is_quarantined(record, &entry.node));
     let mut usable: Vec<_> = usable
@@ -218,14 +218,14 @@ fn settle_record(view: &View, record: &mut VolumeRecord) {
     if members.len() >= record.min_write_replicas && !is_unchanged {
         record.epoch += 1;
         let reason = ChangeReason::OwnerChanged;
-        seal_record(
+        record_clean_release(
             record,
             Generation::new(record.head.as_ref(), Sequence::ZERO, record.epoch, members, reason, 0),
         );
     }
 }
 
-fn seal_record(record: &mut VolumeRecord, head: Generation) {
+fn record_clean_release(record: &mut VolumeRecord, head: Generation) {
     let replicas = head.members.iter().map(|member| ReplicaReport {
         slowness: None,
         node: member.node.clone(),
@@ -244,7 +244,8 @@ fn seal_record(record: &mut VolumeRecord, head: Generation) {
         evidence: None,
     };
     let position = Position { generation: head.id, sequence: head.start_sequence };
-    (record.floor, record.head) = (Floor { position, is_sealed: true }, Some(head));
+    (record.acked_position, record.head) =
+        (AckedPosition { position, is_clean_release: true }, Some(head));
 }
 
 /// After 10 common writes, two replicas took 20 more. The third was promoted and took 5 others.
@@ -276,7 +277,7 @@ impl Divergence {
             0,
         );
         (record.epoch, record.last_forced_epoch) = (Epoch(3), Epoch(3));
-        seal_record(record, forced.clone());
+        record_clean_release(record, forced.clone());
         let mut answers = BTreeMap::from([fleet.build_answer(
             "node-2-0",
             &[first.clone(), forced],

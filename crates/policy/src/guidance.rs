@@ -199,7 +199,9 @@ fn select_current_replica(assessment: &Assessment) -> Result<Name, Vec<Name>> {
 /// Returns the last position that `record` knows of the quarantined or current replica on `node`.
 fn find_position(record: &VolumeRecord, node: &Name) -> Position {
     let branch = record.quarantined.iter().find(|branch| branch.node == *node);
-    let sequence = record.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
+    let sequence = record
+        .get_head_acked_position()
+        .map_or(Sequence::ZERO, |acked_position| acked_position.position.sequence);
     branch.map_or(Position { generation: record.get_head_id(), sequence }, |branch| branch.position)
 }
 
@@ -370,7 +372,8 @@ fn list_promotion_options(view: &View, assessment: &Assessment) -> Vec<String> {
     candidates
         .sort_by_key(|&(number, sequence, report)| (report.is_mixed, Reverse((number, sequence))));
     let start_sequence = record.head.as_ref().map_or(Sequence::ZERO, |head| head.start_sequence);
-    let known_sequence = record.get_head_floor().map_or(start_sequence, |it| it.position.sequence);
+    let known_sequence =
+        record.get_head_acked_position().map_or(start_sequence, |it| it.position.sequence);
     options.extend(candidates.iter().map(|&(number, sequence, report)| {
         let node = &report.node;
         let loss = match sequence.map(|sequence| known_sequence.count_writes_since(sequence)) {
@@ -471,7 +474,7 @@ mod tests {
         let node: Name = "node-0-0".parse().unwrap();
         let incarnation = fleet.view.find_live_process(&node).map(|it| it.incarnation);
         let record = fleet.edit_record();
-        record.floor.position.sequence = Sequence(9);
+        record.acked_position.position.sequence = Sequence(9);
         let report = &mut record.report.replicas[0];
         (report.node, report.incarnation) = (node, incarnation);
         (report.last_generation_number, report.last_sequence) = (Some(1), Some(Sequence(2)));

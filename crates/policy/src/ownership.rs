@@ -1,4 +1,4 @@
-//! Which volumes the controller should own for a while, to seal, resync or scrub them.
+//! Which volumes the controller should own for a while, to cleanly release, resync or scrub them.
 //!
 //! After an attempt that left work undone, a volume is taken again only when one of its inputs
 //! changes or, if the cause may be transient, after an exponential backoff.
@@ -156,11 +156,11 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
     record.owner.is_some()
         || is_awaited_node_live
         || is_any_live
-            && (!record.is_sealed()
+            && (!record.is_clean_release()
                 || !view.continuity.covers_record(record)
                 || has_replica_work
                 || record.attachments.is_converted
-                || !record.saved_floors.is_empty()
+                || !record.saved_acked_positions.is_empty()
                 || record
                     .head
                     .as_ref()
@@ -198,7 +198,8 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
 fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
     (&record.discards, record.scrub_request, record.volume).hash(&mut hasher);
-    (&record.snapshots.requests, &record.removed_members, &record.saved_floors).hash(&mut hasher);
+    (&record.snapshots.requests, &record.removed_members, &record.saved_acked_positions)
+        .hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.witness_check).hash(&mut hasher);
     (record.find_awaited_gateway(), &record.waiver).hash(&mut hasher);
     for assignment in &record.assignments {
@@ -244,7 +245,7 @@ mod tests {
     }
 
     #[test]
-    fn sealed_and_attached_volumes_are_left_alone() {
+    fn cleanly_released_and_attached_volumes_are_left_alone() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         fleet.stop_node("node-0-0");
@@ -330,9 +331,9 @@ mod tests {
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 4);
     }
 
-    /// An owner released the sealed volume before any node had answered.
+    /// An owner cleanly released the volume before any node had answered.
     #[test]
-    fn sealed_volume_is_acquired_if_its_report_waits_for_a_live_node() {
+    fn cleanly_released_volume_is_acquired_if_its_report_waits_for_a_live_node() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 0);

@@ -475,7 +475,7 @@ fn record_has_the_racks_while_a_replica_is_retiring() {
 fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_nodes() {
     let mut scenario = Scenario::new(3, 2, 1);
     let nodes = scenario.nodes.clone();
-    scenario.fleet.edit_record().floor.is_sealed = false;
+    scenario.fleet.edit_record().acked_position.is_clean_release = false;
     scenario.fleet.edit_record().report.replicas.truncate(1);
     scenario.advance_time(SECOND);
     nodes[1..].iter().for_each(|node| report_unanswered_node(&mut scenario, node));

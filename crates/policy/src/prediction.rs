@@ -9,8 +9,8 @@ use mirrorvol_core::{
     continuity::{ConfirmationWait, NodeHistory, NodeSurvey},
     id::Name,
     proof::{
-        Current, Evidence, HeadState, MissingProof, Proof, ReplicaEvidence, Unconfirmed, Wait,
-        compute_floor, find_current_replica,
+        Current, Evidence, HeadState, MissingProof, ProofKind, ReplicaEvidence, Unconfirmed, Wait,
+        compute_acked_position, find_current_replica,
     },
     record::VolumeRecord,
     witness::WitnessCheck,
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// `None` stands for a volume without a generation, which needs no proof.
-pub type Prediction = Result<Option<Proof>, Wait>;
+pub type Prediction = Result<Option<ProofKind>, Wait>;
 
 /// Returns what an owner would decide now.
 pub fn predict_proof(view: &View, record: &VolumeRecord) -> Prediction {
@@ -52,9 +52,11 @@ pub fn predict_proof_without(
     let replicas = list_replicas(view, record, has_live_owner);
     let reported = record.report.evidence.as_ref();
     let waived_nodes = record.list_waived_nodes(Some(view.continuity));
-    // A gateway that has its floor's file publishes the floor by itself.
+    // A gateway that has its acked position's file publishes the acked position by itself.
     let is_absent = |gateway: &&Name| {
-        view.gateways.get(*gateway).is_none_or(|it| !record.matches_floor_file(it.floor_file_id))
+        view.gateways
+            .get(*gateway)
+            .is_none_or(|it| !record.matches_acked_position_file(it.acked_position_file_id))
     };
     let evidence = Evidence {
         record,
@@ -62,11 +64,13 @@ pub fn predict_proof_without(
         replicas: &replicas,
         waived_nodes,
         awaited_gateway: record.find_awaited_gateway().filter(is_absent),
-        is_floor_known_to_owner: has_live_owner
+        is_acked_position_known_to_owner: has_live_owner
             && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch),
-        floor_sequence: (reported.map(|it| it.floor_sequence).unwrap_or_default())
-            .max(compute_floor(record, &[])),
-        has_lost_floor: reported.is_some_and(|it| it.has_lost_floor),
+        recorded_acked_sequence: (reported
+            .map(|it| it.recorded_acked_sequence)
+            .unwrap_or_default())
+        .max(compute_acked_position(record, &[])),
+        has_lost_acked_position: reported.is_some_and(|it| it.has_lost_acked_position),
     };
     find_current_replica(&evidence).map(|current| match current {
         Current::Empty => None,
@@ -112,9 +116,9 @@ fn predict_confirmation(
 fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Vec<ReplicaEvidence> {
     let reported = record.report.evidence.iter().flat_map(|evidence| &evidence.replicas);
     let assumed_sequence = (reported.clone().map(|replica| replica.sequence))
-        .chain(record.report.evidence.as_ref().map(|evidence| evidence.floor_sequence))
+        .chain(record.report.evidence.as_ref().map(|evidence| evidence.recorded_acked_sequence))
         .chain(record.get_min_takeover_sequence())
-        .fold(compute_floor(record, &[]), Ord::max);
+        .fold(compute_acked_position(record, &[]), Ord::max);
     let describe = |node: &Name| {
         let process = view.find_live_process(node)?;
         if has_live_owner && find_unanswered_report(record, node).is_some() {

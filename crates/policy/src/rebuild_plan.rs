@@ -257,7 +257,7 @@ fn plan_recorded(
 }
 
 fn has_given_up_writes(rebuilt: &VolumeRecord) -> bool {
-    rebuilt.min_floor_epoch == Some(rebuilt.epoch)
+    rebuilt.min_acked_position_epoch == Some(rebuilt.epoch)
 }
 
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
@@ -403,7 +403,7 @@ mod tests {
         edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
         let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
         assert_eq!(
-            (revision, record.epoch, record.is_sealed()),
+            (revision, record.epoch, record.is_clean_release()),
             (Some(1), Epoch(1_000_007), false)
         );
     }

@@ -74,7 +74,7 @@ fn build_replicas() -> (Generation, Vec<ReplicaDetails>) {
 }
 
 #[test]
-fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
+fn forced_branch_becomes_the_unreleased_head_above_every_fence() {
     let mut divergence = Divergence::new();
     divergence.edit_details("node-1-0").fence.epoch = Epoch(40);
     let replicas: Vec<_> =
@@ -86,7 +86,7 @@ fn forced_branch_becomes_the_unsealed_head_above_every_fence() {
         (&rebuilt.head, rebuilt.last_forced_epoch),
         (&original.head, original.last_forced_epoch)
     );
-    assert_eq!((rebuilt.epoch, rebuilt.is_sealed()), (Epoch(1_000_040), false));
+    assert_eq!((rebuilt.epoch, rebuilt.is_clean_release()), (Epoch(1_000_040), false));
     assert_eq!((rebuilt.assignments.len(), rebuilt.quarantined.len()), (3, 2));
 }
 
@@ -239,7 +239,10 @@ fn prepared_entry_is_not_the_head_if_its_parent_has_later_writes() {
         Some(Generation::new(Some(&first), Sequence(7), first.epoch, members, reason, 0));
     (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (Sequence(9), Sequence(8));
     let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
-    assert_eq!(rebuilt.get_head_floor().map(|floor| floor.position.sequence), Some(Sequence(8)));
+    assert_eq!(
+        rebuilt.get_head_acked_position().map(|acked_position| acked_position.position.sequence),
+        Some(Sequence(8))
+    );
     assert_eq!(rebuilt.head, Some(first));
 }
 
@@ -367,10 +370,11 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own_once_that
 fn restored_head_that_no_replica_holds_causes_a_refusal_and_is_never_kept() {
     let (first, replicas) = build_replicas();
     let lost = build_child(&first, Sequence(7), 0..2).unwrap();
-    for floor_sequence in [Sequence(7), Sequence(8)] {
+    for recorded_acked_sequence in [Sequence(7), Sequence(8)] {
         let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
         record.head = Some(lost.clone());
-        record.floor.position = Position { generation: lost.id, sequence: floor_sequence };
+        record.acked_position.position =
+            Position { generation: lost.id, sequence: recorded_acked_sequence };
         let rebuild = |kept| rebuild_with_kept_generations(Some(&record), &replicas, &[kept]);
         assert!(matches!(rebuild(lost.id), Err(RebuildRefusal::MissingGeneration { .. })));
         assert_eq!(rebuild(first.id).unwrap().head.as_ref(), Some(&first));
@@ -382,12 +386,15 @@ fn restored_record_supplies_settings_and_no_decision_about_its_history() {
     let (first, replicas) = build_replicas();
     let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
     record.limits.requests_per_second = Some(500);
-    (record.last_forced_epoch, record.min_floor_epoch) = (Epoch(4), Some(Epoch(4)));
-    record.final_floor_generation = Some(first.id);
+    (record.last_forced_epoch, record.min_acked_position_epoch) = (Epoch(4), Some(Epoch(4)));
+    record.final_acked_position_generation = Some(first.id);
     let rebuilt = rebuild_with_kept_generations(Some(&record), &replicas, &[]).unwrap();
     assert_eq!(rebuilt.limits, record.limits);
-    let decisions =
-        (rebuilt.last_forced_epoch, rebuilt.min_floor_epoch, rebuilt.final_floor_generation);
+    let decisions = (
+        rebuilt.last_forced_epoch,
+        rebuilt.min_acked_position_epoch,
+        rebuilt.final_acked_position_generation,
+    );
     assert_eq!(decisions, (Epoch::ZERO, None, None));
 }
 
@@ -414,7 +421,7 @@ fn refusal_does_not_locate_a_history_on_nodes_that_lack_it() {
     let (first, mut replicas) = build_replicas();
     let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
     let discarded = build_child(&first, Sequence(7), 0..2).unwrap();
-    record.floor.position = Position { generation: discarded.id, sequence: Sequence(8) };
+    record.acked_position.position = Position { generation: discarded.id, sequence: Sequence(8) };
     record.head = Some(discarded);
     let forced = append_generation(&mut replicas[2], Epoch(5), ChangeReason::Forced);
     replicas[..2].iter_mut().for_each(|it| it.summary.lineage.append_generation(forced.clone()));

@@ -15,7 +15,7 @@ use mirrorvol_core::{
     continuity::Continuity,
     id::{Name, VolumeId, join_names},
     lineage::GenerationId,
-    proof::{MissingProof, Proof, Wait},
+    proof::{MissingProof, ProofKind, Wait},
     record::{Availability, ReplicaState, VolumeRecord},
 };
 
@@ -63,7 +63,7 @@ impl Machines {
             let is_gateway_absent = records().any(|record| match gateway {
                 Some(process) => {
                     record.find_awaited_gateway() == Some(name)
-                        && !record.matches_floor_file(process.floor_file_id)
+                        && !record.matches_acked_position_file(process.acked_position_file_id)
                 }
                 None => is_gateway_of(record, name),
             });
@@ -91,10 +91,11 @@ impl Machines {
         self.nodes.is_empty() && self.gateways.is_empty()
     }
 
-    /// Ends the waits of `record` for these machines. A gateway that returns still adds its saved floor.
+    /// Ends the waits of `record` for these machines. A gateway that returns still adds its saved
+    /// acked position.
     fn apply_to(&self, record: &mut VolumeRecord, continuity: Continuity) {
         self.nodes.iter().for_each(|node| record.waive_node(node, continuity));
-        self.gateways.iter().for_each(|gateway| _ = record.add_final_floor(gateway, None));
+        self.gateways.iter().for_each(|gateway| _ = record.add_final_acked_position(gateway, None));
     }
 }
 
@@ -120,15 +121,17 @@ pub(crate) fn assess_risks(
         return Err(wait.clone());
     }
     let rollback_risk = wait.missing_proof.and(match proof {
-        Some(Proof::SoleSurvivor) => Some(RiskKind::OneRollback),
+        Some(ProofKind::SoleSurvivor) => Some(RiskKind::OneRollback),
         // A write may be on one remaining member and on the absent one.
-        Some(Proof::HighestOfSeveral) if record.has_majority_head() => Some(RiskKind::OneRollback),
-        Some(Proof::HighestOfSeveral) => Some(RiskKind::RollbackOfAllRemaining),
-        Some(Proof::NotRestarted | Proof::ExactFloor) | None => None,
+        Some(ProofKind::HighestOfSeveral) if record.has_majority_head() => {
+            Some(RiskKind::OneRollback)
+        }
+        Some(ProofKind::HighestOfSeveral) => Some(RiskKind::RollbackOfAllRemaining),
+        Some(ProofKind::NotRestarted | ProofKind::ExactAckedPosition) | None => None,
     });
     // These proofs rest on registrations, which outlast a power cut. The waiver outlasts both.
     let rollback_risk = match proof {
-        Some(Proof::NotRestarted | Proof::ExactFloor) => {
+        Some(ProofKind::NotRestarted | ProofKind::ExactAckedPosition) => {
             find_risk_after_restart(view, record, &Machines::from_wait(wait))
         }
         _ => rollback_risk,
@@ -146,7 +149,7 @@ fn find_risk_after_restart(
     record: &VolumeRecord,
     machines: &Machines,
 ) -> Option<RiskKind> {
-    let head = record.head.as_ref().filter(|_| !record.is_sealed())?;
+    let head = record.head.as_ref().filter(|_| !record.is_clean_release())?;
     let is_needed = record.iterate_evidence_nodes().any(|node| machines.nodes.contains(node))
         || record.find_awaited_gateway().is_some_and(|it| machines.gateways.contains(it));
     let waived_nodes = &machines.nodes | record.list_waived_nodes(Some(view.continuity));
@@ -256,7 +259,7 @@ fn plan_undecided_volume(
     };
     let is_undecided = (record.assignments.iter().map(|assignment| &assignment.node))
         .filter(|node| selected.nodes.contains(node))
-        .any(|node| !is_confirmed || (!record.is_sealed() && is_reported_in_sync(node)));
+        .any(|node| !is_confirmed || (!record.is_clean_release() && is_reported_in_sync(node)));
     let is_stopped = |it: &Name| selected.gateways.contains(it) && !view.gateways.contains_key(it);
     let awaits_gateway = record.find_awaited_gateway().is_some_and(is_stopped)
         && record.report.availability != Availability::ReadOnly;

@@ -4,7 +4,7 @@
 //! three racks are in sync and scrubbed; or if an operator removed its node. A replacement is added
 //! beside the replica that it replaces, so whichever of the two is in sync first is kept.
 //! A blank replica whose copy cannot finish for lack of space is unassigned too.
-//! Only an operator's removal applies to a record that is unconfirmed after a gap.
+//! Only an operator's removal applies to a record that is unconfirmed after an etcd restart.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{

@@ -262,7 +262,7 @@ mod tests {
     use crate::fixture::Fleet;
 
     #[test]
-    fn wait_after_a_gap_names_an_unassigned_node_with_a_hung_disk() {
+    fn wait_after_an_etcd_restart_names_an_unassigned_node_with_a_hung_disk() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.add_node(3, 0);
         fleet.set_disk_state("node-3-0", DiskState::Failed);

@@ -12,7 +12,7 @@ use std::{
 
 use mirrorvol_core::{
     continuity::Continuity,
-    id::{DiskId, FloorFileId, Incarnation, Name, VolumeId},
+    id::{AckedPositionFileId, DiskId, Incarnation, Name, VolumeId},
     record::{Assignment, Owner, OwnerKind, StoredRecord, VolumeRecord},
     store::space::SpaceReport,
     witness::WitnessSet,
@@ -72,7 +72,7 @@ impl NodeView {
 #[derive(Clone, Debug, Default)]
 pub struct GatewayView {
     pub incarnation: Incarnation,
-    pub floor_file_id: Option<FloorFileId>,
+    pub acked_position_file_id: Option<AckedPositionFileId>,
     pub writes_per_second: u64,
     pub write_p99_micros: Option<u64>,
     pub failed_requests_per_second: u64,

@@ -20,8 +20,10 @@ const MAX_LISTED_NAMES: usize = 10;
 pub fn describe_cause(wait: Option<&Wait>) -> String {
     let Some(wait) = wait else { return "no owner has proved a replica yet".into() };
     let proof_cause = wait.missing_proof.map(|cause| match cause {
-        MissingProof::NoMemberAtFloor => "no reachable member has every acknowledged write",
-        MissingProof::LostFloor => "its history lacks a write that a gateway has acknowledged",
+        MissingProof::NoMemberAtAckedPosition => "no reachable member has every acknowledged write",
+        MissingProof::LostAckedPosition => {
+            "its history lacks a write that a gateway has acknowledged"
+        }
         MissingProof::LaterWriteUnavailable => {
             "no reachable replica can supply a write that may have been acknowledged"
         }

@@ -163,15 +163,15 @@ pub fn describe_record(record: &VolumeRecord) -> String {
     let states: Vec<_> =
         record.report.replicas.iter().map(|entry| (&entry.node, entry.state)).collect();
     format!(
-        "v{} epoch {}, owned {}, head {:?} [{members}], assigned [{assigned}], floor {:?}:{}, \
-         sealed {}, {:?} {states:?}",
+        "v{} epoch {}, owned {}, head {:?} [{members}], assigned [{assigned}], acked_position {:?}:{}, \
+         cleanly_released {}, {:?} {states:?}",
         record.volume.id.0,
         record.epoch,
         record.owner.is_some(),
         record.get_head_id(),
-        record.floor.position.generation,
-        record.floor.position.sequence,
-        record.floor.is_sealed,
+        record.acked_position.position.generation,
+        record.acked_position.position.sequence,
+        record.acked_position.is_clean_release,
         record.report.availability,
     )
 }

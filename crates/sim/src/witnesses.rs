@@ -48,7 +48,7 @@ pub struct WitnessModel {
     /// The counter in the copy of each disk.
     file_backups: Vec<u64>,
     checked_nodes: BTreeSet<Name>,
-    /// An operator proceeds without these, until the next gap.
+    /// An operator proceeds without these, until the next etcd restart.
     pub waived_nodes: BTreeSet<Name>,
     check: WitnessCheck,
     round: Option<Round>,
@@ -117,10 +117,10 @@ impl WitnessModel {
         let erased = self.finished_rounds.iter().find(|round| round.number > backup.round_count);
         self.erased_round =
             erased.filter(|round| !round.is_forced).map(|round| (backup, round.clone()));
-        self.start_gap();
+        self.start_etcd_restart();
     }
 
-    pub fn start_gap(&mut self) {
+    pub fn start_etcd_restart(&mut self) {
         (self.check, self.round) = (WitnessCheck::Pending, None);
         self.checked_nodes.clear();
         self.waived_nodes.clear();
@@ -171,7 +171,7 @@ impl WitnessModel {
         self.nodes.iterate_nodes().all(|it| it != node)
     }
 
-    /// Returns how far the nodes have checked the last gap.
+    /// Returns how far the nodes have checked the last etcd restart.
     pub fn update_check(&mut self) -> CheckResult<WitnessCheck> {
         if self.check == WitnessCheck::Complete {
             return Ok(self.check);

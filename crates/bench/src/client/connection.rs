@@ -16,7 +16,7 @@ use tokio::{
 
 use super::{
     ClientError, MAX_PAYLOAD_BYTES, NbdUri,
-    handshake::{Reader, Session, Writer, open_session},
+    handshake::{NegotiatedStream, Reader, Writer, open_session},
 };
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
@@ -84,7 +84,7 @@ impl Exchange {
 type Outstanding = Mutex<BTreeMap<u64, Exchange>>;
 
 pub async fn run_connection(
-    mut session: Session,
+    mut session: NegotiatedStream,
     uri: NbdUri,
     reconnect_timeout: Duration,
     mut receiver: mpsc::Receiver<Request>,
@@ -120,7 +120,7 @@ async fn reconnect(
     reconnect_timeout: Duration,
     unsent: &mut Vec<Request>,
     receiver: &mut mpsc::Receiver<Request>,
-) -> Option<Session> {
+) -> Option<NegotiatedStream> {
     let deadline = Instant::now() + reconnect_timeout;
     while !receiver.is_closed() {
         let error = match timeout(reconnect_timeout, open_session(uri)).await {

@@ -24,7 +24,7 @@ pub type Reader = BufReader<Box<dyn AsyncRead + Send + Unpin>>;
 pub type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
 
 /// A connection in the transmission phase.
-pub struct Session {
+pub struct NegotiatedStream {
     pub reader: Reader,
     pub writer: Writer,
     pub size_bytes: u64,
@@ -32,12 +32,12 @@ pub struct Session {
     pub has_allocation_context: bool,
 }
 
-pub async fn open_session(uri: &NbdUri) -> Result<Session, ClientError> {
+pub async fn open_session(uri: &NbdUri) -> Result<NegotiatedStream, ClientError> {
     let mut session = match &uri.address {
         Address::Tcp(address) | Address::Tls { address, .. } => {
-            Session::new(connect_tcp(address).await?.into_split())
+            NegotiatedStream::new(connect_tcp(address).await?.into_split())
         }
-        Address::Unix(path) => Session::new(UnixStream::connect(path).await?.into_split()),
+        Address::Unix(path) => NegotiatedStream::new(UnixStream::connect(path).await?.into_split()),
     };
     session.exchange_greeting().await?;
     if let Address::Tls { credentials_dir, .. } = &uri.address {
@@ -64,7 +64,7 @@ fn put_string(buffer: &mut Vec<u8>, text: &str) {
     buffer.put_slice(text.as_bytes());
 }
 
-impl Session {
+impl NegotiatedStream {
     fn new(
         (reader, writer): (
             impl AsyncRead + Send + Unpin + 'static,

@@ -63,7 +63,9 @@ impl Client {
     pub async fn connect(uri: &NbdUri, reconnect_timeout: Duration) -> Result<Self, ClientError> {
         let session = handshake::open_session(uri).await?;
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let handshake::Session { size_bytes, is_read_only, has_allocation_context, .. } = session;
+        let handshake::NegotiatedStream {
+            size_bytes, is_read_only, has_allocation_context, ..
+        } = session;
         let task = connection::run_connection(session, uri.clone(), reconnect_timeout, receiver);
         let task = tokio::spawn(task).abort_handle();
         Ok(Self { requests, size_bytes, is_read_only, has_allocation_context, task })

@@ -38,7 +38,7 @@ pub async fn execute_command(
     name: &Name,
     command: &Command,
 ) -> Result<(), Failure> {
-    let get_history_id = |it: Continuity| (it.gap_id, it.terms.last.rebuilt_at_ms);
+    let get_history_id = |it: Continuity| (it.etcd_restart_id, it.terms.last.rebuilt_at_ms);
     let history_id = get_history_id(context.metadata.check_cluster().await?);
     write_command(context, name, command).await?;
     wait_for_stored_list(context, name).await?;

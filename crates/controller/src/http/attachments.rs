@@ -131,14 +131,14 @@ async fn detach_volume(
 ) -> Reply<VolumeStatus> {
     let id = parse_id(request.attachment)?;
     execute_command(&context, &name, &Command::Detach(id)).await?;
-    end_floor_wait(&context, &name, None).await?;
+    end_acked_position_wait(&context, &name, None).await?;
     let subject = id.map_or("all attachments".into(), |id| format!("attachment {id}"));
     report_change(&context, &name, format!("an operator ended {subject}")).await
 }
 
-/// Ends the volume's wait for the saved floor of a gateway that is down and has lost its attachments.
-/// `selected` limits that to one gateway.
-async fn end_floor_wait(
+/// Ends the volume's wait for the saved acked position of a gateway that is down and has lost its
+/// attachments. `selected` limits that to one gateway.
+async fn end_acked_position_wait(
     context: &Context,
     name: &Name,
     selected: Option<&Name>,
@@ -153,12 +153,12 @@ async fn end_floor_wait(
     }
     let end_wait = |present: &mut VolumeRecord| {
         if present.get_head_id() == record.get_head_id() {
-            present.add_final_floor(gateway, None);
+            present.add_final_acked_position(gateway, None);
         }
         Ok(())
     };
     context.update_volume(name, end_wait).await?;
-    context.publish_volume_event(name, format!("gave up the saved floor of {gateway}"));
+    context.publish_volume_event(name, format!("gave up the saved acked position of {gateway}"));
     Ok(())
 }
 
@@ -187,7 +187,7 @@ async fn evacuate_gateway(
             if is_attached {
                 context.publish_volume_event(&name, format!("an operator evacuated {gateway}"));
             }
-            end_floor_wait(context, &name, Some(gateway)).await
+            end_acked_position_wait(context, &name, Some(gateway)).await
         };
         // A deletion has ended the attachments too.
         result.await.err().filter(|failure| failure.0.code != ErrorCode::NotFound)

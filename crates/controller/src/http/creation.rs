@@ -274,8 +274,8 @@ impl Creation<'_> {
         Err(metadata::Error::Unavailable(format!("no write within {STALL_TIMEOUT:?}")).into())
     }
 
-    /// Tries once to commit and seal generation 1. Returns the record if that is left to the next
-    /// owner, which is a gateway or the elected controller.
+    /// Tries once to commit and cleanly release generation 1. Returns the record if that is left to
+    /// the next owner, which is a gateway or the elected controller.
     async fn initialize_volume(&self, stored: StoredRecord) -> Option<VolumeRecord> {
         let record = stored.record.clone();
         if self.is_stalled() || record.owner.is_some() {

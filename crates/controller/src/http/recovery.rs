@@ -61,7 +61,7 @@ async fn recover_cluster(
         let message = "`without` is empty: name at least one node, rack or gateway";
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
-    let gap_id = context.metadata.check_cluster().await?.gap_id;
+    let etcd_restart_id = context.metadata.check_cluster().await?.etcd_restart_id;
     let selection = Selection::resolve_names(&context, &request.without).await?;
     if request.is_dry_run {
         let view = selection.read_view(&context);
@@ -75,12 +75,12 @@ async fn recover_cluster(
     loop {
         context.refresh_view().await?;
         let view = selection.read_view(&context);
-        if view.continuity.gap_id != gap_id || view.outdated_reason.is_some() {
+        if view.continuity.etcd_restart_id != etcd_restart_id || view.outdated_reason.is_some() {
             let message = "etcd has restarted during the recovery; check the plan, and repeat it";
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
         let plan = plan_recovery(&view, Some(&selection.machines));
-        let has_written = apply_plan(&context, gap_id, &plan).await?;
+        let has_written = apply_plan(&context, etcd_restart_id, &plan).await?;
         let volumes = progress.update_volumes(&view, plan.volumes);
         let affected = volumes.iter().filter(|it| it.status.is_affected);
         let settled_count =
@@ -148,7 +148,11 @@ impl Selection {
 }
 
 /// Returns whether `plan` had anything to write.
-async fn apply_plan(context: &Context, gap_id: u64, plan: &RecoveryPlan) -> Result<bool, Failure> {
+async fn apply_plan(
+    context: &Context,
+    etcd_restart_id: u64,
+    plan: &RecoveryPlan,
+) -> Result<bool, Failure> {
     let waivers = plan.volumes.iter().filter_map(|it| Some((&it.status, it.waiver.as_ref()?)));
     let writes = waivers.map(|(status, waiver)| async move {
         let change = |record: &mut VolumeRecord| {
@@ -163,7 +167,7 @@ async fn apply_plan(context: &Context, gap_id: u64, plan: &RecoveryPlan) -> Resu
     let has_written = !writes.is_empty() || !plan.waived_witnesses.is_empty();
     stream::iter(writes).buffer_unordered(MAX_CONCURRENT_WRITES).try_collect::<()>().await?;
     if !plan.waived_witnesses.is_empty() {
-        context.metadata.waive_witnesses(gap_id, &plan.waived_witnesses).await?;
+        context.metadata.waive_witnesses(etcd_restart_id, &plan.waived_witnesses).await?;
     }
     Ok(has_written)
 }

@@ -201,10 +201,12 @@ async fn set_write_quorum(
     };
     context.update_volume(&name, change).await?;
     context.publish_volume_event(&name, format!("write quorum set: {write_quorum}"));
-    // A sealed head acknowledges no further write.
+    // A cleanly released head acknowledges no further write.
     let find_applied = |record: &VolumeRecord| {
-        (write_quorum == WriteQuorum::Majority || !record.has_majority_head() || record.is_sealed())
-            .then(|| record.clone())
+        (write_quorum == WriteQuorum::Majority
+            || !record.has_majority_head()
+            || record.is_clean_release())
+        .then(|| record.clone())
     };
     let Some(record) = wait_for_record(&context, &name, QUORUM_TIMEOUT, find_applied).await else {
         let message = format!(

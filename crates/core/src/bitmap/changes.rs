@@ -13,8 +13,8 @@ use crate::{
 /// The largest encoding of a `Changes` without blocks. The log has space for a record with that much.
 pub const MAX_ADOPTED_BYTES: usize = 1920 << 10;
 const MAX_EXTENT_BYTES: usize = 11;
-/// Covers a departure's node, disk id, base and length prefixes.
-const MAX_DEPARTURE_HEADER_BYTES: usize = MAX_NAME_LENGTH + 64;
+/// Covers a peer dirty set's node, disk id, base and length prefixes.
+const MAX_PEER_DIRTY_SET_HEADER_BYTES: usize = MAX_NAME_LENGTH + 64;
 
 /// What a replica has changed after sequence `base`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ impl Changes {
 /// The changes since a replica left the generation. Its position is not known: it may have stored
 /// any prefix of the writes that not every member had confirmed then.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Departure {
+pub struct PeerDirtySet {
     /// `None` for the replica that holds the bitmap, from the start of its own resync. Outside a resync,
     /// `None` stands for the member of a majority that lagged at the last `Advance`.
     pub node: Option<Name>,
@@ -87,7 +87,7 @@ pub fn list_departed_members<'a>(
         .filter(|it| entry.find_member(&it.node).is_none_or(|member| member.disk_id != it.disk_id))
 }
 
-impl Departure {
+impl PeerDirtySet {
     pub fn new(member: Option<&Member>, last_writes: Vec<Extent>, changes: Changes) -> Self {
         let (node, disk_id) = member.map(|it| (it.node.clone(), it.disk_id)).unzip();
         Self { node, last_writes, changes, disk_id }
@@ -111,7 +111,7 @@ impl Departure {
     }
 
     pub fn get_encoded_bytes(&self) -> usize {
-        MAX_DEPARTURE_HEADER_BYTES
+        MAX_PEER_DIRTY_SET_HEADER_BYTES
             + self.changes.get_encoded_bytes()
             + self.last_writes.len() * MAX_EXTENT_BYTES
     }
@@ -123,29 +123,35 @@ pub struct BitmapSummary {
     pub base: Sequence,
     pub regions: RegionSet,
     /// Oldest first.
-    pub departures: Vec<Departure>,
+    #[serde(rename = "departures")]
+    pub peer_dirty_sets: Vec<PeerDirtySet>,
 }
 
 impl BitmapSummary {
-    /// Reduces the departures to regions, or removes them, until the summary fits `MAX_ADOPTED_BYTES`.
-    /// The newest has priority, because its replica has the most current blocks.
+    /// Reduces the peer dirty sets to regions, or removes them, until the summary fits
+    /// `MAX_ADOPTED_BYTES`. The newest has priority, because its replica has the most current
+    /// blocks.
     pub fn limit_size(&mut self) {
         let mut free_bytes = MAX_ADOPTED_BYTES.saturating_sub(self.regions.get_encoded_bytes());
-        self.departures.reverse();
-        self.departures.retain_mut(|departure| {
-            departure.changes.blocks.iter_mut().for_each(|it| _ = it.compress_to(free_bytes / 2));
-            if departure.get_encoded_bytes() > free_bytes {
-                departure.changes.blocks = None;
+        self.peer_dirty_sets.reverse();
+        self.peer_dirty_sets.retain_mut(|peer_dirty_set| {
+            peer_dirty_set
+                .changes
+                .blocks
+                .iter_mut()
+                .for_each(|it| _ = it.compress_to(free_bytes / 2));
+            if peer_dirty_set.get_encoded_bytes() > free_bytes {
+                peer_dirty_set.changes.blocks = None;
             }
-            let rest = free_bytes.checked_sub(departure.get_encoded_bytes());
+            let rest = free_bytes.checked_sub(peer_dirty_set.get_encoded_bytes());
             rest.inspect(|&rest| free_bytes = rest).is_some()
         });
-        self.departures.reverse();
+        self.peer_dirty_sets.reverse();
     }
 
     pub fn get_encoded_bytes(&self) -> usize {
-        let departures = self.departures.iter().map(Departure::get_encoded_bytes);
-        self.regions.get_encoded_bytes() + departures.sum::<usize>()
+        let peer_dirty_sets = self.peer_dirty_sets.iter().map(PeerDirtySet::get_encoded_bytes);
+        self.regions.get_encoded_bytes() + peer_dirty_sets.sum::<usize>()
     }
 
     /// Adds the writes that the target has received, which begin no later than the source's reply.
@@ -156,14 +162,16 @@ impl BitmapSummary {
         departed_members: impl Iterator<Item = &'a Member>,
     ) {
         self.regions.insert_all(&streamed.regions);
-        self.departures.iter_mut().for_each(|departure| departure.changes.insert_all(streamed));
+        self.peer_dirty_sets
+            .iter_mut()
+            .for_each(|peer_dirty_set| peer_dirty_set.changes.insert_all(streamed));
         for member in departed_members {
-            let is_recorded = (self.departures.iter()).any(|departure| {
-                departure.is_of_member(member) && departure.changes.base >= streamed.base
+            let is_recorded = (self.peer_dirty_sets.iter()).any(|peer_dirty_set| {
+                peer_dirty_set.is_of_member(member) && peer_dirty_set.changes.base >= streamed.base
             });
             if !is_recorded {
-                let departure = Departure::new(Some(member), Vec::new(), streamed.clone());
-                super::push_departure(&mut self.departures, departure);
+                let peer_dirty_set = PeerDirtySet::new(Some(member), Vec::new(), streamed.clone());
+                super::push_peer_dirty_set(&mut self.peer_dirty_sets, peer_dirty_set);
             }
         }
         self.limit_size();

@@ -18,21 +18,21 @@ fn build_member(index: usize) -> Member {
 }
 
 /// Write `n` changes block `n`. Node `n / 10` leaves after every tenth, with 3 unacknowledged writes.
-fn build_bitmap(departure_count: u64) -> IntentBitmap {
+fn build_bitmap(peer_dirty_set_count: u64) -> IntentBitmap {
     let mut bitmap = IntentBitmap::default();
-    for block in 1..=departure_count * 10 + 5 {
+    for block in 1..=peer_dirty_set_count * 10 + 5 {
         bitmap.mark_extent(Extent::from_block(block));
         if block.is_multiple_of(10) {
             let last_writes = (block - 2..=block).map(Extent::from_block).collect();
             let member = build_member(block as usize / 10);
-            bitmap.add_departure(Some(&member), last_writes, Sequence(block));
+            bitmap.add_peer_dirty_set(Some(&member), last_writes, Sequence(block));
         }
     }
     bitmap
 }
 
 #[test]
-fn changes_cover_every_later_write_and_are_exact_at_each_departure() {
+fn changes_cover_every_later_write_and_are_exact_at_each_peer_dirty_set() {
     let bitmap = build_bitmap(5);
     for sequence in 0..=55 {
         let changes = bitmap.list_changes_since(Sequence(sequence));
@@ -53,11 +53,11 @@ fn summary_omits_the_target_and_the_blocks_that_exceed_its_size() {
     // These take 1.2 MB, and so fit once.
     (0..600_000).for_each(|index| bitmap.mark_extent(Extent::from_block(index * 32)));
     let summary = bitmap.build_summary(&parse_node(2));
-    let departures = summary.departures.iter();
+    let peer_dirty_sets = summary.peer_dirty_sets.iter();
     let actual: Vec<_> =
-        departures.map(|it| (it.node.clone(), it.changes.blocks.is_some())).collect();
+        peer_dirty_sets.map(|it| (it.node.clone(), it.changes.blocks.is_some())).collect();
     assert_eq!(actual, [(Some(parse_node(1)), false), (Some(parse_node(3)), true)]);
-    assert!(summary.departures[0].changes.may_contain(599_999 * 32));
+    assert!(summary.peer_dirty_sets[0].changes.may_contain(599_999 * 32));
     assert!(summary.get_encoded_bytes() <= MAX_ADOPTED_BYTES);
 }
 
@@ -96,7 +96,11 @@ fn largest_bitmap_reply_fits_a_frame() {
         reply_bytes.extend((0..=index).map(|sequence| {
             bitmap.list_changes_since(Sequence(sequence)).get_encoded_bytes() + summary_bytes
         }));
-        bitmap.add_departure(Some(&build_member(index as usize)), Vec::new(), Sequence(index + 1));
+        bitmap.add_peer_dirty_set(
+            Some(&build_member(index as usize)),
+            Vec::new(),
+            Sequence(index + 1),
+        );
     }
     let max_bytes = reply_bytes.into_iter().max().unwrap();
     assert!((MAX_CHANGED_BLOCK_BYTES..MAX_FRAME_BYTES).contains(&max_bytes), "{max_bytes} bytes");
@@ -104,16 +108,16 @@ fn largest_bitmap_reply_fits_a_frame() {
 
 /// A resync invalidates each listed block on its target, which may hold the last readable copy.
 #[test]
-fn changes_stay_exact_when_departures_exceed_their_total_size() {
+fn changes_stay_exact_when_peer_dirty_sets_exceed_their_total_size() {
     let is_block_listed = |bitmap: &IntentBitmap, block| {
         let blocks = bitmap.list_changes_since(Sequence(10)).blocks.unwrap();
         blocks.iterate_from(block).next() == Some(block)
     };
     let mut bitmap = build_bitmap(20);
-    // Every second block, from block 0: 3 MiB in each departure.
+    // Every second block, from block 0: 3 MiB in each peer dirty set.
     bitmap.newer_blocks.0 = Some(BlockSet::from_bits(&vec![0x55; 3 << 20]));
     assert!(!is_block_listed(&bitmap, 1));
-    bitmap.add_departure(Some(&build_member(21)), Vec::new(), Sequence(300));
+    bitmap.add_peer_dirty_set(Some(&build_member(21)), Vec::new(), Sequence(300));
     assert!(
         !is_block_listed(&bitmap, 1),
         "the changes since sequence 10 include unchanged block 1"

@@ -72,7 +72,7 @@ fn build_summary(record: &VolumeRecord) -> ReplicaSummary {
 }
 
 #[test]
-fn record_is_covered_only_without_a_gap() {
+fn record_is_covered_only_without_an_etcd_restart() {
     let is_covered =
         |terms| Continuity { terms, ..Continuity::default() }.covers_record(&build_record(2, 3));
     assert!(is_covered(build_range(3, 9)));
@@ -80,7 +80,7 @@ fn record_is_covered_only_without_a_gap() {
 }
 
 #[test]
-fn record_from_before_a_gap_needs_its_nodes() {
+fn record_from_before_an_etcd_restart_needs_its_nodes() {
     // Each row has `min_write_replicas`, and the history of each assigned node.
     let rows: [(usize, &[NodeHistory], bool); 14] = [
         (2, &[Intact, Intact, Unknown], false),
@@ -187,7 +187,7 @@ fn members_of_a_prepared_child_must_be_intact_too() {
 fn history_follows_the_decision_table() {
     let mut record = build_record(2, 4);
     let head = record.head.clone().unwrap();
-    record.floor.position = Position { generation: head.id, sequence: Sequence(5) };
+    record.acked_position.position = Position { generation: head.id, sequence: Sequence(5) };
     let current = ReplicaSummary { sequence: Sequence(5), ..build_summary(&record) };
     let first_copy = ReplicaSummary { resync_epoch: Some(Epoch(1)), ..ReplicaSummary::default() };
     let forced = Generation::new(

@@ -1,12 +1,15 @@
-//! The confirmation of the record by its nodes, after a gap in the metadata store's history.
+//! The confirmation of the record by its nodes, after an etcd restart.
 //!
-//! A new owner and one that was serving before the gap follow the same steps. Each asks its open
-//! sessions whether they still have its fence, because an answer from before the gap says nothing
-//! about a successor that the restore has erased. The result takes effect once it is in the record.
+//! A new owner and one that was serving before the etcd restart follow the same steps. Each asks
+//! its open sessions whether they still have its fence, because an answer from before the etcd
+//! restart says nothing about a successor that the restore has erased. The result takes effect once
+//! it is in the record.
 
 use std::time::Duration;
 
-use super::{context::Context, quorum::count_fence_quorum, session::Session, volume::OwnedVolume};
+use super::{
+    context::Context, quorum::count_fence_quorum, session::ReplicaSession, volume::OwnedVolume,
+};
 use crate::{
     continuity::{NodeHistory, NodeSurvey, Term},
     message::{OwnerRequest, SessionId},
@@ -27,11 +30,11 @@ struct FenceCheck {
     is_answered: bool,
 }
 
-/// The evidence that has been collected since one gap.
+/// The evidence that has been collected since one etcd restart.
 #[derive(Clone, Hash)]
 struct Attempt {
-    /// The first term after the gap, and the gap's id.
-    gap: (Term, u64),
+    /// The first term after the etcd restart, and the etcd restart's id.
+    etcd_restart: (Term, u64),
     checks: Vec<FenceCheck>,
     start_time: Duration,
     /// It only decides what the owner reports.
@@ -67,11 +70,12 @@ impl RecordConfirmation {
     pub fn confirm_record(&mut self, volume: &mut OwnedVolume, has_position: bool) {
         let now = volume.context.get_time();
         let continuity = volume.record.get_continuity().filter(|_| !volume.record.is_confirmed());
-        let gap = continuity.map(|continuity| (continuity.terms.first, continuity.gap_id));
-        self.attempt.take_if(|attempt| Some(attempt.gap) != gap);
-        let (Some(continuity), Some(gap)) = (continuity, gap) else { return };
+        let etcd_restart =
+            continuity.map(|continuity| (continuity.terms.first, continuity.etcd_restart_id));
+        self.attempt.take_if(|attempt| Some(attempt.etcd_restart) != etcd_restart);
+        let (Some(continuity), Some(etcd_restart)) = (continuity, etcd_restart) else { return };
         let attempt = self.attempt.get_or_insert(Attempt {
-            gap,
+            etcd_restart,
             checks: Vec::new(),
             start_time: now,
             is_refused: false,
@@ -107,9 +111,9 @@ impl RecordConfirmation {
 
 /// Returns whether `is_counted` holds for enough of the head's member processes to serve requests.
 /// A successor has fenced one of any such set, unless an operator forced it.
-fn has_member_quorum(volume: &OwnedVolume, is_counted: impl Fn(&Session) -> bool) -> bool {
+fn has_member_quorum(volume: &OwnedVolume, is_counted: impl Fn(&ReplicaSession) -> bool) -> bool {
     let Some(head) = &volume.record.get_stored().head else { return false };
-    let is_member = |session: &&Session| {
+    let is_member = |session: &&ReplicaSession| {
         session.get_open().is_some_and(|open| head.members.contains(&open.member))
     };
     let count = volume.sessions.iter().filter(is_member).filter(|it| is_counted(it)).count();
@@ -149,7 +153,7 @@ impl Attempt {
         context.schedule_control(self.next_poll_time);
     }
 
-    fn is_checked(&self, session: &Session) -> bool {
+    fn is_checked(&self, session: &ReplicaSession) -> bool {
         self.checks.iter().any(|check| check.session == session.id && check.is_answered)
     }
 
@@ -161,7 +165,7 @@ impl Attempt {
             None => NodeSurvey::new(record),
         };
         let checked = volume.sessions.iter().filter(|session| self.is_checked(session));
-        for open in checked.filter_map(Session::get_open) {
+        for open in checked.filter_map(ReplicaSession::get_open) {
             // Its summary may precede the head, but this process has held the head since.
             if own_head.is_some_and(|head| head.members.contains(&open.member)) {
                 survey.add_history(&open.member.node, NodeHistory::Intact);

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     interface::{Action, CoordinatorConfig, Event},
-    session::Session,
+    session::ReplicaSession,
 };
 use crate::{
     id::VolumeId,
@@ -61,7 +61,7 @@ impl Context {
         self.actions.push_back(action);
     }
 
-    pub fn send_request(&mut self, session: &Session, body: OwnerRequest) {
+    pub fn send_request(&mut self, session: &ReplicaSession, body: OwnerRequest) {
         let request = Request::Owner { volume: self.volume, session: session.id, body };
         self.push_action(Action::Send { node: session.node.clone(), request });
     }

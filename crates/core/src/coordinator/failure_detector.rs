@@ -9,8 +9,8 @@ use std::time::Duration;
 use super::{
     interface::SessionFailure,
     membership::Membership,
-    replica::{Replica, Role},
-    session::Session,
+    replica::{RemoteReplica, Role},
+    session::ReplicaSession,
     volume::{MAX_FAILURE_TIMEOUT, OwnedVolume, REQUIRED_REPLICA_MULTIPLE},
 };
 
@@ -48,7 +48,7 @@ pub fn find_overdue_start(
     volume: &OwnedVolume,
     request_time: Option<Duration>,
 ) -> Option<Duration> {
-    let find_start = |session: &Session| {
+    let find_start = |session: &ReplicaSession| {
         let wait_start = session.get_open().and_then(|open| open.timers.get_wait_start());
         Some(wait_start.into_iter().chain(request_time).min()? + session.get_overdue_time())
     };
@@ -78,8 +78,8 @@ fn measure_lag(
     let session = &volume.sessions[index];
     let open = session.get_open().filter(|open| open.timers.get_wait_start().is_some())?;
     let is_preparing = membership.is_proposed_to(session) && !membership.is_prepared_on(open);
-    let compare_followers = |is_ahead: &dyn Fn(&Replica) -> bool| {
-        let followers = volume.sessions.iter().filter_map(Session::get_follower);
+    let compare_followers = |is_ahead: &dyn Fn(&RemoteReplica) -> bool| {
+        let followers = volume.sessions.iter().filter_map(ReplicaSession::get_follower);
         let count = followers.filter(|other| is_ahead(other)).count();
         [count > 0, count >= volume.get_min_member_count()]
     };

@@ -8,7 +8,7 @@ use crate::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     classification::Verdict,
     counter::Sequence,
-    id::{FloorFileId, Name},
+    id::{AckedPositionFileId, Name},
     lineage::Generation,
     message::{NodeError, Request},
     record::{ScrubResult, VolumeRecord},
@@ -25,9 +25,9 @@ pub struct CoordinatorConfig {
     pub eject_timeout: Duration,
     /// How long a takeover waits for silent nodes before it continues without them.
     pub takeover_timeout: Duration,
-    pub floor_interval: Duration,
-    /// The file in which this process saves its floors.
-    pub floor_file_id: Option<FloorFileId>,
+    pub acked_position_interval: Duration,
+    /// The file in which this process saves its acked positions.
+    pub acked_position_file_id: Option<AckedPositionFileId>,
 }
 
 impl Default for CoordinatorConfig {
@@ -36,8 +36,8 @@ impl Default for CoordinatorConfig {
             io_timeout: Duration::from_secs(30),
             eject_timeout: Duration::from_millis(20),
             takeover_timeout: Duration::from_millis(500),
-            floor_interval: Duration::from_secs(10),
-            floor_file_id: None,
+            acked_position_interval: Duration::from_secs(10),
+            acked_position_file_id: None,
         }
     }
 }
@@ -196,7 +196,7 @@ pub enum CloseReason {
     #[error("the replica on {node} holds acknowledged writes that the other members have lost")]
     NewerReplicaFound { node: Name },
     #[error("a gateway has acknowledged write {sequence}, which the members have lost")]
-    SavedFloorMissing { sequence: Sequence },
+    SavedAckedPositionMissing { sequence: Sequence },
     #[error("the replica on {node} cannot be promoted: {reason}")]
     PromotionFailed { node: Name, reason: String },
 }

@@ -8,7 +8,7 @@ use std::{
 use super::{
     replica::Role,
     request_timers::TimedRequest,
-    session::{LatencyState, Session},
+    session::{LatencyState, ReplicaSession},
     volume::OwnedVolume,
 };
 use crate::{
@@ -48,7 +48,7 @@ impl HealthReporter {
 
     /// Only a serving owner reports a stall, so for any other one the report would stay due for ever.
     pub fn record_tick(&mut self, volume: &OwnedVolume) {
-        let mut open_sessions = volume.sessions.iter().filter_map(Session::get_open);
+        let mut open_sessions = volume.sessions.iter().filter_map(ReplicaSession::get_open);
         self.is_due |= volume.record.is_serving()
             && open_sessions.any(|open| open.timers.unreported_stall.is_some());
     }
@@ -140,7 +140,7 @@ impl HealthReporter {
 
 /// Returns whether no follower makes progress, so that the cause is in none of them.
 fn is_wait_shared(volume: &OwnedVolume) -> bool {
-    let is_waiting = |session: &Session| {
+    let is_waiting = |session: &ReplicaSession| {
         let wait_start = session.get_open().and_then(|open| open.timers.get_wait_start());
         wait_start.is_some_and(|start| {
             volume.context.get_time() >= start + session.health.base_timeout / 2
@@ -220,7 +220,7 @@ fn set_stalled(volume: &mut OwnedVolume, index: usize, is_stalled: bool) {
 }
 
 pub fn schedule_probes(volume: &mut OwnedVolume) {
-    let has_verdict = |session: &Session| {
+    let has_verdict = |session: &ReplicaSession| {
         session.get_open().is_some()
             && (session.health.slowness.is_some() || session.health.stall_start.is_some())
     };
@@ -272,7 +272,7 @@ fn time_reply(
     index: usize,
     reply: TimedRequest,
 ) -> Option<LatencySample> {
-    let is_peer = |session: &Session| {
+    let is_peer = |session: &ReplicaSession| {
         session.get_latency_state() == LatencyState::Normal
             && session.get_writable_follower().is_some()
     };

@@ -10,11 +10,11 @@ use super::{
     interface::{Event, SessionFailure},
     planner::{self, Plan},
     quorum,
-    replica::{Replica, Role},
+    replica::{RemoteReplica, Role},
     resync::{finish_resync, request_save},
     roles,
     selection::{list_candidate_indexes, list_candidates, list_selected_indexes},
-    session::{LatencyState, Session},
+    session::{LatencyState, ReplicaSession},
     volume::OwnedVolume,
 };
 use crate::{
@@ -109,14 +109,14 @@ impl Membership {
     }
 
     /// Returns whether the session is that of a member of the proposed entry, and was sent it.
-    pub fn is_proposed_to(&self, session: &Session) -> bool {
+    pub fn is_proposed_to(&self, session: &ReplicaSession) -> bool {
         self.get_change().is_some_and(|change| {
             change.sessions.contains(&session.id)
                 && change.entry.find_member(&session.node).is_some()
         })
     }
 
-    pub fn is_prepared_on(&self, open: &Replica) -> bool {
+    pub fn is_prepared_on(&self, open: &RemoteReplica) -> bool {
         self.get_proposal().is_some_and(|entry| open.prepared_id == Some(entry.id))
     }
 
@@ -189,7 +189,7 @@ impl Membership {
     pub fn classify_sessions(&mut self, volume: &mut OwnedVolume) {
         let record = volume.record.get_stored();
         if self.ancestry.is_none() {
-            let mut answers = volume.sessions.iter().filter_map(Session::get_open);
+            let mut answers = volume.sessions.iter().filter_map(ReplicaSession::get_open);
             self.ancestry = match record.head {
                 Some(_) => answers.find_map(|open| extract_ancestry(record, &open.summary)),
                 None => Some(Lineage::default()),
@@ -286,7 +286,7 @@ impl Membership {
     /// Returns whether a working head keeps a change with the sessions at `indexes` waiting. Writes
     /// behind the entry would otherwise wait for a new member's backlog and for its `FinishResync`.
     fn await_finished_resyncs(&self, volume: &mut OwnedVolume, indexes: &[usize]) -> bool {
-        let is_delaying_writes = |session: &Session| {
+        let is_delaying_writes = |session: &ReplicaSession| {
             volume.is_head_member(session) && session.get_latency_state() != LatencyState::Normal
         };
         let is_selected = |id| volume.find_session(id).is_some_and(|it| indexes.contains(&it));
@@ -330,7 +330,7 @@ impl Membership {
         assert!(!self.is_changing(), "a change for reason={reason:?} overlaps another");
         let nonce = volume.context.owner.id.0 ^ volume.context.allocate_attempt_number();
         let sessions = indexes.iter().map(|&index| &volume.sessions[index]);
-        let members = sessions.filter_map(Session::get_open).map(|open| open.member.clone());
+        let members = sessions.filter_map(ReplicaSession::get_open).map(|open| open.member.clone());
         let record = volume.record.get_stored();
         let is_compared = record.can_trust_one_member();
         let entry =
@@ -339,9 +339,9 @@ impl Membership {
                 .with_comparison_state(is_compared)
                 .with_gateway(
                     volume.context.owner.get_gateway().cloned(),
-                    volume.context.config.floor_file_id,
+                    volume.context.config.acked_position_file_id,
                 )
-                .with_min_floor_epoch(record.get_min_floor_epoch())
+                .with_min_acked_position_epoch(record.get_min_acked_position_epoch())
                 .with_import_state(volume.record.get_stored().is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {
@@ -362,11 +362,12 @@ impl Membership {
     /// It also abandons a change to a majority quorum that the record no longer selects.
     pub fn abort_broken_change(&mut self, volume: &mut OwnedVolume) {
         let State::Preparing(change) = &self.state else { return };
-        let is_open_member =
-            |session: &&Session| self.is_proposed_to(session) && session.get_open().is_some();
+        let is_open_member = |session: &&ReplicaSession| {
+            self.is_proposed_to(session) && session.get_open().is_some()
+        };
         let has_lost_member =
             volume.sessions.iter().filter(is_open_member).count() < change.entry.members.len();
-        let has_returned = |session: &Session| {
+        let has_returned = |session: &ReplicaSession| {
             volume.is_head_member(session)
                 && session.get_open().is_some_and(|open| open.verdict == Verdict::Pending)
         };
@@ -379,7 +380,7 @@ impl Membership {
             && change.entry.reason == ChangeReason::MemberRemoved
             && left_out.any(|session| volume.is_head_member(session));
         let deadline = change.start_time + volume.get_failure_timeout();
-        let is_blocking = |(index, session): (usize, &Session)| {
+        let is_blocking = |(index, session): (usize, &ReplicaSession)| {
             self.is_proposed_to(session)
                 && !change.entry.is_forced()
                 && !selected.contains(&index)

@@ -52,7 +52,7 @@ use self::{
     record_access::RecordUpdate,
     replica::Role,
     report::Reporter,
-    session::{LatencyState, Session, SessionState},
+    session::{LatencyState, ReplicaSession, SessionState},
     takeover::Takeover,
     volume::OwnedVolume,
     volume_access::VolumeAccess,
@@ -63,7 +63,7 @@ use crate::{
     id::Name,
     message::{MIN_BATCH_REQUEST_ID, NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{Availability, Owner, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord},
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
 };
 
 /// The resolution of all timeouts, while a request is overdue.
@@ -115,23 +115,23 @@ impl Coordinator {
     }
 
     /// Makes the acquiring swap also write the changes of `record`, which derives from the stored
-    /// one. The takeover then ends as `Contended` if any other write comes first. After a gap it
-    /// omits a change that `needs_confirmed_record`.
+    /// one. The takeover then ends as `Contended` if any other write comes first. After an etcd
+    /// restart it omits a change that `needs_confirmed_record`.
     pub fn with_record_change(mut self, record: Box<VolumeRecord>) -> Self {
         self.volume.record.set_changed_record(record);
         self
     }
 
     /// Makes the takeover require `position`, which `get_acked_position` returned to an earlier owner,
-    /// unless it is `FloorVerdict::Obsolete`.
-    pub fn set_saved_floor(&mut self, position: Option<SavedFloor>) {
-        self.takeover.set_saved_floor(position);
+    /// unless it is `AckedPositionVerdict::Obsolete`.
+    pub fn set_saved_acked_position(&mut self, position: Option<SavedAckedPosition>) {
+        self.takeover.set_saved_acked_position(position);
     }
 
     /// Returns a position that includes every write that this owner has acknowledged, if it can have.
-    pub fn get_acked_position(&self) -> Option<SavedFloor> {
+    pub fn get_acked_position(&self) -> Option<SavedAckedPosition> {
         let head = self.get_record().head.as_ref()?;
-        (self.volume.owns_head() && self.takeover.is_adopted()).then(|| SavedFloor {
+        (self.volume.owns_head() && self.takeover.is_adopted()).then(|| SavedAckedPosition {
             generation: head.id,
             sequence: self.volume.window.get_acked_sequence(),
             generation_number: head.number,
@@ -191,10 +191,10 @@ impl Coordinator {
         self.volume.record.set_continuity(continuity, &mut self.volume.context);
     }
 
-    /// Returns `Continuity::gap_id` as it was when the last swap began. A swap that changes
+    /// Returns `Continuity::etcd_restart_id` as it was when the last swap began. A swap that changes
     /// `confirmed_term` must not be sent to a metadata store with another one.
-    pub fn get_swap_gap_id(&self) -> Option<u64> {
-        self.volume.record.get_swap_gap_id()
+    pub fn get_swap_etcd_restart_id(&self) -> Option<u64> {
+        self.volume.record.get_swap_etcd_restart_id()
     }
 
     pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
@@ -209,7 +209,7 @@ impl Coordinator {
         self.io.cancel_client(client);
     }
 
-    /// Answers the outstanding requests, seals the record and gives up ownership.
+    /// Answers the outstanding requests, records a clean release and gives up ownership.
     pub fn release(&mut self, now: Duration) {
         self.note_input(now);
         self.volume.record.request_release();
@@ -262,7 +262,7 @@ impl Coordinator {
 
     pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
         self.note_input(now);
-        let is_affected = |session: &Session| {
+        let is_affected = |session: &ReplicaSession| {
             session.node == *node && !matches!(session.state, SessionState::Closed { .. })
         };
         if let Some(index) = self.volume.sessions.iter().position(is_affected) {
@@ -422,7 +422,8 @@ impl Coordinator {
     fn handle_refusal(&mut self, index: usize, error: NodeError) -> Result<(), SessionFailure> {
         if let NodeError::Fenced { epoch } = error {
             // A lower `epoch` means that the replica has a size or a list that the record lost. And after
-            // a gap the record may lack the successor, so that it would name this owner for ever.
+            // an etcd restart the record may lack the successor, so that it would name this owner
+            // for ever.
             let record = &self.volume.record;
             let may_be_outdated = epoch < record.get_stored().epoch
                 || (record.get_continuity().is_some() && !record.is_confirmed());
@@ -478,7 +479,7 @@ impl Coordinator {
             self.volume.update_sessions();
             latency::schedule_probes(&mut self.volume);
             self.membership.abort_broken_change(&mut self.volume);
-            self.abort_change_after_gap();
+            self.abort_change_after_etcd_restart();
             if self.membership.is_changing() {
                 self.membership.resume_members(&mut self.volume);
             } else {
@@ -487,7 +488,7 @@ impl Coordinator {
         }
         if self.volume.record.is_serving()
             && let Some(ancestry) = self.membership.get_ancestry()
-            && let Err(reason) = self.takeover.check_saved_floors(&self.volume, ancestry)
+            && let Err(reason) = self.takeover.check_saved_acked_positions(&self.volume, ancestry)
         {
             self.start_release(reason);
         }
@@ -502,10 +503,11 @@ impl Coordinator {
         self.io.set_state(self.derive_io_state());
     }
 
-    /// A commit that was sent before a gap may be part of a history that a restore has erased, so
-    /// neither the head nor the entry can be served alone. A new takeover asks the members of both.
-    /// None can follow a restore, so a serving owner first reads its record, which may show one.
-    fn abort_change_after_gap(&mut self) {
+    /// A commit that was sent before an etcd restart may be part of a history that a restore has
+    /// erased, so neither the head nor the entry can be served alone. A new takeover asks the
+    /// members of both. None can follow a restore, so a serving owner first reads its record, which
+    /// may show one.
+    fn abort_change_after_etcd_restart(&mut self) {
         let owns_head = self.volume.owns_head();
         let record = &mut self.volume.record;
         let Some(entry) = self.membership.get_proposal().filter(|it| !record.can_commit(it)) else {
@@ -513,10 +515,15 @@ impl Coordinator {
         };
         if self.membership.get_unsettled_entry().is_none() && !entry.is_forced() {
             self.membership.abandon_change(&mut self.volume);
-        } else if record.get_continuity().is_some() && (!owns_head || record.poll_read_after_gap())
+        } else if record.get_continuity().is_some()
+            && (!owns_head || record.poll_read_after_etcd_restart())
         {
-            let floor = record.get_stored().floor;
-            record.start_release(floor, OwnerReport::default(), CloseReason::MetadataRestarted);
+            let acked_position = record.get_stored().acked_position;
+            record.start_release(
+                acked_position,
+                OwnerReport::default(),
+                CloseReason::MetadataRestarted,
+            );
         }
     }
 
@@ -567,7 +574,8 @@ impl Coordinator {
     /// Starts a swap if the record should differ from what is stored.
     fn write_record(&mut self) {
         let reporter = self.get_reporter();
-        let (mut record, floor) = (reporter.build_record(), reporter.compute_floor(false));
+        let (mut record, acked_position) =
+            (reporter.build_record(), reporter.compute_acked_position(false));
         let is_progress_report = reporter.is_progress_report(&record.report);
         let OwnedVolume { record: access, context, .. } = &mut self.volume;
         access.add_confirmation(&mut record);
@@ -576,13 +584,13 @@ impl Coordinator {
         {
             self.membership.note_swap(record.head.as_ref());
             self.health_reporter.record_swap_start(context.get_time());
-            access.start_swap(record, floor, context);
+            access.start_swap(record, acked_position, context);
         }
     }
 
     fn is_drained(&self) -> bool {
         let volume = &self.volume;
-        let is_storing = |session: &Session| {
+        let is_storing = |session: &ReplicaSession| {
             session.has_unconfirmed_writes()
                 && volume.get_reader(session).is_some()
                 && volume.is_awaited(session)
@@ -607,9 +615,9 @@ impl Coordinator {
     fn start_release(&mut self, reason: CloseReason) {
         self.volume.clear_bitmaps();
         let reporter = Reporter { is_final: true, ..self.get_reporter() };
-        let floor = reporter.compute_floor(self.volume.window.is_empty());
+        let acked_position = reporter.compute_acked_position(self.volume.window.is_empty());
         let report = reporter.build_report();
-        self.volume.record.start_release(floor, report, reason);
+        self.volume.record.start_release(acked_position, report, reason);
     }
 
     fn close(&mut self, reason: CloseReason) {
@@ -622,7 +630,7 @@ impl Coordinator {
         }
     }
 
-    fn is_session_settled(&self, session: &Session) -> bool {
+    fn is_session_settled(&self, session: &ReplicaSession) -> bool {
         let volume = &self.volume;
         match session.get_role() {
             None => !session.is_answer_expected(volume.context.get_time()),

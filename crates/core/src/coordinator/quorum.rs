@@ -69,7 +69,7 @@ pub fn has_write_quorum(
 /// Returns how many members of `entry` must keep the fence of `owner_epoch` to exclude a successor.
 ///
 /// A successor of the owner that committed `entry` fences a takeover quorum. Any other owner's
-/// successor may need only one member, because of a seal.
+/// successor may need only one member, because of a clean release.
 pub fn count_fence_quorum(entry: &Generation, owner_epoch: Epoch) -> usize {
     if entry.epoch == owner_epoch { entry.count_write_quorum() } else { entry.members.len() }
 }

@@ -4,9 +4,10 @@
 //! with an unknown outcome is settled by any later revision: it is either included or dead.
 //!
 //! A restore of the metadata store breaks that, since it may have erased a commit and a successor.
-//! So after a gap the record settles no commit and confirms no read, until its nodes confirm it.
-//! An owner that cannot reach the store sees no gap, so a confirmation is only as recent as the last
-//! operation that has **verified** it: a read or a swap that found the confirmed record.
+//! So after an etcd restart the record settles no commit and confirms no read, until its nodes
+//! confirm it. An owner that cannot reach the store sees no etcd restart, so a confirmation is only
+//! as recent as the last operation that has **verified** it: a read or a swap that found the
+//! confirmed record.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,7 +21,8 @@ use crate::{
     id::Name,
     lineage::Generation,
     record::{
-        Availability, Floor, OwnerKind, OwnerReport, StoredRecord, SwapOutcome, VolumeRecord,
+        AckedPosition, Availability, OwnerKind, OwnerReport, StoredRecord, SwapOutcome,
+        VolumeRecord,
     },
 };
 
@@ -45,7 +47,7 @@ enum Phase {
     },
     /// Writing the final record.
     Releasing {
-        floor: Floor,
+        acked_position: AckedPosition,
         report: OwnerReport,
         reason: CloseReason,
     },
@@ -93,7 +95,8 @@ pub struct RecordAccess {
     /// `None` while the metadata store is marked as outdated, or has not been checked.
     continuity: Option<Continuity>,
     /// `Term::rebuilt_at_ms` when `stored` was last known to be the store's record. A rebuild ends
-    /// the earlier gaps only for the records that it has checked, and `stored` may be another one.
+    /// the earlier etcd restarts only for the records that it has checked, and `stored` may be
+    /// another one.
     checked_rebuild_ms: Option<u64>,
     /// The first term in which this owner held the record.
     acquired_term: Option<Term>,
@@ -116,7 +119,7 @@ pub struct RecordAccess {
     /// No swap starts before this time. Reads continue, since a full store answers them.
     refusal_end_time: Duration,
     last_answer: Option<Duration>,
-    next_floor_time: Duration,
+    next_acked_position_time: Duration,
     progress_time: Option<Duration>,
     is_read_needed: bool,
     is_write_needed: bool,
@@ -146,7 +149,7 @@ impl RecordAccess {
             retry_time: None,
             refusal_end_time: Duration::ZERO,
             last_answer: None,
-            next_floor_time: Duration::ZERO,
+            next_acked_position_time: Duration::ZERO,
             progress_time: None,
             is_read_needed: false,
             is_write_needed: false,
@@ -172,8 +175,8 @@ impl RecordAccess {
         self.continuity
     }
 
-    pub fn get_swap_gap_id(&self) -> Option<u64> {
-        self.swap_continuity.map(|continuity| continuity.gap_id)
+    pub fn get_swap_etcd_restart_id(&self) -> Option<u64> {
+        self.swap_continuity.map(|continuity| continuity.etcd_restart_id)
     }
 
     pub fn set_continuity(&mut self, continuity: Option<Continuity>, context: &mut Context) {
@@ -223,7 +226,8 @@ impl RecordAccess {
         self.is_confirmed() && !self.is_verified_since(self.required_operation_number)
     }
 
-    /// The operation with `operation_number` has been answered, and no gap was seen since its start.
+    /// The operation with `operation_number` has been answered, and no etcd restart was seen since
+    /// its start.
     fn note_verification(&mut self, operation_number: u64) {
         if self.is_confirmed() && !self.is_failing() {
             self.verified_operation_number = self.verified_operation_number.max(operation_number);
@@ -236,12 +240,13 @@ impl RecordAccess {
         self.confirmed_continuity = self.continuity;
     }
 
-    /// Returns `term` if no gap has followed it.
+    /// Returns `term` if no etcd restart has followed it.
     fn filter_continuous_term(&self, term: Option<Term>) -> Option<Term> {
         term.filter(|&term| self.continuity.is_some_and(|it| it.terms.first <= term))
     }
 
-    /// A forced generation needs no confirmation, unless a gap has followed the operator's command.
+    /// A forced generation needs no confirmation, unless an etcd restart has followed the
+    /// operator's command.
     pub fn can_commit(&self, entry: &Generation) -> bool {
         self.is_confirmed()
             || (entry.is_forced() && self.filter_continuous_term(self.acquired_term).is_some())
@@ -251,8 +256,9 @@ impl RecordAccess {
     pub fn add_confirmation(&self, record: &mut VolumeRecord) {
         let is_promotion = record.head != self.stored.record.head
             && record.head.as_ref().is_some_and(Generation::is_forced);
-        let gap_id = self.continuity.map(|continuity| continuity.gap_id);
-        let confirmation = self.confirmed_continuity.filter(|it| Some(it.gap_id) == gap_id);
+        let etcd_restart_id = self.continuity.map(|continuity| continuity.etcd_restart_id);
+        let confirmation =
+            self.confirmed_continuity.filter(|it| Some(it.etcd_restart_id) == etcd_restart_id);
         let term =
             if is_promotion { self.acquired_term } else { confirmation.map(|it| it.terms.last) };
         if let Some(term) = self.filter_continuous_term(term)
@@ -296,8 +302,8 @@ impl RecordAccess {
         self.phase == Phase::Closed
     }
 
-    pub fn is_floor_due(&self, now: Duration) -> bool {
-        now >= self.next_floor_time
+    pub fn is_acked_position_due(&self, now: Duration) -> bool {
+        now >= self.next_acked_position_time
     }
 
     pub fn request_release(&mut self) {
@@ -315,9 +321,14 @@ impl RecordAccess {
         }
     }
 
-    pub fn start_release(&mut self, floor: Floor, report: OwnerReport, reason: CloseReason) {
+    pub fn start_release(
+        &mut self,
+        acked_position: AckedPosition,
+        report: OwnerReport,
+        reason: CloseReason,
+    ) {
         assert!(self.is_serving(), "a release for reason={reason:?} requires a serving owner");
-        self.phase = Phase::Releasing { floor, report, reason };
+        self.phase = Phase::Releasing { acked_position, report, reason };
     }
 
     /// Stops serving because `node` has seen more than the record shows. The final swap succeeds
@@ -325,7 +336,11 @@ impl RecordAccess {
     pub fn halt_as_outdated(&mut self, node: Name, context: &mut Context) {
         let availability = Availability::MetadataOutdated { node };
         let report = OwnerReport { availability, ..OwnerReport::default() };
-        self.start_release(self.stored.record.floor, report, CloseReason::MetadataOutdated);
+        self.start_release(
+            self.stored.record.acked_position,
+            report,
+            CloseReason::MetadataOutdated,
+        );
         context.request_control();
     }
 
@@ -479,7 +494,7 @@ impl RecordAccess {
             Phase::Acquiring if is_owner => {
                 (self.phase, self.changed_record) = (Phase::Owning, None);
                 self.note_acquired_term();
-                self.schedule_floor(context);
+                self.schedule_acked_position(context);
                 Some(RecordUpdate::Acquired)
             }
             // The epoch is unchanged, so the outdated mark, not another owner, ends the takeover.
@@ -521,13 +536,14 @@ impl RecordAccess {
         Ok(update)
     }
 
-    /// A process's volumes share its clock. Rounding to a tenth of the interval makes their floors
-    /// due in groups, each of which is one etcd transaction and too small to delay an ejection.
-    fn schedule_floor(&mut self, context: &Context) {
-        let (now, interval) = (context.get_time(), context.config.floor_interval);
+    /// A process's volumes share its clock. Rounding to a tenth of the interval makes their acked
+    /// positions due in groups, each of which is one etcd transaction and too small to delay an
+    /// ejection.
+    fn schedule_acked_position(&mut self, context: &Context) {
+        let (now, interval) = (context.get_time(), context.config.acked_position_interval);
         let step = (interval / 10).max(Duration::from_nanos(1));
         let excess = Duration::from_nanos((now.as_nanos() % step.as_nanos()) as u64);
-        self.next_floor_time = now - excess + interval;
+        self.next_acked_position_time = now - excess + interval;
     }
 
     /// Returns whether the metadata store has just answered, and otherwise asks it.
@@ -539,7 +555,7 @@ impl RecordAccess {
 
     /// Returns whether a read under the present continuity has found the record, and otherwise
     /// requests one.
-    pub fn poll_read_after_gap(&mut self) -> bool {
+    pub fn poll_read_after_etcd_restart(&mut self) -> bool {
         let is_read = self.read_continuity == self.continuity;
         self.is_read_needed |= !is_read && self.read.is_none();
         is_read
@@ -568,15 +584,16 @@ impl RecordAccess {
         let mut record = self.stored.record.clone();
         match &self.phase {
             Phase::Acquiring => {
-                // After a gap no such swap is sent, and only a takeover gets the record confirmed.
-                let has_gap = self.continuity.is_some_and(|it| !it.covers_record(&record));
+                // After an etcd restart no such swap is sent, and only a takeover gets the record
+                // confirmed.
+                let has_etcd_restart = self.continuity.is_some_and(|it| !it.covers_record(&record));
                 if let Some(changed) = &self.changed_record
-                    && !(has_gap && changed.needs_confirmed_record(&record))
+                    && !(has_etcd_restart && changed.needs_confirmed_record(&record))
                 {
                     record.clone_from(changed);
                 }
-                if record.owner.is_some() || !record.is_sealed() {
-                    record.snapshots.note_unsealed_takeover();
+                if record.owner.is_some() || !record.is_clean_release() {
+                    record.snapshots.note_takeover_without_clean_release();
                 }
                 record.epoch += 1;
                 record.owner = Some(context.owner.clone());
@@ -590,13 +607,14 @@ impl RecordAccess {
                     record.reserved_gateway = None;
                 }
             }
-            Phase::Releasing { floor, report, reason } => {
-                (record.owner, record.floor, record.report) = (None, *floor, report.clone());
+            Phase::Releasing { acked_position, report, reason } => {
+                (record.owner, record.acked_position, record.report) =
+                    (None, *acked_position, report.clone());
                 if let (CloseReason::Released, Some(gateway)) =
                     (reason, context.owner.get_gateway())
-                    && record.matches_floor_file(context.config.floor_file_id)
+                    && record.matches_acked_position_file(context.config.acked_position_file_id)
                 {
-                    record.add_final_floor(gateway, None);
+                    record.add_final_acked_position(gateway, None);
                 }
             }
             Phase::Owning | Phase::Draining { .. } | Phase::Closed => {}
@@ -611,7 +629,7 @@ impl RecordAccess {
         read_round: u64,
         context: &mut Context,
     ) -> bool {
-        context.poll_deadline(self.next_floor_time);
+        context.poll_deadline(self.next_acked_position_time);
         self.is_write_needed = *record != self.stored.record;
         // After a failure, some operation must succeed before a generation change can start.
         let is_answer_needed = self.is_failing() || self.continuity.is_none();
@@ -642,16 +660,21 @@ impl RecordAccess {
         !context.poll_deadline(time)
     }
 
-    /// Every swap of a serving owner also publishes `floor`, which postpones the periodic one.
-    pub fn start_swap(&mut self, mut record: VolumeRecord, floor: Floor, context: &mut Context) {
+    /// Every swap of a serving owner also publishes `acked_position`, which postpones the periodic one.
+    pub fn start_swap(
+        &mut self,
+        mut record: VolumeRecord,
+        acked_position: AckedPosition,
+        context: &mut Context,
+    ) {
         assert!(self.swap.is_none(), "a swap is already outstanding");
         (self.progress_time, self.swap_continuity) = (None, self.continuity);
         if !self.is_acquired() {
             self.checked_rebuild_ms = self.checked_rebuild_ms.or(self.get_rebuild_ms());
         }
         if self.is_serving() {
-            record.floor = floor;
-            self.schedule_floor(context);
+            record.acked_position = acked_position;
+            self.schedule_acked_position(context);
         }
         self.operation_count += 1;
         self.swap_operation_number = self.operation_count;

@@ -56,7 +56,7 @@ enum SaveState {
 }
 
 #[derive(Clone, Hash)]
-pub struct Replica {
+pub struct RemoteReplica {
     pub member: Member,
     /// As of the opening. It stays exact until the replica follows or is resynced.
     pub summary: ReplicaSummary,
@@ -87,7 +87,7 @@ pub struct Replica {
     pub timers: RequestTimers,
 }
 
-impl Replica {
+impl RemoteReplica {
     pub fn new(
         member: Member,
         summary: ReplicaSummary,

@@ -6,7 +6,7 @@ use super::{
     dependencies::Dependencies,
     replica::Role,
     resync,
-    session::{LatencyState, Session},
+    session::{LatencyState, ReplicaSession},
     volume::OwnedVolume,
 };
 use crate::{
@@ -26,7 +26,7 @@ pub struct WriteProgress {
 #[derive(Clone, Copy)]
 pub struct ReplicaView<'a> {
     volume: &'a OwnedVolume,
-    session: &'a Session,
+    session: &'a ReplicaSession,
     index: usize,
 }
 

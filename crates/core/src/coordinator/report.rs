@@ -3,8 +3,8 @@
 use super::{
     io::Io,
     membership::Membership,
-    replica::{Replica, Role},
-    session::{LatencyState, Session, SessionState},
+    replica::{RemoteReplica, Role},
+    session::{LatencyState, ReplicaSession, SessionState},
     takeover::{Takeover, list_replica_evidence},
     volume::OwnedVolume,
 };
@@ -12,13 +12,13 @@ use crate::{
     classification::{Verdict, is_member_at_head},
     lineage::{Generation, Position},
     message::NodeError,
-    proof::{compute_floor, is_fork_exact},
+    proof::{compute_acked_position, is_fork_exact},
     record::{
-        ABSENT_QUARANTINE_REASON, Assignment, Availability, Branch, Floor, OwnerReport,
+        ABSENT_QUARANTINE_REASON, AckedPosition, Assignment, Availability, Branch, OwnerReport,
         ReplicaReport, ReplicaState, ScrubProgress, VolumeRecord,
     },
     replica::ReplicaSummary,
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
     snapshot::answer_area_request,
 };
 
@@ -43,16 +43,18 @@ impl Reporter<'_> {
             record.unwitnessed_promotion =
                 self.takeover.is_acquiring_for_promotion().then_some(record.epoch);
             if let Some(gateway) = context.owner.get_gateway()
-                && record.matches_floor_file(context.config.floor_file_id)
+                && record.matches_acked_position_file(context.config.acked_position_file_id)
             {
-                record.add_final_floor(gateway, self.takeover.get_saved_floor());
+                record.add_final_acked_position(gateway, self.takeover.get_saved_acked_position());
             }
             return record;
         }
         if access.is_serving() {
             // Proceeding without a gateway does not cover the writes that this owner has yet to acknowledge.
             let head_id = record.get_head_id();
-            record.final_floor_generation.take_if(|id| *id == head_id && self.volume.owns_head());
+            record
+                .final_acked_position_generation
+                .take_if(|id| *id == head_id && self.volume.owns_head());
             let entry = self.membership.get_committable_entry(self.volume);
             if let Some(entry) = entry {
                 if entry.is_forced() {
@@ -82,12 +84,12 @@ impl Reporter<'_> {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
             }
-            let open_sessions = self.volume.sessions.iter().filter_map(Session::get_open);
+            let open_sessions = self.volume.sessions.iter().filter_map(ReplicaSession::get_open);
             record.expire_waiver(open_sessions.map(|open| &open.member));
             self.record_target_disks(&mut record);
             self.record_stream_origins(&mut record);
-            if access.is_floor_due(context.get_time()) {
-                record.floor = self.compute_floor(false);
+            if access.is_acked_position_due(context.get_time()) {
+                record.acked_position = self.compute_acked_position(false);
             }
             // A quarantine waits for the verification, and is not reported before it is sent.
             let is_undecided =
@@ -124,7 +126,7 @@ impl Reporter<'_> {
             record.lost_blocks = lost_blocks;
         }
         self.record_replaced_disks(&mut record);
-        self.takeover.record_floor_verdicts(&mut record);
+        self.takeover.record_acked_position_verdicts(&mut record);
         record.are_members_compared |= self.io.has_compared_members();
         for file in self.volume.unreported_files.get_files() {
             record.discarded_writes.add_file(file.clone());
@@ -137,16 +139,22 @@ impl Reporter<'_> {
 
     /// Only the owner that committed the head knows exactly what was acknowledged in it. Another
     /// one publishes what the replicas have shown, so that their evidence outlives them.
-    pub fn compute_floor(&self, is_sealed: bool) -> Floor {
+    pub fn compute_acked_position(&self, is_clean_release: bool) -> AckedPosition {
         let record = self.volume.record.get_stored();
-        let (sequence, is_sealed) = if self.volume.owns_head() && self.takeover.is_adopted() {
-            (self.volume.window.get_acked_sequence(), is_sealed)
-        } else if self.takeover.get_floor_sequence(record) > compute_floor(record, &[]) {
-            (self.takeover.get_floor_sequence(record), false)
+        let (sequence, is_clean_release) = if self.volume.owns_head() && self.takeover.is_adopted()
+        {
+            (self.volume.window.get_acked_sequence(), is_clean_release)
+        } else if self.takeover.get_recorded_acked_sequence(record)
+            > compute_acked_position(record, &[])
+        {
+            (self.takeover.get_recorded_acked_sequence(record), false)
         } else {
-            return record.floor;
+            return record.acked_position;
         };
-        Floor { position: Position { generation: record.get_head_id(), sequence }, is_sealed }
+        AckedPosition {
+            position: Position { generation: record.get_head_id(), sequence },
+            is_clean_release,
+        }
     }
 
     pub fn get_availability(&self) -> Availability {
@@ -154,8 +162,8 @@ impl Reporter<'_> {
         if self.takeover.is_undecided(self.volume) || self.volume.sessions.is_empty() {
             return Availability::Starting;
         }
-        let is_readable = |session: &Session| self.volume.get_reader(session).is_some();
-        let can_serve = !self.takeover.is_blocked_by_gap(self.volume);
+        let is_readable = |session: &ReplicaSession| self.volume.get_reader(session).is_some();
+        let can_serve = !self.takeover.is_blocked_by_etcd_restart(self.volume);
         if can_serve && self.volume.count_writable_followers() >= record.min_write_replicas {
             if self.volume.owns_head() { Availability::Writable } else { Availability::Starting }
         } else if self.is_awaiting_first_answers() {
@@ -242,10 +250,11 @@ impl Reporter<'_> {
     /// Returns whether `report` differs from the stored one only in resyncs that are under way.
     pub fn is_progress_report(&self, report: &OwnerReport) -> bool {
         let stored = &self.volume.record.get_stored().report;
-        let is_progress = |((old, new), session): ((&ReplicaReport, &ReplicaReport), &Session)| {
-            let is_under_way = matches!(session.get_role(), Some(Role::Resyncing(_)));
-            old == new || (is_under_way && old.state != ReplicaState::InSync)
-        };
+        let is_progress =
+            |((old, new), session): ((&ReplicaReport, &ReplicaReport), &ReplicaSession)| {
+                let is_under_way = matches!(session.get_role(), Some(Role::Resyncing(_)));
+                old == new || (is_under_way && old.state != ReplicaState::InSync)
+            };
         self.volume.record.is_serving()
             && report.availability == stored.availability
             && report.replicas.len() == stored.replicas.len()
@@ -259,8 +268,8 @@ impl Reporter<'_> {
 
     fn describe_replica(
         &self,
-        session: &Session,
-        open: &Replica,
+        session: &ReplicaSession,
+        open: &RemoteReplica,
     ) -> (ReplicaState, Option<String>) {
         let head = self.membership.get_committable_entry(self.volume).or(self
             .volume
@@ -328,7 +337,7 @@ impl Reporter<'_> {
     }
 
     /// Returns whether a majority has acknowledged writes that this member is not about to store.
-    fn is_left_behind(&self, session: &Session) -> bool {
+    fn is_left_behind(&self, session: &ReplicaSession) -> bool {
         let volume = self.volume;
         let is_delayed =
             session.get_latency_state() != LatencyState::Normal || !volume.can_acknowledge();
@@ -342,18 +351,20 @@ impl Reporter<'_> {
 
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {
         let record = self.volume.record.get_stored();
-        let floor_sequence = self.takeover.get_floor_sequence(record);
+        let recorded_acked_sequence = self.takeover.get_recorded_acked_sequence(record);
         let head_number = record.head.as_ref().map_or(0, |head| head.number);
-        let later_floor = (record.saved_floors.iter())
+        let later_acked_position = (record.saved_acked_positions.iter())
             .find(|it| it.generation_number > head_number && it.sequence > summary.sequence);
-        let obstacle = if let Some(SavedFloor { sequence, .. }) = later_floor {
+        let obstacle = if let Some(SavedAckedPosition { sequence, .. }) = later_acked_position {
             format!(
                 "a gateway acknowledged write {sequence} in a generation that etcd has lost: start \
                  every node, and run `mirrorvol cluster rebuild --restored`"
             )
-        } else if summary.sequence < floor_sequence {
-            format!("write {floor_sequence} was acknowledged: its disk was rolled back")
-        } else if let Some(SavedFloor { sequence, .. }) = self.takeover.find_lost_floor() {
+        } else if summary.sequence < recorded_acked_sequence {
+            format!("write {recorded_acked_sequence} was acknowledged: its disk was rolled back")
+        } else if let Some(SavedAckedPosition { sequence, .. }) =
+            self.takeover.find_lost_acked_position()
+        {
             format!(
                 "it lacks the write {sequence} that a gateway acknowledged in an earlier \
                  generation: its disk was rolled back"
@@ -371,12 +382,12 @@ impl Reporter<'_> {
     }
 
     /// A resync must also work without the metadata store, so each disk is recorded before it needs
-    /// one. The disk of a running resync replaces it, in a swap that also publishes the floor.
+    /// one. The disk of a running resync replaces it, in a swap that also publishes the acked position.
     fn record_target_disks(&self, record: &mut VolumeRecord) {
         let (Some(head), stored) = (&record.head, self.volume.record.get_stored()) else { return };
         for Assignment { node, target_disk_id, .. } in &mut record.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == *node);
-            let open = session.and_then(Session::get_open);
+            let open = session.and_then(ReplicaSession::get_open);
             let known_disk_id = stored.find_expected_disk(node);
             *target_disk_id = match open {
                 _ if head.find_member(node).is_some() && !record.removed_members.contains(node) => {
@@ -396,7 +407,9 @@ impl Reporter<'_> {
             !record.lost_blocks.extents.is_empty() || record.has_unknown_lost_blocks();
         for Assignment { node, has_replaced_disk, .. } in &mut record.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == *node);
-            if let Some(open) = session.and_then(Session::get_open).filter(|it| !it.is_idle()) {
+            if let Some(open) =
+                session.and_then(ReplicaSession::get_open).filter(|it| !it.is_idle())
+            {
                 *has_replaced_disk |= stored.awaits_former_disk(node, open.member.disk_id);
             }
             if head.find_member(node).is_some() && !may_have_lost_blocks {
@@ -417,7 +430,7 @@ impl Reporter<'_> {
     fn record_stream_origins(&self, record: &mut VolumeRecord) {
         for assignment in &mut record.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == assignment.node);
-            if let Some(Role::Resyncing(stream)) = session.and_then(Session::get_role) {
+            if let Some(Role::Resyncing(stream)) = session.and_then(ReplicaSession::get_role) {
                 assignment.stream_origin = Some((stream.generation, record.epoch));
             }
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::{
     context::Context,
     interface::{Event, SessionFailure},
-    replica::{Replica, Role},
-    session::Session,
+    replica::{RemoteReplica, Role},
+    session::ReplicaSession,
     stream::Stream,
     volume::OwnedVolume,
 };
@@ -31,8 +31,8 @@ const SOURCE_DEMOTION_PERIOD: Duration = Duration::from_secs(300);
 
 /// A full replica gets no writes, so it is a source only while no other member has more of them,
 /// and no majority has acknowledged one without it.
-pub fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &Session> {
-    let get_sequence = |session: &Session| {
+pub fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &ReplicaSession> {
+    let get_sequence = |session: &ReplicaSession| {
         let has_head = volume.record.get_stored().head.is_some();
         let member = session.get_follower().filter(|_| !has_head || volume.is_head_member(session));
         member
@@ -60,7 +60,7 @@ pub fn is_replaceable_source(volume: &OwnedVolume, session: SessionId) -> bool {
     list_sources(volume).count() > 1 && list_sources(volume).any(|source| source.id == session)
 }
 
-pub fn is_resync_possible(volume: &OwnedVolume, session: &Session) -> bool {
+pub fn is_resync_possible(volume: &OwnedVolume, session: &ReplicaSession) -> bool {
     session.get_open().is_some_and(|open| {
         !open.is_full && volume.is_outdated(open) && !volume.needs_verification(open)
     }) && !volume.is_surplus(session)
@@ -117,7 +117,7 @@ pub fn choose_priority(volume: &OwnedVolume) -> Priority {
 fn send_priority(volume: &mut OwnedVolume) {
     let priority = choose_priority(volume);
     for session in &mut volume.sessions {
-        if let Some(stream) = session.get_open_mut().and_then(Replica::get_stream_mut)
+        if let Some(stream) = session.get_open_mut().and_then(RemoteReplica::get_stream_mut)
             && std::mem::replace(&mut stream.priority, priority) != priority
         {
             volume.context.send_request(session, OwnerRequest::SetResyncPriority(priority));
@@ -126,12 +126,12 @@ fn send_priority(volume: &mut OwnedVolume) {
 }
 
 /// Like `find_shared_sequence`, unless the replica is damaged and so may lack any write.
-pub fn get_common_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Sequence> {
+pub fn get_common_sequence(volume: &OwnedVolume, open: &RemoteReplica) -> Option<Sequence> {
     find_shared_sequence(volume, open).filter(|_| !open.summary.is_damaged)
 }
 
 /// Returns the last write that the histories of the replica and of the sources share.
-fn find_shared_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Sequence> {
+fn find_shared_sequence(volume: &OwnedVolume, open: &RemoteReplica) -> Option<Sequence> {
     let common_sequence = match open.verdict {
         Verdict::Behind { common_sequence } => common_sequence,
         Verdict::HoldsHead => Some(open.summary.sequence),
@@ -143,11 +143,11 @@ fn find_shared_sequence(volume: &OwnedVolume, open: &Replica) -> Option<Sequence
 /// Returns whether `target` holds writes that are stored nowhere else. The start of a resync clears
 /// its retained writes and keeps its position, which would then stop the proof of a lower member.
 /// A replica that was about to join can be the highest too, and its sources must reach it first.
-fn has_unique_writes(volume: &OwnedVolume, target: &Replica) -> bool {
+fn has_unique_writes(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
     let last_write = target.find_last_head_write(volume.record.get_stored());
     let sequence = last_write.min(Some(volume.window.get_issued_sequence()));
-    let followers = || volume.sessions.iter().filter_map(Session::get_follower);
-    let lacks_writes = |follower: &Replica| Some(follower.durable_sequence) < sequence;
+    let followers = || volume.sessions.iter().filter_map(ReplicaSession::get_follower);
+    let lacks_writes = |follower: &RemoteReplica| Some(follower.durable_sequence) < sequence;
     // A full follower stores nothing, so it is awaited only for writes that may have been acknowledged.
     let may_be_acknowledged = !volume.owns_head() && !has_exact_followers(volume);
     target.is_saving_writes()
@@ -157,7 +157,7 @@ fn has_unique_writes(volume: &OwnedVolume, target: &Replica) -> bool {
 }
 
 /// Has the node of `session` save its retained writes past `fork_sequence` before its next resync.
-pub fn request_save(context: &mut Context, session: &mut Session, fork_sequence: Sequence) {
+pub fn request_save(context: &mut Context, session: &mut ReplicaSession, fork_sequence: Sequence) {
     let open = session.get_open_mut().expect("a classified session is open");
     if open.start_save() {
         context.send_request(session, OwnerRequest::SaveRetainedWrites { fork_sequence });
@@ -166,7 +166,7 @@ pub fn request_save(context: &mut Context, session: &mut Session, fork_sequence:
 
 /// Like `find_unproven_fork`, for an earlier owner's stream that no generation follows yet. A resync
 /// can precede this owner's first generation, and the fork is then the adopted position.
-fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<Sequence> {
+fn find_uncommitted_fork(volume: &OwnedVolume, target: &ReplicaSession) -> Option<Sequence> {
     let record = volume.record.get_stored();
     let (head, resync_epoch) = (record.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
     ((head.epoch..record.epoch).contains(&resync_epoch) && !has_exact_followers(volume))
@@ -175,7 +175,7 @@ fn find_uncommitted_fork(volume: &OwnedVolume, target: &Session) -> Option<Seque
 
 /// Returns whether a write in the head that no follower has is known to be unacknowledged.
 fn has_exact_followers(volume: &OwnedVolume) -> bool {
-    let followers = volume.sessions.iter().filter_map(Session::get_follower);
+    let followers = volume.sessions.iter().filter_map(ReplicaSession::get_follower);
     let head = volume.record.get_stored().head.as_ref();
     head.is_some_and(|head| is_fork_exact(head, followers.map(|open| &open.member)))
 }

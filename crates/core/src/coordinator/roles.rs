@@ -1,6 +1,8 @@
 //! What happens to each classified replica once the owner has adopted a proven position.
 
-use super::{abandonment::Abandonments, interface::Event, replica::Replica, volume::OwnedVolume};
+use super::{
+    abandonment::Abandonments, interface::Event, replica::RemoteReplica, volume::OwnedVolume,
+};
 use crate::{
     classification::Verdict,
     lineage::Generation,
@@ -53,7 +55,7 @@ pub fn resume_members(
     sessions
 }
 
-fn can_resume(volume: &OwnedVolume, open: &Replica, proposal: &Generation) -> bool {
+fn can_resume(volume: &OwnedVolume, open: &RemoteReplica, proposal: &Generation) -> bool {
     let mut generations = volume.record.get_stored().head.iter().chain([proposal]);
     let last_sequence = if open.summary.prepared.as_ref() == Some(proposal) {
         volume.window.get_issued_sequence()

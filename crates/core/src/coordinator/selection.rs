@@ -2,13 +2,13 @@
 
 use super::{
     planner::{self, Candidate},
-    session::Session,
+    session::ReplicaSession,
     volume::OwnedVolume,
 };
 
 /// Returns the replicas that can be members.
 pub fn list_candidates<'a>(volume: &'a OwnedVolume) -> Vec<Candidate<'a>> {
-    let describe_session = |(index, session): (usize, &'a Session)| {
+    let describe_session = |(index, session): (usize, &'a ReplicaSession)| {
         let open = session
             .get_open()
             .filter(|_| session.can_be_member() && !volume.is_surplus(session))?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     interface::SessionFailure,
-    replica::{Replica, Role},
+    replica::{RemoteReplica, Role},
 };
 use crate::{
     health::Assessment,
@@ -16,7 +16,7 @@ use crate::{
 const MAX_OVERDUE_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Hash)]
-pub struct Session {
+pub struct ReplicaSession {
     pub node: Name,
     pub id: SessionId,
     pub state: SessionState,
@@ -40,7 +40,7 @@ pub struct Session {
 pub enum SessionState {
     Closed { reopen_time: Duration },
     Opening { deadline: Duration },
-    Open(Box<Replica>),
+    Open(Box<RemoteReplica>),
 }
 
 /// Ordered by how much waiting for the replica would cost.
@@ -82,7 +82,7 @@ impl RejoinBackoff {
     }
 }
 
-impl Session {
+impl ReplicaSession {
     pub fn new(node: Name, eject_timeout: Duration, now: Duration) -> Self {
         Self {
             node,
@@ -100,18 +100,18 @@ impl Session {
         }
     }
 
-    pub fn get_open(&self) -> Option<&Replica> {
+    pub fn get_open(&self) -> Option<&RemoteReplica> {
         match &self.state {
             SessionState::Open(open) => Some(open),
             _ => None,
         }
     }
 
-    pub fn get_open_mut(&mut self) -> Option<&mut Replica> {
+    pub fn get_open_mut(&mut self) -> Option<&mut RemoteReplica> {
         self.get_node_and_open_mut().map(|(_, open)| open)
     }
 
-    pub fn get_node_and_open_mut(&mut self) -> Option<(&Name, &mut Replica)> {
+    pub fn get_node_and_open_mut(&mut self) -> Option<(&Name, &mut RemoteReplica)> {
         match &mut self.state {
             SessionState::Open(open) => Some((&self.node, open)),
             _ => None,
@@ -124,14 +124,14 @@ impl Session {
     }
 
     pub fn get_role(&self) -> Option<Role<'_>> {
-        self.get_open().map(Replica::get_role)
+        self.get_open().map(RemoteReplica::get_role)
     }
 
-    pub fn get_follower(&self) -> Option<&Replica> {
+    pub fn get_follower(&self) -> Option<&RemoteReplica> {
         self.get_open().filter(|open| open.is_following())
     }
 
-    pub fn get_writable_follower(&self) -> Option<&Replica> {
+    pub fn get_writable_follower(&self) -> Option<&RemoteReplica> {
         self.get_follower().filter(|open| !open.is_full)
     }
 
@@ -151,7 +151,7 @@ impl Session {
     }
 
     pub fn has_unconfirmed_writes(&self) -> bool {
-        self.get_open().is_some_and(Replica::has_unconfirmed_writes)
+        self.get_open().is_some_and(RemoteReplica::has_unconfirmed_writes)
     }
 
     /// Returns whether the node is presumed reachable, and has not answered yet.

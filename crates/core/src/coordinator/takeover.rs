@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use super::{
     confirmation::RecordConfirmation,
     interface::{CloseReason, SessionFailure},
-    replica::Replica,
-    session::Session,
+    replica::RemoteReplica,
+    session::ReplicaSession,
     volume::OwnedVolume,
 };
 use crate::{
@@ -16,12 +16,12 @@ use crate::{
     lineage::{Lineage, Position},
     message::{OwnerRequest, SessionId},
     proof::{
-        Current, Evidence, ReplicaEvidence, ReportedEvidence, Source, Unconfirmed, compute_floor,
-        find_current_replica,
+        Current, Evidence, ReplicaEvidence, ReportedEvidence, Source, Unconfirmed,
+        compute_acked_position, find_current_replica,
     },
     record::VolumeRecord,
     replica::Write,
-    saved_floor::{FloorVerdict, SavedFloor, classify_floor},
+    saved_acked_position::{AckedPositionVerdict, SavedAckedPosition, classify_acked_position},
 };
 
 const MIN_LOAD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,11 +46,12 @@ enum State {
 pub struct Takeover {
     state: State,
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
-    floor: Position,
+    acked_position: Position,
     /// What an earlier owner on this host had acknowledged, until it is found obsolete.
-    saved_floor: Option<SavedFloor>,
-    /// For `saved_floor` and those of the record, once a replica has supplied the head's ancestry.
-    floor_verdicts: Vec<(SavedFloor, FloorVerdict)>,
+    saved_acked_position: Option<SavedAckedPosition>,
+    /// For `saved_acked_position` and those of the record, once a replica has supplied the head's
+    /// ancestry.
+    acked_position_verdicts: Vec<(SavedAckedPosition, AckedPositionVerdict)>,
     confirmation: RecordConfirmation,
     /// It grows with each expiry, since the reply may share a slow link with those of other volumes,
     /// and with the abandoned ones.
@@ -61,33 +62,38 @@ impl Takeover {
     pub fn new(promotion: Option<Name>) -> Self {
         Self {
             state: State::Acquiring { promotion },
-            floor: Position::default(),
-            saved_floor: None,
-            floor_verdicts: Vec::new(),
+            acked_position: Position::default(),
+            saved_acked_position: None,
+            acked_position_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
             load_timeout: MIN_LOAD_TIMEOUT,
         }
     }
 
-    pub fn set_saved_floor(&mut self, position: Option<SavedFloor>) {
-        self.saved_floor = position;
+    pub fn set_saved_acked_position(&mut self, position: Option<SavedAckedPosition>) {
+        self.saved_acked_position = position;
     }
 
-    pub fn get_saved_floor(&self) -> Option<SavedFloor> {
-        self.saved_floor
+    pub fn get_saved_acked_position(&self) -> Option<SavedAckedPosition> {
+        self.saved_acked_position
     }
 
-    /// Returns a saved floor that the head's history lacks. Only an operator gives it up.
-    pub fn find_lost_floor(&self) -> Option<SavedFloor> {
-        self.floor_verdicts.iter().find(|it| it.1 == FloorVerdict::Lost).map(|it| it.0)
+    /// Returns a saved acked position that the head's history lacks. Only an operator gives it up.
+    pub fn find_lost_acked_position(&self) -> Option<SavedAckedPosition> {
+        self.acked_position_verdicts
+            .iter()
+            .find(|it| it.1 == AckedPositionVerdict::Lost)
+            .map(|it| it.0)
     }
 
-    pub fn record_floor_verdicts(&self, record: &mut VolumeRecord) {
-        for &(floor, verdict) in &self.floor_verdicts {
+    pub fn record_acked_position_verdicts(&self, record: &mut VolumeRecord) {
+        for &(acked_position, verdict) in &self.acked_position_verdicts {
             match verdict {
-                FloorVerdict::Required => {}
-                FloorVerdict::Lost => _ = record.add_saved_floor(floor),
-                FloorVerdict::Obsolete => record.saved_floors.retain(|&it| it != floor),
+                AckedPositionVerdict::Required => {}
+                AckedPositionVerdict::Lost => _ = record.add_saved_acked_position(acked_position),
+                AckedPositionVerdict::Obsolete => {
+                    record.saved_acked_positions.retain(|&it| it != acked_position)
+                }
             }
         }
     }
@@ -101,7 +107,7 @@ impl Takeover {
         volume.record.is_confirmed()
     }
 
-    pub fn is_blocked_by_gap(&self, volume: &OwnedVolume) -> bool {
+    pub fn is_blocked_by_etcd_restart(&self, volume: &OwnedVolume) -> bool {
         self.confirmation.is_service_blocked(volume)
     }
 
@@ -122,10 +128,10 @@ impl Takeover {
     }
 
     /// Returns the highest sequence of the head that the record or a replica showed to be acknowledged.
-    pub fn get_floor_sequence(&self, record: &VolumeRecord) -> Sequence {
-        let is_of_head = self.floor.generation == record.get_head_id();
-        let known_sequence = if is_of_head { self.floor.sequence } else { Sequence::ZERO };
-        compute_floor(record, &[]).max(known_sequence)
+    pub fn get_recorded_acked_sequence(&self, record: &VolumeRecord) -> Sequence {
+        let is_of_head = self.acked_position.generation == record.get_head_id();
+        let known_sequence = if is_of_head { self.acked_position.sequence } else { Sequence::ZERO };
+        compute_acked_position(record, &[]).max(known_sequence)
     }
 
     /// Returns the node to force-promote, until its generation is committed.
@@ -186,7 +192,7 @@ impl Takeover {
     /// raise it, until this owner has committed a generation: otherwise it would lose its eligibility.
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         volume.request_verification();
-        self.raise_floor(volume)?;
+        self.raise_acked_position(volume)?;
         self.confirmation.confirm_record(volume, self.state == State::Adopted);
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
@@ -196,7 +202,7 @@ impl Takeover {
         let source = if self.is_adopted() {
             // A late member needs no confirmation, since its resync needs none. That resync clears its
             // retained writes, and its position would then stop every later proof.
-            evidence.select_source().filter(|_| !evidence.has_lost_floor)
+            evidence.select_source().filter(|_| !evidence.has_lost_acked_position)
         } else {
             match find_current_replica(&evidence) {
                 Ok(Current::Member { source, .. }) => Some(source),
@@ -214,28 +220,35 @@ impl Takeover {
         Ok(())
     }
 
-    /// Fails if this owner has adopted a position that lacks a saved floor. A gateway can add one to the
-    /// record at any time. `ancestry` ends with the head.
-    pub fn check_saved_floors(
+    /// Fails if this owner has adopted a position that lacks a saved acked position. A gateway can
+    /// add one to the record at any time. `ancestry` ends with the head.
+    pub fn check_saved_acked_positions(
         &mut self,
         volume: &OwnedVolume,
         ancestry: &Lineage,
     ) -> Result<(), CloseReason> {
         let record = volume.record.get_stored();
-        self.floor_verdicts = (record.saved_floors.iter().chain(&self.saved_floor))
-            .map(|&floor| (floor, classify_floor(record, ancestry, floor)))
-            .collect();
-        for (floor, verdict) in self.floor_verdicts.clone() {
+        self.acked_position_verdicts =
+            (record.saved_acked_positions.iter().chain(&self.saved_acked_position))
+                .map(|&acked_position| {
+                    (acked_position, classify_acked_position(record, ancestry, acked_position))
+                })
+                .collect();
+        for (acked_position, verdict) in self.acked_position_verdicts.clone() {
             let is_missing = match verdict {
-                FloorVerdict::Required => !self.require_sequence(volume, floor.sequence),
-                FloorVerdict::Lost => self.has_position(),
-                FloorVerdict::Obsolete => {
-                    self.saved_floor.take_if(|it| *it == floor);
+                AckedPositionVerdict::Required => {
+                    !self.require_sequence(volume, acked_position.sequence)
+                }
+                AckedPositionVerdict::Lost => self.has_position(),
+                AckedPositionVerdict::Obsolete => {
+                    self.saved_acked_position.take_if(|it| *it == acked_position);
                     false
                 }
             };
             if is_missing {
-                return Err(CloseReason::SavedFloorMissing { sequence: floor.sequence });
+                return Err(CloseReason::SavedAckedPositionMissing {
+                    sequence: acked_position.sequence,
+                });
             }
         }
         Ok(())
@@ -245,21 +258,22 @@ impl Takeover {
         matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. })
     }
 
-    /// Raises the floor to `sequence`. Returns `false` if that voids the adopted position.
+    /// Raises the acked position to `sequence`. Returns `false` if that voids the adopted position.
     fn require_sequence(&mut self, volume: &OwnedVolume, sequence: Sequence) -> bool {
         let record = volume.record.get_stored();
-        if sequence <= self.get_floor_sequence(record) {
+        if sequence <= self.get_recorded_acked_sequence(record) {
             return true;
         }
-        self.floor = Position { generation: record.get_head_id(), sequence };
+        self.acked_position = Position { generation: record.get_head_id(), sequence };
         !(self.has_position() && sequence > volume.window.get_issued_sequence())
     }
 
     /// Fails if a replica shows that every member consulted for the adopted proof was rolled back.
-    fn raise_floor(&mut self, volume: &OwnedVolume) -> Result<(), CloseReason> {
+    fn raise_acked_position(&mut self, volume: &OwnedVolume) -> Result<(), CloseReason> {
         let record = volume.record.get_stored();
-        for open in volume.sessions.iter().filter_map(Session::get_open) {
-            if !self.require_sequence(volume, compute_floor(record, &[open.get_answer()])) {
+        for open in volume.sessions.iter().filter_map(ReplicaSession::get_open) {
+            if !self.require_sequence(volume, compute_acked_position(record, &[open.get_answer()]))
+            {
                 return Err(CloseReason::NewerReplicaFound { node: open.member.node.clone() });
             }
         }
@@ -290,7 +304,7 @@ impl Takeover {
     fn adopt_position(&mut self, volume: &mut OwnedVolume, index: usize, sequence: Sequence) {
         let was_adopted = self.is_adopted();
         if !was_adopted {
-            volume.window.start_at(self.get_floor_sequence(volume.record.get_stored()));
+            volume.window.start_at(self.get_recorded_acked_sequence(volume.record.get_stored()));
         }
         if sequence <= volume.window.get_issued_sequence() {
             self.state = State::Adopted;
@@ -318,26 +332,26 @@ impl Takeover {
             replicas,
             waived_nodes: record.list_waived_nodes(volume.record.get_continuity()),
             awaited_gateway: record.find_awaited_gateway(),
-            is_floor_known_to_owner: volume.owns_head() || self.is_adopted(),
-            floor_sequence: self.get_floor_sequence(record),
-            has_lost_floor: self.find_lost_floor().is_some(),
+            is_acked_position_known_to_owner: volume.owns_head() || self.is_adopted(),
+            recorded_acked_sequence: self.get_recorded_acked_sequence(record),
+            has_lost_acked_position: self.find_lost_acked_position().is_some(),
         }
     }
 
     pub fn report_evidence(&self, volume: &OwnedVolume) -> ReportedEvidence {
         let record = volume.record.get_stored();
         let (mut replicas, mut survey) = (list_replica_evidence(volume), NodeSurvey::new(record));
-        let open_sessions = volume.sessions.iter().filter_map(Session::get_open);
+        let open_sessions = volume.sessions.iter().filter_map(ReplicaSession::get_open);
         // The summary of a replica that follows this owner is from before its generation.
         for (replica, open) in replicas.iter_mut().zip(open_sessions).filter(|it| it.1.is_idle()) {
             survey.add_answer(&open.member.node, &open.summary);
             replica.history = Some(survey.get_history(&open.member.node));
         }
-        let floor_sequence = self.get_floor_sequence(record);
+        let recorded_acked_sequence = self.get_recorded_acked_sequence(record);
         ReportedEvidence {
             replicas,
-            floor_sequence,
-            has_lost_floor: self.find_lost_floor().is_some(),
+            recorded_acked_sequence,
+            has_lost_acked_position: self.find_lost_acked_position().is_some(),
         }
     }
 
@@ -364,8 +378,9 @@ impl Takeover {
             return Err(SessionFailure::InvalidReply);
         }
         let expected_sequences = issued_sequence.iterate_until(sequence);
-        // A replica that has answered during the load may have raised the floor, and voided the proof.
-        if !was_adopted && sequence < self.get_floor_sequence(volume.record.get_stored()) {
+        // A replica that has answered during the load may have raised the acked position, and
+        // voided the proof.
+        if !was_adopted && sequence < self.get_recorded_acked_sequence(volume.record.get_stored()) {
             self.abandon_load(was_adopted, volume.context.get_time());
             Ok(Vec::new())
         } else if writes.iter().map(|write| write.sequence).eq(expected_sequences) {
@@ -384,9 +399,9 @@ impl Takeover {
 /// Returns one entry for each open session.
 pub fn list_replica_evidence(volume: &OwnedVolume) -> Vec<ReplicaEvidence> {
     let record = volume.record.get_stored();
-    let describe = |open: &Replica| {
+    let describe = |open: &RemoteReplica| {
         let last_head_write = open.find_last_head_write(record).filter(|_| open.is_idle());
         ReplicaEvidence::from_answer(record, open.get_answer(), last_head_write)
     };
-    volume.sessions.iter().filter_map(Session::get_open).map(describe).collect()
+    volume.sessions.iter().filter_map(ReplicaSession::get_open).map(describe).collect()
 }

@@ -7,8 +7,8 @@ use super::{
     interface::{Event, SessionFailure},
     planner, quorum,
     record_access::RecordAccess,
-    replica::{Replica, Role},
-    session::{LatencyState, Session, SessionState},
+    replica::{RemoteReplica, Role},
+    session::{LatencyState, ReplicaSession, SessionState},
     window::{CLEARING_ADVANCE_COUNT, Window},
 };
 use crate::{
@@ -44,7 +44,7 @@ pub struct OwnedVolume {
     pub hasher: BlockHasher,
     pub record: RecordAccess,
     /// One per assigned replica.
-    pub sessions: Vec<Session>,
+    pub sessions: Vec<ReplicaSession>,
     pub window: Window,
     /// The least value that this owner publishes in the record's field of that name.
     pub required_scrub_request: u64,
@@ -82,25 +82,25 @@ impl OwnedVolume {
     }
 
     /// Returns whether the head names the session's node, in whichever incarnation.
-    pub fn is_head_member(&self, session: &Session) -> bool {
+    pub fn is_head_member(&self, session: &ReplicaSession) -> bool {
         let head = self.record.get_stored().head.as_ref();
         head.is_some_and(|head| head.find_member(&session.node).is_some())
     }
 
     /// Returns the session's state if it may serve reads: it is a proven member of the head.
-    pub fn get_reader<'a>(&self, session: &'a Session) -> Option<&'a Replica> {
+    pub fn get_reader<'a>(&self, session: &'a ReplicaSession) -> Option<&'a RemoteReplica> {
         // A full replica is sent no writes, and a majority acknowledges them without it.
         session.get_follower().filter(|open| {
             open.sent_sequence >= self.window.get_acked_sequence() && self.is_head_member(session)
         })
     }
 
-    fn find_follower(&self, member: &Member) -> Option<&Replica> {
+    fn find_follower(&self, member: &Member) -> Option<&RemoteReplica> {
         self.find_open(member).filter(|open| open.is_following())
     }
 
     /// Returns the session of `member`, if its confirmations count toward an acknowledgement.
-    fn find_voter(&self, member: &Member) -> Option<&Replica> {
+    fn find_voter(&self, member: &Member) -> Option<&RemoteReplica> {
         let is_majority = self.record.get_stored().has_majority_head();
         self.find_follower(member).filter(|open| !(is_majority && open.was_resynced()))
     }
@@ -147,12 +147,12 @@ impl OwnedVolume {
     }
 
     pub fn count_writable_followers(&self) -> usize {
-        self.sessions.iter().filter_map(Session::get_writable_follower).count()
+        self.sessions.iter().filter_map(ReplicaSession::get_writable_follower).count()
     }
 
     /// Returns whether the replica is retiring, and others in enough racks can be members without it.
-    pub fn is_surplus(&self, session: &Session) -> bool {
-        let is_retiring = |session: &Session| {
+    pub fn is_surplus(&self, session: &ReplicaSession) -> bool {
+        let is_retiring = |session: &ReplicaSession| {
             self.record
                 .get_stored()
                 .find_assignment(&session.node)
@@ -171,7 +171,7 @@ impl OwnedVolume {
 
     /// Returns whether the replica must not be changed yet. A restore may have erased this owner, and
     /// another one may have used the replica since. Only the metadata store can show that.
-    pub fn needs_verification(&self, open: &Replica) -> bool {
+    pub fn needs_verification(&self, open: &RemoteReplica) -> bool {
         open.may_hold_foreign_commit(self.record.get_stored())
             && !self.record.is_verified_since(open.first_operation_number)
     }
@@ -183,13 +183,13 @@ impl OwnedVolume {
         let member_verdict = if has_head { Verdict::HoldsHead } else { Verdict::Blank };
         let members = self.sessions.iter().filter(|it| !has_head || self.is_head_member(it));
         members
-            .filter_map(Session::get_open)
+            .filter_map(ReplicaSession::get_open)
             .any(|open| open.verdict == member_verdict && self.needs_verification(open))
     }
 
     /// Has the record read until no replica `needs_verification`.
     pub fn request_verification(&mut self) {
-        for open in self.sessions.iter().filter_map(Session::get_open) {
+        for open in self.sessions.iter().filter_map(ReplicaSession::get_open) {
             if open.may_hold_foreign_commit(self.record.get_stored()) {
                 self.record.request_verification(open.first_operation_number);
             }
@@ -197,7 +197,7 @@ impl OwnedVolume {
     }
 
     /// Returns whether the replica's resync would end the quarantine of another one of its node.
-    pub fn is_replacing_quarantine(&self, open: &Replica) -> bool {
+    pub fn is_replacing_quarantine(&self, open: &RemoteReplica) -> bool {
         open.is_idle()
             && matches!(open.verdict, Verdict::Blank | Verdict::Behind { .. })
             && self
@@ -207,7 +207,7 @@ impl OwnedVolume {
     }
 
     /// Returns whether the replica can become current only through a resync.
-    pub fn is_outdated(&self, open: &Replica) -> bool {
+    pub fn is_outdated(&self, open: &RemoteReplica) -> bool {
         match open.verdict {
             _ if open.is_following() || self.is_replacing_quarantine(open) => false,
             Verdict::Blank | Verdict::Behind { .. } => true,
@@ -217,7 +217,7 @@ impl OwnedVolume {
     }
 
     /// Such a replica cannot supply a block that is corrupt elsewhere until its resync has ended.
-    pub fn is_waiting_for_resync(&self, session: &Session) -> bool {
+    pub fn is_waiting_for_resync(&self, session: &ReplicaSession) -> bool {
         session.get_open().is_some_and(|open| self.is_outdated(open))
     }
 
@@ -227,8 +227,8 @@ impl OwnedVolume {
     }
 
     /// Returns whether new writes may have to wait for the session.
-    pub fn is_awaited(&self, session: &Session) -> bool {
-        let is_fast_voter = |other: &&Session| {
+    pub fn is_awaited(&self, session: &ReplicaSession) -> bool {
+        let is_fast_voter = |other: &&ReplicaSession| {
             other.get_latency_state() == LatencyState::Normal
                 && other.get_writable_follower().is_some()
                 && self.is_head_member(other)
@@ -266,7 +266,7 @@ impl OwnedVolume {
     }
 
     /// Returns whether no generation can be formed without the follower or resync target in `session`.
-    pub fn is_required(&self, session: &Session) -> bool {
+    pub fn is_required(&self, session: &ReplicaSession) -> bool {
         let other_count = self.count_writable_followers()
             - usize::from(session.get_writable_follower().is_some());
         session.get_open().is_some_and(|open| !open.is_idle() && !open.is_full)
@@ -275,7 +275,7 @@ impl OwnedVolume {
 
     /// Returns the lag that ends the session of a replica that requests wait for. The mean latency
     /// adapts only to acknowledged writes, so it cannot help a replica that the first one needs.
-    pub fn get_awaited_timeout(&self, session: &Session) -> Duration {
+    pub fn get_awaited_timeout(&self, session: &ReplicaSession) -> Duration {
         let timeout = self.get_failure_timeout() * REQUIRED_REPLICA_MULTIPLE;
         if self.is_required(session) { timeout.max(session.min_required_timeout) } else { timeout }
     }
@@ -285,8 +285,11 @@ impl OwnedVolume {
     }
 
     /// Returns the open session with exactly this node process.
-    pub fn find_open(&self, member: &Member) -> Option<&Replica> {
-        self.sessions.iter().filter_map(Session::get_open).find(|open| open.member == *member)
+    pub fn find_open(&self, member: &Member) -> Option<&RemoteReplica> {
+        self.sessions
+            .iter()
+            .filter_map(ReplicaSession::get_open)
+            .find(|open| open.member == *member)
     }
 
     pub fn handle_opened(&mut self, index: usize, reply: OwnerReply) -> Result<(), SessionFailure> {
@@ -294,7 +297,7 @@ impl OwnedVolume {
             return Err(SessionFailure::InvalidReply);
         };
         // Comparing a long lineage with a verified one is much faster than hashing it.
-        let mut open_sessions = self.sessions.iter().filter_map(Session::get_open);
+        let mut open_sessions = self.sessions.iter().filter_map(ReplicaSession::get_open);
         let is_authentic = open_sessions.any(|open| open.summary.lineage == summary.lineage)
             || summary.lineage.is_authentic();
         let session = &mut self.sessions[index];
@@ -312,7 +315,7 @@ impl OwnedVolume {
             self.required_scrub_request = record.scrub_request.max(record.last_scrub.request + 1);
         }
         let operation_number = self.record.get_next_operation_number();
-        let open = Replica::new(
+        let open = RemoteReplica::new(
             member,
             *summary,
             stream_sequence,
@@ -406,7 +409,7 @@ impl OwnedVolume {
         }
         for assignment in &self.record.get_stored().assignments {
             if self.sessions.iter().all(|session| session.node != assignment.node) {
-                self.sessions.push(Session::new(
+                self.sessions.push(ReplicaSession::new(
                     assignment.node.clone(),
                     self.context.config.eject_timeout,
                     self.context.get_time(),
@@ -475,7 +478,7 @@ impl OwnedVolume {
             return;
         }
         // The base waits for every assigned replica, so that an absent one keeps its cheap resync.
-        let is_reached_by = |session: &Session| {
+        let is_reached_by = |session: &ReplicaSession| {
             session.get_open().is_some_and(|open| match open.get_role() {
                 Role::Following => self.is_head_member(session),
                 Role::Idle => matches!(open.verdict, Verdict::Diverged(_)),
@@ -483,11 +486,12 @@ impl OwnedVolume {
             })
         };
         let acked_sequence = self.window.get_acked_sequence();
-        let followers = self.sessions.iter().filter_map(Session::get_follower);
+        let followers = self.sessions.iter().filter_map(ReplicaSession::get_follower);
         let common_sequence =
             followers.map(|open| open.durable_sequence).fold(acked_sequence, Sequence::min);
         let base_limit = self.sessions.iter().all(is_reached_by).then_some(common_sequence);
-        // A member's former disk may hold the lost blocks, and only its departure proves them current.
+        // A member's former disk may hold the lost blocks, and only its peer dirty set proves them
+        // current.
         let has_no_lost_blocks = self.record.get_stored().lost_blocks.extents.is_empty()
             && !self.record.get_stored().has_unverified_replacement();
         let base_limit = base_limit.filter(|_| has_no_lost_blocks);

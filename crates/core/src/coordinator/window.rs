@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use super::{context::Context, request_timers::TimedRequest, session::Session};
+use super::{context::Context, request_timers::TimedRequest, session::ReplicaSession};
 use crate::{
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     counter::Sequence,
@@ -107,14 +107,14 @@ impl Window {
     }
 
     /// Sends the writes that `session` has not been sent, if it follows or is being resynced.
-    pub fn send_writes(&self, session: &mut Session, context: &mut Context) {
+    pub fn send_writes(&self, session: &mut ReplicaSession, context: &mut Context) {
         self.send_writes_until(session, context, self.get_issued_sequence());
     }
 
     /// Like `send_writes`, up to `last_sequence`, which is not below the last write that was sent.
     pub fn send_writes_until(
         &self,
-        session: &mut Session,
+        session: &mut ReplicaSession,
         context: &mut Context,
         last_sequence: Sequence,
     ) {

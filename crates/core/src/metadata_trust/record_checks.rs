@@ -27,19 +27,19 @@ pub fn select_swap_preparation(known: &VolumeRecord, next: &VolumeRecord) -> Swa
 }
 
 /// Returns whether a swap to `next` may reach the store that `continuity` describes, which is `None`
-/// for an outdated one. `gap_id` is `Coordinator::get_swap_gap_id`: the nodes' answers confirm a record
-/// only for the gap after which they were given.
+/// for an outdated one. `etcd_restart_id` is `Coordinator::get_swap_etcd_restart_id`: the nodes'
+/// answers confirm a record only for the etcd restart after which they were given.
 pub fn may_send_swap(
     known: &VolumeRecord,
     next: &VolumeRecord,
-    gap_id: Option<u64>,
+    etcd_restart_id: Option<u64>,
     continuity: Option<Continuity>,
 ) -> bool {
     let is_confirmation = next.confirmed_term != known.confirmed_term;
     !needs_continuity(known, next)
         || continuity.is_some_and(|continuity| {
             continuity.covers_record(next)
-                && (!is_confirmation || gap_id == Some(continuity.gap_id))
+                && (!is_confirmation || etcd_restart_id == Some(continuity.etcd_restart_id))
         })
 }
 

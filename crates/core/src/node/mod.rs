@@ -32,7 +32,7 @@ use self::{
     reads::Reads,
     resync::Resyncs,
     scheduler::Scheduler,
-    sessions::{Session, Sessions},
+    sessions::{OwnerSession, Sessions},
     space::SpaceAdmission,
 };
 use crate::{
@@ -167,7 +167,7 @@ impl<S: Store> Node<S> {
             }
         }
         for volume in self.space.update_owners(&mut self.context, &self.sessions) {
-            let is_selected = |it: &Session| it.is_full() && it.get_owner().volume == volume;
+            let is_selected = |it: &OwnerSession| it.is_full() && it.get_owner().volume == volume;
             self.close_sessions(is_selected, Some(NodeError::SessionClosed));
         }
 
@@ -200,7 +200,7 @@ impl<S: Store> Node<S> {
             self.close_sessions(|_| true, Some(error));
         } else if self.health == StoreHealth::Ready {
             // Their owners send no writes until they reopen.
-            self.close_sessions(Session::is_full, Some(NodeError::SessionClosed));
+            self.close_sessions(OwnerSession::is_full, Some(NodeError::SessionClosed));
         }
     }
 
@@ -217,7 +217,11 @@ impl<S: Store> Node<S> {
         self.space.cancel_reservations(&mut self.context, volume);
     }
 
-    fn close_sessions(&mut self, is_selected: impl Fn(&Session) -> bool, error: Option<NodeError>) {
+    fn close_sessions(
+        &mut self,
+        is_selected: impl Fn(&OwnerSession) -> bool,
+        error: Option<NodeError>,
+    ) {
         for volume in self.sessions.select_volumes(is_selected) {
             self.close_session(volume, error.clone());
         }

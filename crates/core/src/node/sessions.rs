@@ -26,14 +26,14 @@ pub struct OpenRequest {
 const HEARTBEAT_VALIDITY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Hash)]
-pub struct Session {
+pub struct OwnerSession {
     owner: OwnerAddress,
     hasher: BlockHasher,
     heartbeat_time: Option<Duration>,
     is_full: bool,
 }
 
-impl Session {
+impl OwnerSession {
     pub fn get_owner(&self) -> OwnerAddress {
         self.owner
     }
@@ -46,7 +46,7 @@ impl Session {
 
 #[derive(Clone, Default, Hash)]
 pub struct Sessions {
-    open_sessions: BTreeMap<VolumeId, Session>,
+    open_sessions: BTreeMap<VolumeId, OwnerSession>,
     /// The newest session of each replica, so that a delayed `Open` cannot displace it.
     newest_sessions: BTreeMap<VolumeId, SessionId>,
 }
@@ -84,10 +84,10 @@ impl Sessions {
     }
 
     pub fn list_owners(&self) -> impl Iterator<Item = OwnerAddress> {
-        self.open_sessions.values().map(Session::get_owner)
+        self.open_sessions.values().map(OwnerSession::get_owner)
     }
 
-    pub fn select_volumes(&self, is_selected: impl Fn(&Session) -> bool) -> Vec<VolumeId> {
+    pub fn select_volumes(&self, is_selected: impl Fn(&OwnerSession) -> bool) -> Vec<VolumeId> {
         let selected = self.open_sessions.iter().filter(|(_, session)| is_selected(session));
         selected.map(|(&volume, _)| volume).collect()
     }
@@ -175,7 +175,8 @@ impl Sessions {
             context.store.append_record(volume, fence_record);
         }
         let hasher = BlockHasher::new(descriptor.checksum_key);
-        self.open_sessions.insert(volume, Session { owner, heartbeat_time: None, hasher, is_full });
+        self.open_sessions
+            .insert(volume, OwnerSession { owner, heartbeat_time: None, hasher, is_full });
         self.newest_sessions.insert(volume, id);
         context.reply_when_durable(owner, body);
         Ok(())

@@ -88,6 +88,8 @@ impl ReplicaEvidence {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReportedEvidence {
     pub replicas: Vec<ReplicaEvidence>,
-    pub floor_sequence: Sequence,
-    pub has_lost_floor: bool,
+    #[serde(rename = "floor_sequence")]
+    pub recorded_acked_sequence: Sequence,
+    #[serde(rename = "has_lost_floor")]
+    pub has_lost_acked_position: bool,
 }

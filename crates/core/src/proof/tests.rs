@@ -5,11 +5,11 @@ use crate::{
     counter::Epoch,
     id::{DiskId, Incarnation, InstanceId, VolumeId},
     lineage::{ChangeReason, Generation, Lineage, Position, WriteQuorum},
-    record::Floor,
+    record::AckedPosition,
     replica::VolumeDescriptor,
 };
 
-const FLOOR_SEQUENCE: Sequence = Sequence(10);
+const RECORDED_ACKED_SEQUENCE: Sequence = Sequence(10);
 
 /// The state of one member. The number is its sequence.
 #[derive(Clone, Copy, Debug)]
@@ -34,13 +34,13 @@ enum MemberState {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum FloorState {
+enum AckedPositionState {
     Published,
-    Sealed,
+    CleanRelease,
     KnownToOwner,
 }
 
-use FloorState::{KnownToOwner, Published, Sealed};
+use AckedPositionState::{CleanRelease, KnownToOwner, Published};
 use MemberState::{
     Absent, Blank, Damaged, DamagedAfterAcknowledgement, Removed, Replaced, Restarted, Resyncing,
     Running, Unmounted, Waived, WaivedDisk,
@@ -78,9 +78,9 @@ fn create_summary(state: MemberState, lineage: &Lineage) -> Option<ReplicaSummar
 /// Returns the proof for the first of `states`.
 fn prove_first_member(
     states: [MemberState; 3],
-    floor_state: FloorState,
+    acked_position_state: AckedPositionState,
     quorum: WriteQuorum,
-) -> Option<Proof> {
+) -> Option<ProofKind> {
     let members: Vec<Member> = (0..states.len()).map(|index| create_member(index, 1)).collect();
     let head =
         Generation::new(None, Sequence::ZERO, Epoch(1), members.clone(), ChangeReason::Created, 0)
@@ -93,8 +93,9 @@ fn prove_first_member(
     let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
     let replaced = members.iter().zip(states).filter(|(_, state)| matches!(state, Replaced));
     record.removed_members.extend(replaced.map(|(member, _)| member.node.clone()));
-    let position = Position { generation: head.id, sequence: FLOOR_SEQUENCE };
-    record.floor = Floor { position, is_sealed: floor_state == Sealed };
+    let position = Position { generation: head.id, sequence: RECORDED_ACKED_SEQUENCE };
+    record.acked_position =
+        AckedPosition { position, is_clean_release: acked_position_state == CleanRelease };
     (record.epoch, record.head) = (Epoch(2), Some(head));
 
     let replicas: Vec<(Member, ReplicaSummary)> = (states.into_iter().enumerate())
@@ -114,7 +115,7 @@ fn prove_first_member(
             Answer { member, summary, verdict, lacks_retained_writes }
         })
         .collect();
-    let floor_sequence = compute_floor(&record, &answers);
+    let recorded_acked_sequence = compute_acked_position(&record, &answers);
     let replicas = answers.iter().map(|&answer| {
         ReplicaEvidence::from_answer(&record, answer, Some(answer.summary.sequence))
     });
@@ -125,9 +126,9 @@ fn prove_first_member(
         replicas: &Vec::from_iter(replicas),
         waived_nodes: &waived.map(|(member, _)| member.node.clone()).collect(),
         awaited_gateway: None,
-        is_floor_known_to_owner: floor_state == KnownToOwner,
-        floor_sequence,
-        has_lost_floor: false,
+        is_acked_position_known_to_owner: acked_position_state == KnownToOwner,
+        recorded_acked_sequence,
+        has_lost_acked_position: false,
     };
     let proof = evidence.find_proof(record.head.as_ref().unwrap(), &evidence.replicas[0]).ok();
     assert!(proof.is_none() || find_current_replica(&evidence).is_ok(), "states={states:?}");
@@ -137,26 +138,26 @@ fn prove_first_member(
 #[test]
 fn proof_follows_the_decision_table() {
     let table = [
-        ([Running(10), Absent, Absent], Published, Some(Proof::NotRestarted)),
+        ([Running(10), Absent, Absent], Published, Some(ProofKind::NotRestarted)),
         ([Running(9), Running(9), Running(9)], Published, None),
         ([Restarted(12), Absent, Absent], Published, None),
-        ([Restarted(10), Absent, Absent], Sealed, Some(Proof::ExactFloor)),
-        ([Restarted(9), Absent, Absent], Sealed, None),
-        ([Restarted(10), Absent, Absent], KnownToOwner, Some(Proof::ExactFloor)),
+        ([Restarted(10), Absent, Absent], CleanRelease, Some(ProofKind::ExactAckedPosition)),
+        ([Restarted(9), Absent, Absent], CleanRelease, None),
+        ([Restarted(10), Absent, Absent], KnownToOwner, Some(ProofKind::ExactAckedPosition)),
         ([Restarted(12), Restarted(12), Absent], Published, None),
         ([Restarted(12), Restarted(12), Unmounted], Published, None),
-        ([Restarted(12), Restarted(12), Blank], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Restarted(12), Removed], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Restarted(12), Replaced], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Replaced, Replaced], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Restarted(12), Blank], Published, Some(ProofKind::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Removed], Published, Some(ProofKind::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Replaced], Published, Some(ProofKind::HighestOfSeveral)),
+        ([Restarted(12), Replaced, Replaced], Published, Some(ProofKind::SoleSurvivor)),
         ([Restarted(12), Unmounted, Replaced], Published, None),
         ([Restarted(12), Restarted(11), Restarted(13)], Published, None),
-        ([Restarted(12), Resyncing(12), Blank], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Resyncing(12), Blank], Published, Some(ProofKind::HighestOfSeveral)),
         ([Restarted(12), Resyncing(13), Blank], Published, None),
         ([Restarted(12), Damaged(12), Absent], Published, None),
         ([Restarted(12), Blank, Absent], Published, None),
         ([Restarted(12), Blank, Damaged(12)], Published, None),
-        ([Restarted(12), Removed, Removed], Published, Some(Proof::SoleSurvivor)),
+        ([Restarted(12), Removed, Removed], Published, Some(ProofKind::SoleSurvivor)),
         ([Restarted(9), Removed, Removed], Published, None),
         ([Restarted(12), Blank, DamagedAfterAcknowledgement(13)], Published, None),
         ([Restarted(12), Restarted(12), DamagedAfterAcknowledgement(13)], Published, None),
@@ -164,20 +165,23 @@ fn proof_follows_the_decision_table() {
         ([Restarted(12), Removed, Resyncing(13)], Published, None),
         ([Restarted(12), Restarted(12), Resyncing(13)], Published, None),
         ([Restarted(12), Blank, Damaged(13)], Published, None),
-        ([Running(12), Blank, Resyncing(13)], Published, Some(Proof::NotRestarted)),
-        ([Restarted(12), Restarted(12), Waived], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Restarted(12), WaivedDisk], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Waived, WaivedDisk], Published, Some(Proof::SoleSurvivor)),
+        ([Running(12), Blank, Resyncing(13)], Published, Some(ProofKind::NotRestarted)),
+        ([Restarted(12), Restarted(12), Waived], Published, Some(ProofKind::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), WaivedDisk], Published, Some(ProofKind::HighestOfSeveral)),
+        ([Restarted(12), Waived, WaivedDisk], Published, Some(ProofKind::SoleSurvivor)),
         ([Restarted(12), Waived, Absent], Published, None),
         ([Restarted(12), Waived, Blank], Published, None),
         ([Restarted(9), Restarted(9), Waived], Published, None),
-        ([Restarted(9), Waived, Waived], Sealed, None),
-        ([Damaged(12), Blank, Blank], Sealed, None),
+        ([Restarted(9), Waived, Waived], CleanRelease, None),
+        ([Damaged(12), Blank, Blank], CleanRelease, None),
         ([Resyncing(12), Restarted(12), Blank], KnownToOwner, None),
     ];
-    for (states, floor_state, expected) in table {
-        let actual = prove_first_member(states, floor_state, WriteQuorum::All);
-        assert_eq!(actual, expected, "states={states:?}, floor_state={floor_state:?}");
+    for (states, acked_position_state, expected) in table {
+        let actual = prove_first_member(states, acked_position_state, WriteQuorum::All);
+        assert_eq!(
+            actual, expected,
+            "states={states:?}, acked_position_state={acked_position_state:?}"
+        );
     }
 }
 
@@ -185,27 +189,34 @@ fn proof_follows_the_decision_table() {
 fn proof_under_a_majority_quorum_follows_the_decision_table() {
     let table = [
         ([Running(12), Absent, Absent], Published, None),
-        ([Running(12), Running(10), Absent], Published, Some(Proof::NotRestarted)),
+        ([Running(12), Running(10), Absent], Published, Some(ProofKind::NotRestarted)),
         ([Running(12), Running(13), Absent], Published, None),
-        ([Restarted(12), Running(12), Running(11)], Published, Some(Proof::NotRestarted)),
+        ([Restarted(12), Running(12), Running(11)], Published, Some(ProofKind::NotRestarted)),
         ([Running(12), Restarted(12), Absent], Published, None),
         ([Restarted(12), Restarted(12), Absent], Published, None),
-        ([Restarted(12), Restarted(12), Removed], Published, Some(Proof::HighestOfSeveral)),
-        ([Restarted(12), Restarted(3), Resyncing(12)], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(12), Removed], Published, Some(ProofKind::HighestOfSeveral)),
+        (
+            [Restarted(12), Restarted(3), Resyncing(12)],
+            Published,
+            Some(ProofKind::HighestOfSeveral),
+        ),
         ([Restarted(12), Restarted(3), Blank], Published, None),
         ([Running(12), Restarted(12), Blank], Published, None),
         ([Restarted(12), Resyncing(3), Damaged(12)], Published, None),
         ([Restarted(12), Restarted(12), Restarted(13)], Published, None),
         ([Running(12), Blank, Damaged(12)], Published, None),
-        ([Restarted(12), Restarted(11), Waived], Published, Some(Proof::HighestOfSeveral)),
+        ([Restarted(12), Restarted(11), Waived], Published, Some(ProofKind::HighestOfSeveral)),
         ([Restarted(12), Waived, Waived], Published, None),
         ([Running(12), Removed, Removed], Published, None),
-        ([Restarted(10), Absent, Absent], Sealed, Some(Proof::ExactFloor)),
-        ([Running(9), Running(9), Absent], Sealed, None),
+        ([Restarted(10), Absent, Absent], CleanRelease, Some(ProofKind::ExactAckedPosition)),
+        ([Running(9), Running(9), Absent], CleanRelease, None),
     ];
-    for (states, floor_state, expected) in table {
-        let actual = prove_first_member(states, floor_state, WriteQuorum::Majority);
-        assert_eq!(actual, expected, "states={states:?}, floor_state={floor_state:?}");
+    for (states, acked_position_state, expected) in table {
+        let actual = prove_first_member(states, acked_position_state, WriteQuorum::Majority);
+        assert_eq!(
+            actual, expected,
+            "states={states:?}, acked_position_state={acked_position_state:?}"
+        );
     }
 }
 

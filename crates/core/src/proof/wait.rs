@@ -17,10 +17,10 @@ pub struct Unconfirmed {
 /// Why the member with the highest position has no proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MissingProof {
-    /// No member that holds the head has answered with a position at or above the floor.
-    NoMemberAtFloor,
+    /// No member that holds the head has answered with a position at or above the acked position.
+    NoMemberAtAckedPosition,
     /// The head's history lacks a write that a gateway has acknowledged.
-    LostFloor,
+    LostAckedPosition,
     /// A write that may have been acknowledged is on no replica that can supply it.
     LaterWriteUnavailable,
     /// Only a second member shows an old block that passes every check of disk format 1.
@@ -42,7 +42,7 @@ pub struct Wait {
     pub nodes: Vec<Name>,
     /// The nodes that have answered from another disk than the record names.
     pub former_disks: Vec<Name>,
-    /// The gateway whose saved floor is awaited.
+    /// The gateway whose saved acked position is awaited.
     pub gateway: Option<Name>,
 }
 
@@ -61,7 +61,7 @@ impl Wait {
         let changed = evidence.replicas.iter().filter(|it| evidence.has_former_disk(it));
         let needs_gateway = needs_all_answers
             || (missing_proof == Some(MissingProof::UncomparedMember)
-                && !evidence.record.is_sealed());
+                && !evidence.record.is_clean_release());
         Self {
             unconfirmed,
             missing_proof,

@@ -226,7 +226,7 @@ impl SnapshotList {
     }
 
     /// The previous owner may have written a `SavedBlock::Lost` without publishing its range.
-    pub fn note_unsealed_takeover(&mut self) {
+    pub fn note_takeover_without_clean_release(&mut self) {
         self.is_loss_scan_pending |= !self.published.is_empty() || self.has_work();
     }
 

@@ -18,7 +18,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{EntryWatch, Error, Stored};
 use mirrorvol_nbd::Refusal;
-use mirrorvol_owner::{OwnedVolume, VolumeStatus};
+use mirrorvol_owner::{OwnedVolumeHandle, VolumeStatus};
 use tokio::{
     sync::{mpsc, watch},
     time::{sleep_until, timeout},
@@ -73,7 +73,7 @@ pub struct VolumeTask {
     start_time: Instant,
     /// Each has its reply channel until it is accepted.
     connections: BTreeMap<ConnectionId, (Arc<Connection>, Option<PendingOpen>)>,
-    ownership: Option<(OwnedVolume, watch::Receiver<VolumeStatus>)>,
+    ownership: Option<(OwnedVolumeHandle, watch::Receiver<VolumeStatus>)>,
     /// An ownership has its own watch, so this exists only without one.
     record_watch: Option<EntryWatch<VolumeRecord>>,
     call: Option<Pin<Box<dyn Future<Output = CallResult> + Send>>>,

@@ -1,4 +1,4 @@
-//! Recognizes an etcd member's process across connections, so that a network outage is no gap.
+//! Recognizes an etcd member's process across connections, so that a network outage is no etcd restart.
 //!
 //! Only etcd's page of metrics identifies a process. It is large, so only controllers read it.
 
@@ -22,7 +22,7 @@ struct MemberProcess {
     connection_number: u64,
     /// `None` if the member does not report it.
     start_time: Option<String>,
-    /// No gap lies between this term and the end of the process.
+    /// No etcd restart lies between this term and the end of the process.
     first_term: u64,
 }
 

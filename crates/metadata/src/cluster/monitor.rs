@@ -21,7 +21,7 @@ use crate::{
 
 /// How long a survey waits for further members. A takeover may be waiting for it.
 const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(100);
-/// Applies while a member that has not answered may show that the last gap was none.
+/// Applies while a member that has not answered may show that the last etcd restart was none.
 const SURVEY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct ClusterMonitor {
@@ -41,8 +41,9 @@ struct MonitorState {
     known_rebuild_ms: u64,
     unreported_evidence: Option<String>,
     answers: Vec<MemberAnswer>,
-    /// For a gap that `answers` show. A full etcd stores none, and each check must derive the same.
-    gap_id: u64,
+    /// For an etcd restart that `answers` show. A full etcd stores none, and each check must derive
+    /// the same.
+    etcd_restart_id: u64,
     /// When the survey is due again although no connection or term has changed.
     retry_time: Option<Instant>,
     /// The `TermTracker`'s change counts for which `answers` and `continuity` are valid.
@@ -57,7 +58,7 @@ impl ClusterMonitor {
             known_rebuild_ms: 0,
             unreported_evidence: None,
             answers: Vec::new(),
-            gap_id: 0,
+            etcd_restart_id: 0,
             retry_time: None,
             surveyed_count: None,
             checked_count: None,
@@ -81,7 +82,7 @@ impl ClusterMonitor {
             self.extend_connections(&answers, change_count);
             let mut state = self.state.lock();
             if state.surveyed_count != Some(change_count) {
-                state.gap_id = fastrand::u64(..);
+                state.etcd_restart_id = fastrand::u64(..);
             }
             state.retry_time = None;
             (state.answers, state.surveyed_count) = (answers, Some(change_count));
@@ -124,18 +125,26 @@ impl ClusterMonitor {
         if let Some(evidence) = &state.unreported_evidence {
             record.mark_outdated(evidence.clone());
         }
-        record.apply_survey(&state.answers, self.transport.iter_endpoints().len(), state.gap_id);
-        let gap_term = record.get_continuity().map_or(0, |it| it.terms.first.raft_term);
-        let may_close_gap = (0..self.transport.iter_endpoints().len()).any(|index| {
+        record.apply_survey(
+            &state.answers,
+            self.transport.iter_endpoints().len(),
+            state.etcd_restart_id,
+        );
+        let etcd_restart_term = record.get_continuity().map_or(0, |it| it.terms.first.raft_term);
+        let may_dismiss_etcd_restart = (0..self.transport.iter_endpoints().len()).any(|index| {
             self.transport.get_connection_number(index).is_some()
-                && self.transport.terms.get_first_term(index).is_some_and(|it| it < gap_term)
+                && self
+                    .transport
+                    .terms
+                    .get_first_term(index)
+                    .is_some_and(|it| it < etcd_restart_term)
                 && state
                     .answers
                     .iter()
-                    .all(|it| it.member_index != index || *it.terms.end() < gap_term)
+                    .all(|it| it.member_index != index || *it.terms.end() < etcd_restart_term)
         });
         let retry_time = state.retry_time.unwrap_or(Instant::now() + SURVEY_RETRY_DELAY);
-        state.retry_time = may_close_gap.then_some(retry_time);
+        state.retry_time = may_dismiss_etcd_restart.then_some(retry_time);
     }
 
     pub fn store_continuity(&self, change_count: u64, continuity: Option<Continuity>) {

@@ -34,19 +34,23 @@ pub struct EtcdHistory {
     terms: TermHistory,
     /// A random number, which changes with the start of the latest range in `terms`.
     #[serde(default)]
-    gap_id: u64,
-    /// The members of every quorum that has answered on connections from after the last gap. Any other
-    /// may have been partitioned from a restored quorum, so it cannot close that gap alone.
+    #[serde(rename = "gap_id")]
+    etcd_restart_id: u64,
+    /// The members of every quorum that has answered on connections from after the last etcd
+    /// restart. Any other may have been partitioned from a restored quorum, so it cannot close that
+    /// etcd restart alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    gap_member_ids: Option<BTreeSet<u64>>,
-    /// It and `waived_nodes` apply to the last gap.
+    #[serde(rename = "gap_member_ids")]
+    etcd_restart_member_ids: Option<BTreeSet<u64>>,
+    /// It and `waived_nodes` apply to the last etcd restart.
     #[serde(default)]
     witness_check: WitnessCheck,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub waived_nodes: BTreeSet<Name>,
     /// Format 4 had this in place of `WitnessCheck::Pending`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    unchecked_gap_revision: Option<i64>,
+    #[serde(rename = "unchecked_gap_revision")]
+    unchecked_etcd_restart_revision: Option<i64>,
     #[serde(default)]
     attestation: Attestation,
 }
@@ -54,7 +58,8 @@ pub struct EtcdHistory {
 /// Unused. A daemon of format 2 requires the field, and reads this record during an upgrade.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Attestation {
-    gap_revision: i64,
+    #[serde(rename = "gap_revision")]
+    etcd_restart_revision: i64,
     racks: BTreeSet<Name>,
     has_all_nodes: bool,
 }
@@ -80,29 +85,29 @@ impl EtcdHistory {
         Self {
             start,
             terms: TermHistory::new(terms),
-            gap_id: 0,
-            gap_member_ids: None,
+            etcd_restart_id: 0,
+            etcd_restart_member_ids: None,
             witness_check: WitnessCheck::Complete,
             waived_nodes: BTreeSet::new(),
-            unchecked_gap_revision: None,
+            unchecked_etcd_restart_revision: None,
             attestation: Attestation::default(),
         }
     }
 
     pub fn get_witness_check(&self) -> WitnessCheck {
-        self.unchecked_gap_revision.map_or(self.witness_check, |_| WitnessCheck::Pending)
+        self.unchecked_etcd_restart_revision.map_or(self.witness_check, |_| WitnessCheck::Pending)
     }
 
     pub fn set_witness_check(&mut self, check: WitnessCheck) {
-        (self.witness_check, self.unchecked_gap_revision) = (check, None);
+        (self.witness_check, self.unchecked_etcd_restart_revision) = (check, None);
     }
 
     fn add_range(&mut self, first: Term, last: Term) {
         let previous_first = self.terms.get_latest().first;
         self.terms.add_range(TermRange { first, last });
         match self.terms.get_latest().first.cmp(&previous_first) {
-            Ordering::Greater => self.gap_member_ids = None,
-            Ordering::Less => self.gap_member_ids = Some(BTreeSet::new()),
+            Ordering::Greater => self.etcd_restart_member_ids = None,
+            Ordering::Less => self.etcd_restart_member_ids = Some(BTreeSet::new()),
             Ordering::Equal => {}
         }
     }
@@ -118,14 +123,19 @@ impl ClusterRecord {
         let history = self.history.as_ref().filter(|_| self.rollback.is_none())?;
         Some(Continuity {
             terms: history.terms.get_latest(),
-            gap_id: history.gap_id,
+            etcd_restart_id: history.etcd_restart_id,
             witness_check: history.get_witness_check(),
         })
     }
 
     /// Extends the history by the terms of `answers`, or marks the record if a member's log was replaced.
-    /// `gap_id` applies if the last gap changes.
-    pub fn apply_survey(&mut self, answers: &[MemberAnswer], member_count: usize, gap_id: u64) {
+    /// `etcd_restart_id` applies if the last etcd restart changes.
+    pub fn apply_survey(
+        &mut self,
+        answers: &[MemberAnswer],
+        member_count: usize,
+        etcd_restart_id: u64,
+    ) {
         let Self { rebuilt_at_ms, rollback: None, history: Some(history), .. } = self else {
             return;
         };
@@ -144,24 +154,28 @@ impl ClusterRecord {
             let terms = find_continuous_terms(&connections, member_count, *connection.end());
             history.add_range(build_term(terms.start()), build_term(terms.end()));
         }
-        let gap_term = history.terms.get_latest().first;
-        let later_answers = answers.iter().filter(|it| build_term(it.terms.start()) >= gap_term);
+        let etcd_restart_term = history.terms.get_latest().first;
+        let later_answers =
+            answers.iter().filter(|it| build_term(it.terms.start()) >= etcd_restart_term);
         let later_ids = BTreeSet::from_iter(later_answers.map(|it| it.status.header.member_id));
         let previous_last = history.terms.get_previous().map(|range| range.last);
         if previous_last.is_some() && later_ids.len() > member_count / 2 {
-            history.gap_member_ids =
-                Some(history.gap_member_ids.as_ref().unwrap_or(&later_ids) & &later_ids);
+            history.etcd_restart_member_ids =
+                Some(history.etcd_restart_member_ids.as_ref().unwrap_or(&later_ids) & &later_ids);
         }
-        let gap_member_ids = history.gap_member_ids.clone();
+        let etcd_restart_member_ids = history.etcd_restart_member_ids.clone();
         for MemberAnswer { status, terms, .. } in answers {
-            let can_close_gap =
-                gap_member_ids.as_ref().is_none_or(|it| it.contains(&status.header.member_id));
-            let min_term = previous_last.filter(|_| can_close_gap).unwrap_or(gap_term);
+            let can_dismiss_etcd_restart = etcd_restart_member_ids
+                .as_ref()
+                .is_none_or(|it| it.contains(&status.header.member_id));
+            let min_term =
+                previous_last.filter(|_| can_dismiss_etcd_restart).unwrap_or(etcd_restart_term);
             let last = build_term(terms.end());
             history.add_range(build_term(terms.start()).max(min_term).min(last), last);
         }
         if history.terms.get_latest().first != previous_first {
-            (history.gap_id, history.attestation) = (gap_id, Attestation::default());
+            (history.etcd_restart_id, history.attestation) =
+                (etcd_restart_id, Attestation::default());
         }
         if history.terms.get_latest().first > previous_first {
             history.set_witness_check(WitnessCheck::Pending);
@@ -177,8 +191,9 @@ mod tests {
     use super::*;
     use crate::etcd::messages::StatusResponse;
 
-    /// Returns the first term after the last gap, once a history up to term 2 has the `surveys` of three members.
-    fn find_gap_term(surveys: &[&[(usize, RangeInclusive<u64>)]]) -> u64 {
+    /// Returns the first term after the last etcd restart, once a history up to term 2 has the
+    /// `surveys` of three members.
+    fn find_etcd_restart_term(surveys: &[&[(usize, RangeInclusive<u64>)]]) -> u64 {
         let terms =
             TermRange { last: Term { rebuilt_at_ms: 0, raft_term: 2 }, ..Default::default() };
         let history = Some(EtcdHistory::new(LogPosition { raft_index: 0, revision: 0 }, terms));
@@ -195,26 +210,35 @@ mod tests {
     }
 
     #[test]
-    fn member_outside_a_restarted_quorum_never_closes_its_gap() {
+    fn member_outside_a_restarted_quorum_never_dismisses_its_etcd_restart() {
         let later_survey = &[(1, 3..=4), (2, 2..=4)];
-        assert_eq!(find_gap_term(&[&[(0, 3..=3), (1, 3..=3)], &[(2, 2..=3)], later_survey]), 3);
+        assert_eq!(
+            find_etcd_restart_term(&[&[(0, 3..=3), (1, 3..=3)], &[(2, 2..=3)], later_survey]),
+            3
+        );
         let full_survey = &[(0, 3..=3), (1, 3..=3), (2, 2..=3)];
-        assert_eq!(find_gap_term(&[full_survey, later_survey]), 3);
-        assert_eq!(find_gap_term(&[full_survey, &[(2, 4..=4)], later_survey, later_survey]), 3);
+        assert_eq!(find_etcd_restart_term(&[full_survey, later_survey]), 3);
+        assert_eq!(
+            find_etcd_restart_term(&[full_survey, &[(2, 4..=4)], later_survey, later_survey]),
+            3
+        );
     }
 
     #[test]
-    fn surviving_members_close_the_gap_that_a_new_process_has_recorded() {
+    fn surviving_members_dismiss_the_etcd_restart_that_a_new_process_has_recorded() {
         let new_survey = &[(0, 3..=3), (1, 3..=3)];
-        assert_eq!(find_gap_term(&[new_survey, &[(1, 2..=3)]]), 0);
+        assert_eq!(find_etcd_restart_term(&[new_survey, &[(1, 2..=3)]]), 0);
         let other_survey = &[(0, 3..=3), (2, 3..=3)];
-        assert_eq!(find_gap_term(&[new_survey, other_survey, &[(1, 2..=3), (2, 2..=3)]]), 0);
+        assert_eq!(
+            find_etcd_restart_term(&[new_survey, other_survey, &[(1, 2..=3), (2, 2..=3)]]),
+            0
+        );
     }
 
     /// The documented limit: this equals the restart of one member of a working etcd.
     #[test]
-    fn restart_of_one_member_while_another_is_down_is_no_gap() {
-        assert_eq!(find_gap_term(&[&[(0, 3..=3), (2, 2..=3)]]), 0);
+    fn restart_of_one_member_while_another_is_down_is_no_etcd_restart() {
+        assert_eq!(find_etcd_restart_term(&[&[(0, 3..=3), (2, 2..=3)]]), 0);
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! Whether enough nodes have compared their witness counters with etcd after the last gap.
+//! Whether enough nodes have compared their witness counters with etcd after the last etcd restart.
 //!
 //! A node advances its counter only if etcd is as recent as its own file. So a counter that names the
-//! gap shows that its node has no evidence of a restore.
+//! etcd restart shows that its node has no evidence of a restore.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -26,16 +26,23 @@ struct CheckProgress {
 }
 
 impl Client {
-    /// Returns the nodes of every `waive_witnesses` since the last gap.
+    /// Returns the nodes of every `waive_witnesses` since the last etcd restart.
     pub async fn list_waived_witnesses(&self) -> Result<BTreeSet<Name>, Error> {
         let stored = require_trusted(self.update_cluster_record(|_| {}).await?)?;
         Ok(stored.value.history.map(|history| history.waived_nodes).unwrap_or_default())
     }
 
-    /// Stops waiting for the checks of `nodes`, unless another gap has followed the one with `gap_id`.
-    pub async fn waive_witnesses(&self, gap_id: u64, nodes: &BTreeSet<Name>) -> Result<(), Error> {
-        self.update_gap(gap_id, |history| history.waived_nodes.extend(nodes.iter().cloned()))
-            .await?;
+    /// Stops waiting for the checks of `nodes`, unless another etcd restart has followed the one
+    /// with `etcd_restart_id`.
+    pub async fn waive_witnesses(
+        &self,
+        etcd_restart_id: u64,
+        nodes: &BTreeSet<Name>,
+    ) -> Result<(), Error> {
+        self.update_etcd_restart(etcd_restart_id, |history| {
+            history.waived_nodes.extend(nodes.iter().cloned())
+        })
+        .await?;
         self.update_witness_check().await
     }
 
@@ -93,7 +100,9 @@ impl Client {
         };
         let (counters, (witnesses, _)) =
             tokio::try_join!(self.list_witness_counters(), self.read_witnesses(record))?;
-        let checked = counters.iter().filter(|it| it.1.checked_gap_id == Some(continuity.gap_id));
+        let checked = counters
+            .iter()
+            .filter(|it| it.1.checked_etcd_restart_id == Some(continuity.etcd_restart_id));
         let mut checks = NodeChecks {
             checked_nodes: checked.clone().map(|it| it.0.clone()).collect(),
             blank_nodes: checked.filter(|it| it.1.is_blank).map(|it| it.0.clone()).collect(),
@@ -148,20 +157,22 @@ impl Client {
         let raise_check = |history: &mut EtcdHistory| {
             history.set_witness_check(progress.check.max(history.get_witness_check()));
         };
-        let stored = self.update_gap(continuity.gap_id, raise_check).await?;
+        let stored = self.update_etcd_restart(continuity.etcd_restart_id, raise_check).await?;
         let (check, awaited_count) = (progress.check, progress.awaited_nodes.len());
         tracing::info!(?check, awaited_count, "the nodes have checked the restart of etcd");
         Ok(stored)
     }
 
-    /// Has no effect if another gap has followed the one with `gap_id`.
-    async fn update_gap(
+    /// Has no effect if another etcd restart has followed the one with `etcd_restart_id`.
+    async fn update_etcd_restart(
         &self,
-        gap_id: u64,
+        etcd_restart_id: u64,
         change: impl Fn(&mut EtcdHistory),
     ) -> Result<Stored<ClusterRecord>, Error> {
         let change_record = |record: &mut ClusterRecord| {
-            if record.get_continuity().is_some_and(|continuity| continuity.gap_id == gap_id)
+            if record
+                .get_continuity()
+                .is_some_and(|continuity| continuity.etcd_restart_id == etcd_restart_id)
                 && let Some(history) = &mut record.history
             {
                 change(history);

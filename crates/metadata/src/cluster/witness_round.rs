@@ -32,8 +32,9 @@ pub struct WitnessRound {
 }
 
 impl Client {
-    /// Makes every node advance its counter. If the last gap is checked, the round also makes `nodes`
-    /// the witnesses. `change_count` precedes the read of the decisions that the round is to cover.
+    /// Makes every node advance its counter. If the last etcd restart is checked, the round also
+    /// makes `nodes` the witnesses. `change_count` precedes the read of the decisions that the
+    /// round is to cover.
     pub async fn start_witness_round(
         &self,
         change_count: u64,
@@ -93,7 +94,8 @@ impl Client {
         Ok((is_current.then_some(stored.value.witnesses), stored.revision))
     }
 
-    /// Returns the write's revision, or `None` without a write while the last gap is being checked.
+    /// Returns the write's revision, or `None` without a write while the last etcd restart is being
+    /// checked.
     async fn store_witnesses(
         &self,
         cluster: &Stored<ClusterRecord>,

@@ -1,6 +1,6 @@
 //! Which members this process has a connection to.
 //!
-//! Only a connection that outlasts an election shows that the election was no gap. A channel
+//! Only a connection that outlasts an election shows that the election was no etcd restart. A channel
 //! reconnects only for a request, so a restart of the followers would leave none but the leader's.
 
 use std::{io, time::Duration};

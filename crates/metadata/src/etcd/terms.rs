@@ -120,8 +120,16 @@ mod tests {
     }
 
     #[test]
-    fn simultaneous_restart_of_a_majority_is_a_gap() {
-        assert_eq!(survey_after_restart(2, &[3; 3]), 3..=3, "a surviving minority hides the gap");
-        assert_eq!(survey_after_restart(3, &[3; 5]), 3..=3, "a surviving minority hides the gap");
+    fn simultaneous_restart_of_a_majority_is_an_etcd_restart() {
+        assert_eq!(
+            survey_after_restart(2, &[3; 3]),
+            3..=3,
+            "a surviving minority hides the etcd restart"
+        );
+        assert_eq!(
+            survey_after_restart(3, &[3; 5]),
+            3..=3,
+            "a surviving minority hides the etcd restart"
+        );
     }
 }

@@ -85,7 +85,7 @@ async fn start_cluster(manifest: &Manifest) -> Result<()> {
     start_processes(manifest, &daemons, Readiness::Healthy).await
 }
 
-/// Owners stop first, so that they can seal their volumes on the nodes and in etcd.
+/// Owners stop first, so that they can cleanly release their volumes on the nodes and in etcd.
 async fn stop_cluster(manifest: &Manifest) -> Result<()> {
     process::resume_processes(&manifest.processes)?;
     let stages = [

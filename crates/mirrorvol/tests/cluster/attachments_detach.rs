@@ -253,7 +253,7 @@ fn guest_of_a_failed_detach_is_served_until_its_successor_attaches() {
 }
 
 #[test]
-fn detach_from_a_dead_gateway_ends_the_wait_for_its_saved_floor() {
+fn detach_from_a_dead_gateway_ends_the_wait_for_its_saved_acked_position() {
     let cluster = TestCluster::start_for_guests();
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
     guest.write_block(1);

@@ -194,9 +194,9 @@ fn ejection_that_a_full_etcd_refuses_stops_writes_only_until_the_member_answers(
     assert_undisturbed(&cluster, &disk, epoch);
 }
 
-/// Each node advances its witness counter after every new gap.
+/// Each node advances its witness counter after every new etcd restart.
 #[test]
-fn gap_that_a_full_etcd_cannot_store_keeps_its_id() {
+fn etcd_restart_that_a_full_etcd_cannot_store_keeps_its_id() {
     const QUOTA_OPTION: &str = "--quota-backend-bytes=2000000";
     let cluster = TestCluster::start_with_volume(&[]);
     let command_line = cluster.read_command_line("etcd-0");
@@ -207,7 +207,7 @@ fn gap_that_a_full_etcd_cannot_store_keeps_its_id() {
     fill_etcd(&cluster);
     drop(etcd);
     let _etcd = EtcdProcess::start(&command_line, QUOTA_OPTION);
-    wait_until("two checks find the same gap", || {
+    wait_until("two checks find the same etcd restart", || {
         let results = [read_continuity(), read_continuity()];
         (results[0] == results[1] && results[0].terms.first > term).then_some(()).ok_or(results)
     });

@@ -143,9 +143,9 @@ fn removed_node_rejoins_only_with_an_empty_disk() {
     });
 }
 
-/// After a gap, a volume would wait for the nodes of the lost rack.
+/// After an etcd restart, a volume would wait for the nodes of the lost rack.
 #[test]
-fn loss_of_a_rack_and_the_etcd_leader_is_no_gap_after_the_followers_have_restarted() {
+fn loss_of_a_rack_and_the_etcd_leader_is_no_etcd_restart_after_the_followers_have_restarted() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     cluster.create_volume(VOLUME, VOLUME_BYTES);
     cluster.write_detached(0..MIB);

@@ -10,7 +10,7 @@ use crate::harness::{
 
 /// The test writes the old owner back itself, because a process would notice a real restore.
 #[test]
-fn gateway_releases_a_record_that_names_its_ended_owner_after_a_gap() {
+fn gateway_releases_a_record_that_names_its_ended_owner_after_an_etcd_restart() {
     let cluster = TestCluster::start_with_volume(&[]);
     let name = VOLUME.parse().unwrap();
     let client = cluster.connect_etcd();

@@ -81,8 +81,8 @@ pub fn probe_first_byte(cluster: &TestCluster) -> Option<u8> {
     })
 }
 
-/// The restart of `member` is a gap. Returns once the volumes that were healthy are confirmed again,
-/// after which they no longer need all their nodes.
+/// The restart of `member` is an etcd restart. Returns once the volumes that were healthy are
+/// confirmed again, after which they no longer need all their nodes.
 pub fn back_up_etcd(cluster: &TestCluster, member: &str) -> String {
     let volumes: Vec<VolumeStatus> = cluster.query_json(&["volume", "list"]).unwrap();
     cluster.kill(&[member]);
@@ -228,7 +228,7 @@ fn attached_volume_loses_nothing_across_a_restore_and_a_loss_of_etcd() {
         wait_for_gateway_log(&cluster, &format!("committed generation {generation} ("));
         replace_etcd(&cluster, backup);
         cluster.wait_for_metric("controller-0", "mirrorvol_metadata_outdated", 1);
-        // Longer than the interval at which the owner writes its floor.
+        // Longer than the interval at which the owner writes its acked position.
         (0..25).for_each(|_| load.wait_for_progress());
         cluster.run(&REBUILD);
         load.wait_for_progress();

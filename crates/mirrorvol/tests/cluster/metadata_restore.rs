@@ -40,10 +40,10 @@ fn start_with_backup() -> (TestCluster, [String; 3], String) {
     (cluster, [0, 1, 2].map(|index| replicas[index].node.to_string()), backup)
 }
 
-/// Also deletes the gateways' saved floors, so that only the nodes can show a restore.
+/// Also deletes the gateways' saved acked positions, so that only the nodes can show a restore.
 fn kill_daemons(cluster: &TestCluster) {
     cluster.kill(&DAEMONS);
-    cluster.clear_saved_floors();
+    cluster.clear_saved_acked_positions();
 }
 
 fn start_daemons_except(cluster: &TestCluster, excluded: &[&str]) {
@@ -237,7 +237,7 @@ fn swap_of_a_lost_record_fails_although_its_revision_is_in_use_again() {
     assert!(matches!(swap(&stored.record), SwapOutcome::Written { .. }));
 }
 
-/// Copies etcd's data directory without a restart, which would be a gap.
+/// Copies etcd's data directory without a restart, which would be an etcd restart.
 fn back_up_running_etcd(cluster: &TestCluster) -> String {
     cluster.pause(&["etcd-0"]);
     let backup = cluster.back_up_data_dir("etcd-0");
@@ -506,7 +506,7 @@ fn proceeding_without_the_last_node_ends_the_wait_after_an_etcd_restart() {
 }
 
 #[test]
-fn election_during_a_network_outage_is_a_gap_only_if_etcd_has_restarted() {
+fn election_during_a_network_outage_is_an_etcd_restart_only_if_etcd_has_restarted() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     // No connection of the test may outlast an election.
     let read_terms = || {
@@ -528,7 +528,7 @@ fn election_during_a_network_outage_is_a_gap_only_if_etcd_has_restarted() {
     }
     assert!(read_terms().first > term, "a connection has outlasted the election");
     is_link_up.store(true, Ordering::SeqCst);
-    let term = wait_until("the controller closes the gap", || {
+    let term = wait_until("the controller dismisses the etcd restart", || {
         let terms = read_terms();
         if terms.first <= term { Ok(terms.last) } else { Err(terms) }
     });
@@ -542,13 +542,13 @@ fn election_during_a_network_outage_is_a_gap_only_if_etcd_has_restarted() {
         let error = cluster.run_failing(&["volume", "delete", "missing", "--yes"]);
         if error.contains("missing") { Ok(()) } else { Err(error) }
     });
-    assert!(read_terms().first > term, "the restart of all members is no gap");
+    assert!(read_terms().first > term, "the restart of all members is no etcd restart");
 }
 
-/// Known issue: journal/network-outage-counted-as-gap.md.
+/// Known issue: journal/network-outage-counted-as-etcd restart.md.
 #[test]
-#[should_panic(expected = "an election without a restart is a gap")]
-fn election_that_no_controller_and_no_connection_outlasts_is_no_gap() {
+#[should_panic(expected = "an election without a restart is an etcd restart")]
+fn election_that_no_controller_and_no_connection_outlasts_is_no_etcd_restart() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     let read_terms = || {
         wait_until("etcd answers", || Disk::block_on(cluster.connect_etcd().check_cluster())).terms
@@ -561,5 +561,5 @@ fn election_that_no_controller_and_no_connection_outlasts_is_no_gap() {
     let previous_count = cluster.count_identifications("controller-0");
     cluster.start_processes(&["controller"]);
     cluster.wait_for_identification("controller-0", previous_count);
-    assert!(read_terms().first <= term, "an election without a restart is a gap");
+    assert!(read_terms().first <= term, "an election without a restart is an etcd restart");
 }

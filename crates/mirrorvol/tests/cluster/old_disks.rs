@@ -26,10 +26,10 @@ fn assert_no_stale_read(cluster: &TestCluster, node: &str) {
 }
 
 /// Copies the data directories of `nodes` between two writes of one generation. The volume is
-/// detached if `is_sealed`, and otherwise stays attached through the returned disk.
+/// detached if `is_clean_release`, and otherwise stays attached through the returned disk.
 fn start_with_backups_inside_head<const COUNT: usize>(
     nodes: [&str; COUNT],
-    is_sealed: bool,
+    is_clean_release: bool,
 ) -> (TestCluster, Option<Disk>, [String; COUNT]) {
     let cluster = TestCluster::start_without_ejections();
     let disk = cluster.attach(VOLUME);
@@ -37,7 +37,7 @@ fn start_with_backups_inside_head<const COUNT: usize>(
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let backups = nodes.map(|node| cluster.snapshot_data_dir(node));
     disk.write(2 * MIB..6 * MIB);
-    if !is_sealed {
+    if !is_clean_release {
         return (cluster, Some(disk), backups);
     }
     cluster.detach(VOLUME, disk);
@@ -85,27 +85,33 @@ fn assert_waits_for_node_b(cluster: &TestCluster) {
     });
 }
 
-/// Waits until the record's floor includes every write that a replica holds.
-fn wait_for_published_floor(cluster: &TestCluster) {
+/// Waits until the record's acked position includes every write that a replica holds.
+fn wait_for_published_acked_position(cluster: &TestCluster) {
     let client = cluster.connect_etcd();
-    wait_until("the floor includes the last write", || {
+    wait_until("the acked position includes the last write", || {
         let lineage: VolumeLineage = cluster.query_json(&["volume", "lineage", VOLUME]).unwrap();
         let stored = Disk::block_on(client.read_record(&VOLUME.parse().unwrap())).unwrap().unwrap();
-        let floor = stored.record.get_head_floor().map(|floor| floor.position.sequence);
+        let acked_position = stored
+            .record
+            .get_head_acked_position()
+            .map(|acked_position| acked_position.position.sequence);
         let is_published = lineage.replicas.iter().all(|replica| {
-            replica.position.as_ref().is_some_and(|position| Some(position.sequence) <= floor)
+            replica
+                .position
+                .as_ref()
+                .is_some_and(|position| Some(position.sequence) <= acked_position)
         });
-        if is_published { Ok(()) } else { Err((floor, lineage.replicas)) }
+        if is_published { Ok(()) } else { Err((acked_position, lineage.replicas)) }
     });
 }
 
 #[test]
 fn old_copy_from_inside_the_head_generation_is_not_trusted() {
-    for is_sealed in [false, true] {
-        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
+    for is_clean_release in [false, true] {
+        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_clean_release);
         crash_all_except_etcd(&cluster);
         start_with_old_copy(&cluster, &backup);
-        if is_sealed {
+        if is_clean_release {
             cluster.attach(VOLUME).verify_writes();
         } else {
             assert_waits_for_node_b(&cluster);
@@ -116,13 +122,13 @@ fn old_copy_from_inside_the_head_generation_is_not_trusted() {
 }
 
 #[test]
-fn old_copy_that_reaches_the_floor_is_not_trusted_after_an_etcd_restart() {
+fn old_copy_that_reaches_the_acked_position_is_not_trusted_after_an_etcd_restart() {
     let cluster = TestCluster::start_without_ejections();
     let disk = cluster.attach(VOLUME);
     disk.write(0..4 * MIB);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let backup = cluster.snapshot_data_dir(NODE_C);
-    // Without etcd, the owner cannot publish a floor that includes the next write.
+    // Without etcd, the owner cannot publish an acked position that includes the next write.
     cluster.kill(&["etcd"]);
     disk.write(2 * MIB..6 * MIB);
     cluster.crash_cluster();
@@ -133,10 +139,10 @@ fn old_copy_that_reaches_the_floor_is_not_trusted_after_an_etcd_restart() {
 }
 
 #[test]
-fn old_copy_below_the_floor_does_not_confirm_the_record_after_an_etcd_restart() {
-    for is_sealed in [false, true] {
-        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_sealed);
-        wait_for_published_floor(&cluster);
+fn old_copy_below_the_acked_position_does_not_confirm_the_record_after_an_etcd_restart() {
+    for is_clean_release in [false, true] {
+        let (cluster, _disk, [backup]) = start_with_backups_inside_head([NODE_C], is_clean_release);
+        wait_for_published_acked_position(&cluster);
         cluster.crash_cluster();
         start_with_old_copy(&cluster, &backup);
         cluster.assert_unavailable();
@@ -379,10 +385,10 @@ fn node_at_the_address_of_another_is_not_taken_for_it() {
 }
 
 #[test]
-fn two_old_copies_do_not_outvote_the_seal_or_a_live_owner() {
-    for is_sealed in [false, true] {
+fn two_old_copies_do_not_outvote_the_clean_release_or_a_live_owner() {
+    for is_clean_release in [false, true] {
         let nodes = [NODE_A, NODE_B];
-        let (cluster, _disk, backups) = start_with_backups_inside_head(nodes, is_sealed);
+        let (cluster, _disk, backups) = start_with_backups_inside_head(nodes, is_clean_release);
         cluster.pause(&["gateway"]);
         cluster.kill(&["node"]);
         cluster.resume(&["gateway"]);

@@ -93,8 +93,9 @@ fn lose_metadata(cluster: &TestCluster) -> VolumeRecord {
     stored.unwrap().unwrap().record
 }
 
-/// Writes for longer than the 10 s after which the owner stores its floor, and so reads its record.
-fn write_across_floor_update(disk: &Disk) {
+/// Writes for longer than the 10 s after which the owner stores its acked position, and so reads
+/// its record.
+fn write_across_acked_position_update(disk: &Disk) {
     let start_time = Instant::now();
     while start_time.elapsed() < Duration::from_secs(13) {
         disk.write(0..4096);
@@ -111,7 +112,7 @@ fn record_of_an_unfinished_rebuild_does_not_stop_a_running_guest() {
     let (epoch, report) = (lost.epoch.get_next(), OwnerReport::default());
     let rebuilt = VolumeRecord { epoch, owner: None, report, ..lost };
     Disk::block_on(cluster.connect_etcd().create_entry(&rebuilt)).unwrap();
-    write_across_floor_update(&disk);
+    write_across_acked_position_update(&disk);
     cluster.run(&REBUILD);
     disk.write(get_region(1));
     cluster.detach(VOLUME, disk);
@@ -129,7 +130,7 @@ fn owner_of_a_refused_volume_does_not_mark_the_cluster_again() {
     wait_for_nodes(&cluster, 2);
     cluster.assert_refused(&REBUILD, "refused 1 volume");
     cluster.resume(&["gateway"]);
-    write_across_floor_update(&disk);
+    write_across_acked_position_update(&disk);
     Disk::block_on(cluster.connect_etcd().check_cluster()).unwrap();
 }
 
@@ -143,7 +144,7 @@ fn guest_continues_after_a_rebuild_refuses_its_restored_record() {
     replace_etcd(&cluster, Some(&backup));
     wait_for_live_nodes(&cluster, &[NODE_A, NODE_B]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
-    write_across_floor_update(&disk);
+    write_across_acked_position_update(&disk);
     cluster.start_processes(&[NODE_C]);
     wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
     cluster.run(&REBUILD);

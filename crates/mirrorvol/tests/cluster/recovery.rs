@@ -200,7 +200,7 @@ fn running_node_stands_for_its_former_disk() {
 }
 
 #[test]
-fn volume_without_a_member_at_its_floor_stays_unavailable_and_is_reported() {
+fn volume_without_a_member_at_its_acked_position_stays_unavailable_and_is_reported() {
     let mut cluster = TestCluster::start_without_ejections();
     cluster.has_damaged_files = true;
     cluster.write_detached(get_region(0));

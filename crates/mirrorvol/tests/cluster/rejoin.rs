@@ -21,7 +21,7 @@ fn stale_replica_alone_refuses_io_and_names_the_awaited_nodes() {
     let text = cluster.wait_for_status_text(&format!("force-promote {VOLUME} --node {NODE_C}"));
     assert_contains(&text, &format!("Start or reconnect {NODE_A}, {NODE_B}"));
 
-    // The record is sealed, so one member suffices as the source.
+    // The record has a clean release, so one member suffices as the source.
     cluster.start_processes(&[NODE_A]);
     cluster.write_detached(get_region(1));
     cluster.start_processes(&[NODE_B]);

@@ -5,7 +5,7 @@ use std::{fs, thread, time::Duration};
 use crate::fleet::list_nodes;
 use crate::harness::{
     BLOCK_BYTES, Guest, ReplicaState, TestCluster, Topology, VolumeState, get_replica,
-    rollback::{FLOOR_HEADER_BYTES, NO_EJECTION},
+    rollback::{ACKED_POSITION_HEADER_BYTES, NO_EJECTION},
     run_program,
     scenario::{
         NODE_A, NODE_B, NODE_C, VOLUME, VOLUME_BYTES, assert_contains, assert_same_content,
@@ -72,13 +72,13 @@ fn start_with_rollback_of_every_disk(has_host_restarted: bool) -> TestCluster {
     disk.fill_range(get_region(0), 1);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let backups = nodes.map(|node| cluster.snapshot_data_dir(node));
-    // Without etcd, the owner cannot publish a floor that includes the next write.
+    // Without etcd, the owner cannot publish an acked position that includes the next write.
     cluster.kill(&["etcd"]);
     disk.fill_range(get_region(0), 2);
-    let [runtime_path, durable_path] = cluster.list_floor_files("gateway-0");
+    let [runtime_path, durable_path] = cluster.list_acked_position_files("gateway-0");
     wait_until("the durable file is current", || {
         let contents = [&runtime_path, &durable_path].map(|path| fs::read(path).unwrap());
-        (!has_host_restarted || contents[0] == contents[1][FLOOR_HEADER_BYTES..])
+        (!has_host_restarted || contents[0] == contents[1][ACKED_POSITION_HEADER_BYTES..])
             .then_some(())
             .ok_or(contents)
     });
@@ -147,8 +147,9 @@ fn rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebui
     cluster.wait_for_status_text("was acknowledged: its disk was rolled back");
 }
 
-/// Requires that both gateways refuse the volume after `gateway-0` has started without its floors.
-fn assert_floor_file_awaited(cluster: &TestCluster) {
+/// Requires that both gateways refuse the volume after `gateway-0` has started without its acked
+/// positions.
+fn assert_acked_position_file_awaited(cluster: &TestCluster) {
     cluster.start_processes(&["gateway-0"]);
     wait_until("gateway-0 refuses the volume", || match cluster.try_attach("gateway-0", VOLUME) {
         Ok(_) => panic!("gateway-0 serves the rolled-back replicas"),
@@ -162,11 +163,11 @@ fn assert_floor_file_awaited(cluster: &TestCluster) {
 #[test]
 fn rollback_of_every_disk_is_refused_while_the_state_dir_is_not_mounted() {
     let cluster = start_with_rollback_of_every_disk(true);
-    let [_, durable_path] = cluster.list_floor_files("gateway-0");
+    let [_, durable_path] = cluster.list_acked_position_files("gateway-0");
     let state_dir = durable_path.parent().unwrap();
     let unmounted_path = state_dir.with_extension("unmounted");
     fs::rename(state_dir, &unmounted_path).unwrap();
-    assert_floor_file_awaited(&cluster);
+    assert_acked_position_file_awaited(&cluster);
 
     cluster.stop(&["gateway-0"]);
     fs::remove_dir_all(state_dir).unwrap();
@@ -176,11 +177,11 @@ fn rollback_of_every_disk_is_refused_while_the_state_dir_is_not_mounted() {
 }
 
 #[test]
-fn removal_of_a_running_gateway_ends_the_wait_for_its_truncated_floor_file() {
+fn removal_of_a_running_gateway_ends_the_wait_for_its_truncated_acked_position_file() {
     let cluster = start_with_rollback_of_every_disk(true);
-    let [_, durable_path] = cluster.list_floor_files("gateway-0");
+    let [_, durable_path] = cluster.list_acked_position_files("gateway-0");
     fs::write(durable_path, []).unwrap();
-    assert_floor_file_awaited(&cluster);
+    assert_acked_position_file_awaited(&cluster);
     cluster.create_volume("later", VOLUME_BYTES);
     let later_disk = cluster.attach("later");
     later_disk.fill_range(get_region(0), 3);
@@ -188,22 +189,22 @@ fn removal_of_a_running_gateway_ends_the_wait_for_its_truncated_floor_file() {
 }
 
 #[test]
-fn clean_stop_copies_the_last_floor_to_the_state_dir() {
+fn clean_stop_copies_the_last_acked_position_to_the_state_dir() {
     let cluster = TestCluster::start_without_ejections();
     let disk = cluster.attach(VOLUME);
     disk.fill_range(get_region(0), 1);
     cluster.stop(&["gateway-0"]);
     let [runtime_content, durable_content] =
-        cluster.list_floor_files("gateway-0").map(|path| fs::read(path).unwrap());
+        cluster.list_acked_position_files("gateway-0").map(|path| fs::read(path).unwrap());
     assert!(
-        runtime_content == durable_content[FLOOR_HEADER_BYTES..],
-        "state_dir has an earlier floor"
+        runtime_content == durable_content[ACKED_POSITION_HEADER_BYTES..],
+        "state_dir has an earlier acked position"
     );
 }
 
 /// Only the gateway, which has released the volume, has a trace of the last generation.
 #[test]
-fn floor_of_a_released_volume_shows_a_restore_of_etcd_and_of_every_node() {
+fn acked_position_of_a_released_volume_shows_a_restore_of_etcd_and_of_every_node() {
     let cluster = TestCluster::start_without_ejections();
     let processes = ["etcd-0", NODE_A, NODE_B, NODE_C];
     cluster.fill_regions(&[(0, 1)]);
@@ -222,13 +223,13 @@ fn floor_of_a_released_volume_shows_a_restore_of_etcd_and_of_every_node() {
     cluster.assert_volume_content(&build_content(&[(0, 1)]));
 }
 
-/// The rebuilt record has no seal, and no process remembers the release.
+/// The rebuilt record has no clean release, and no process remembers the release.
 #[test]
-fn gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_floor() {
+fn gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_acked_position() {
     let cluster = TestCluster::start_without_ejections();
     cluster.fill_regions(&[(0, 1)]);
     cluster.kill(&["gateway", "controller", "node"]);
-    cluster.clear_saved_floors();
+    cluster.clear_saved_acked_positions();
     replace_etcd(&cluster, None);
     cluster.start_processes(&["gateway", "controller", "node"]);
     wait_for_detection(&cluster, 3);
@@ -237,7 +238,7 @@ fn gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_floor() {
 }
 
 #[test]
-fn floor_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback() {
+fn acked_position_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback() {
     let cluster = start_with_rollback_of_every_disk(false);
     continue_without_gateway(&cluster);
     cluster.start_processes(&["gateway-0"]);
@@ -248,7 +249,7 @@ fn floor_of_a_gateway_without_clients_makes_another_gateway_refuse_the_rollback(
 }
 
 #[test]
-fn saved_floor_outlasts_a_loss_of_etcd_and_a_rebuild() {
+fn saved_acked_position_outlasts_a_loss_of_etcd_and_a_rebuild() {
     let cluster = start_with_rollback_of_every_disk(false);
     continue_without_gateway(&cluster);
     cluster.start_processes(&["gateway-0"]);

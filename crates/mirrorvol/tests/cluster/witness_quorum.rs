@@ -148,7 +148,7 @@ fn witnesses_show_a_restore_that_erases_a_replacement() {
     cluster.detach(VOLUME, disk);
 
     cluster.kill(&DAEMONS);
-    cluster.clear_saved_floors();
+    cluster.clear_saved_acked_positions();
     cluster.restore_data_dir(a, &disk_backup);
     replace_etcd(&cluster, Some(&etcd_backup));
     cluster.start_processes(&["gateway", "controller", a, b, c]);
@@ -196,7 +196,7 @@ fn restore_with_two_rolled_back_witnesses_is_noticed_only_when_the_third_returns
     cluster.detach(VOLUME, disk);
 
     cluster.kill(&DAEMONS);
-    cluster.clear_saved_floors();
+    cluster.clear_saved_acked_positions();
     // The stopped members are rolled back too, since their counters advanced at the restart.
     for (node, backup) in disk_backups.iter().filter(|it| *it.0 != replacement) {
         cluster.restore_data_dir(node, backup);

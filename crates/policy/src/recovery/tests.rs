@@ -60,10 +60,10 @@ fn risk_depends_on_the_remaining_replicas_and_on_a_restart_of_etcd() {
         (&["node-0-0", "node-1-0"], Majority, false, Unrecoverable, &[]),
         (&NODES, All, false, Unrecoverable, &[]),
     ];
-    for (names, quorum, has_gap, outcome, risks) in table {
+    for (names, quorum, has_etcd_restart, outcome, risks) in table {
         let mut fleet = cut_power(names);
         fleet.edit_record().head.as_mut().unwrap().quorum = quorum;
-        fleet.view.continuity.terms.first.raft_term = has_gap.into();
+        fleet.view.continuity.terms.first.raft_term = has_etcd_restart.into();
         let plan = proceed_without(&mut fleet, names);
         assert_eq!((plan.status.outcome, &plan.risks[..]), (outcome, risks), "{names:?} {quorum}");
         assert_eq!(plan.waiver.is_some(), outcome == Recoverable, "{names:?} {quorum}");
@@ -71,29 +71,29 @@ fn risk_depends_on_the_remaining_replicas_and_on_a_restart_of_etcd() {
 }
 
 #[test]
-fn sealed_volume_waits_only_after_a_restart_of_etcd() {
+fn cleanly_released_volume_waits_only_after_a_restart_of_etcd() {
     let mut fleet = cut_power(&["node-0-0"]);
     let record = fleet.edit_record();
-    (record.owner, record.floor.is_sealed) = (None, true);
+    (record.owner, record.acked_position.is_clean_release) = (None, true);
     assert!(plan_recovery(&fleet.view, None).volumes.is_empty());
     fleet.view.continuity.terms.first.raft_term = 1;
     assert_eq!(proceed_without(&mut fleet, &["rack-0"]).risks, [RestoredEtcd]);
 }
 
 #[test]
-fn waits_end_one_machine_at_a_time_and_return_with_the_next_gap() {
+fn waits_end_one_machine_at_a_time_and_return_with_the_next_etcd_restart() {
     let mut fleet = cut_power(&["node-0-0", "gateway-0"]);
     assert_eq!(list_awaited_names(&fleet), parse_names(&["node-0-0", "gateway-0"]));
     assert_eq!(proceed_without(&mut fleet, &["node-0-0"]).status.outcome, Waiting);
     assert_eq!(list_awaited_names(&fleet), parse_names(&["gateway-0"]));
     assert_eq!(proceed_without(&mut fleet, &["gateway-0"]).status.outcome, Recoverable);
     assert_eq!(list_awaited_names(&fleet), []);
-    fleet.view.continuity.gap_id += 1;
+    fleet.view.continuity.etcd_restart_id += 1;
     assert_eq!(list_awaited_names(&fleet), parse_names(&["node-0-0"]));
 }
 
 #[test]
-fn ownerless_volume_without_a_member_at_its_floor_gets_no_waiver() {
+fn ownerless_volume_without_a_member_at_its_acked_position_gets_no_waiver() {
     let mut fleet = cut_power(&["node-0-0"]);
     let replicas = parse_names(&NODES[1..]).into_iter().map(|node| {
         let process = fleet.view.find_live_process(&node).unwrap();
@@ -109,12 +109,12 @@ fn ownerless_volume_without_a_member_at_its_floor_gets_no_waiver() {
             history: None,
         }
     });
-    let (replicas, floor_sequence) = (replicas.collect(), Sequence(5));
+    let (replicas, recorded_acked_sequence) = (replicas.collect(), Sequence(5));
     let record = fleet.edit_record();
     record.owner = None;
     record.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
     record.report.evidence =
-        Some(ReportedEvidence { replicas, floor_sequence, ..Default::default() });
+        Some(ReportedEvidence { replicas, recorded_acked_sequence, ..Default::default() });
     let plan = proceed_without(&mut fleet, &["node-0-0"]);
     assert_eq!((plan.status.outcome, plan.waiver), (Unrecoverable, None));
     assert_eq!(plan.status.reason, "no reachable member has every acknowledged write");
@@ -192,7 +192,7 @@ fn rollback_risk_is_listed_while_the_members_appear_not_to_have_restarted() {
     let plan = proceed_without(&mut fleet, &NODES[1..2]);
     fleet.start_node(NODES[2]);
     let proof = crate::prediction::predict_proof(&fleet.view, fleet.get_record());
-    assert_eq!(proof, Ok(Some(Proof::SoleSurvivor)));
+    assert_eq!(proof, Ok(Some(ProofKind::SoleSurvivor)));
     assert_eq!(plan.risks, [OneRollback, RestoredEtcd]);
 }
 

@@ -16,7 +16,7 @@ use mirrorvol_core::{
     message::{OwnerRequest, Reply, Request},
     metadata_trust::filter_watch_event,
     record::{Availability, Owner, OwnerKind, SwapOutcome},
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
     store::Store,
 };
 
@@ -39,7 +39,7 @@ struct ActiveOwner {
     id: OwnerId,
     /// The epoch that it has acquired or tries to acquire.
     epoch: Epoch,
-    /// The metadata store's term at its start. Only a gap or a rebuild starts another.
+    /// The metadata store's term at its start. Only an etcd restart or a rebuild starts another.
     first_term: Term,
     /// `Term::rebuilt_at_ms` at its start, or at its last successful swap.
     last_rebuild_ms: u64,
@@ -75,10 +75,10 @@ pub(super) struct Host {
     call_count: u32,
     owner: Option<ActiveOwner>,
     /// The acknowledged position at the last reply to a client. It survives a crash of the process.
-    saved_floor: Option<SavedFloor>,
-    /// Otherwise it answers a floor request without `saved_floor`, as after a loss of its files. Other
-    /// owners' proofs then depend on the replicas' evidence alone.
-    is_floor_published: bool,
+    saved_acked_position: Option<SavedAckedPosition>,
+    /// Otherwise it answers an acked position request without `saved_acked_position`, as after a
+    /// loss of its files. Other owners' proofs then depend on the replicas' evidence alone.
+    is_acked_position_published: bool,
 }
 
 impl Host {
@@ -90,8 +90,8 @@ impl Host {
             owner_count: 0,
             call_count: 0,
             owner: None,
-            saved_floor: None,
-            is_floor_published: false,
+            saved_acked_position: None,
+            is_acked_position_published: false,
         }
     }
 }
@@ -114,31 +114,39 @@ impl<S: Store> Cluster<S> {
         self.hosts[host].owner.as_ref().map(|owner| &owner.coordinator)
     }
 
-    pub fn iterate_saved_floors(&self, volume: VolumeIndex) -> impl Iterator<Item = SavedFloor> {
-        self.hosts.iter().filter(move |host| host.volume == volume).filter_map(|it| it.saved_floor)
-    }
-
-    pub fn take_saved_floor(&mut self, host: HostIndex) -> Option<SavedFloor> {
-        self.hosts[host].saved_floor.take()
-    }
-
-    pub fn enable_floor_publication(&mut self) {
-        self.hosts.iter_mut().for_each(|host| host.is_floor_published = true);
-    }
-
-    /// Returns the gateway without an owner whose saved floor the record of `volume` requests, and
-    /// the floor of its answer.
-    pub fn find_floor_answer(
+    pub fn iterate_saved_acked_positions(
         &self,
         volume: VolumeIndex,
-    ) -> Option<(HostIndex, Option<SavedFloor>)> {
+    ) -> impl Iterator<Item = SavedAckedPosition> {
+        self.hosts
+            .iter()
+            .filter(move |host| host.volume == volume)
+            .filter_map(|it| it.saved_acked_position)
+    }
+
+    pub fn take_saved_acked_position(&mut self, host: HostIndex) -> Option<SavedAckedPosition> {
+        self.hosts[host].saved_acked_position.take()
+    }
+
+    pub fn enable_acked_position_publication(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.is_acked_position_published = true);
+    }
+
+    /// Returns the gateway without an owner whose saved acked position the record of `volume`
+    /// requests, and the acked position of its answer.
+    pub fn find_acked_position_answer(
+        &self,
+        volume: VolumeIndex,
+    ) -> Option<(HostIndex, Option<SavedAckedPosition>)> {
         let gateway = self.get_record(volume).find_requested_gateway()?;
         let index = (0..self.hosts.len()).find(|&host| get_host_name(host) == *gateway)?;
         let host = &self.hosts[index];
         let can_write =
             !self.is_marked_outdated && !self.is_metadata_full && !self.is_deleted(volume);
-        (host.owner.is_none() && can_write)
-            .then_some((index, host.saved_floor.filter(|_| host.is_floor_published)))
+        (host.owner.is_none() && can_write).then_some((
+            index,
+            host.saved_acked_position.filter(|_| host.is_acked_position_published),
+        ))
     }
 
     pub fn is_releasing(&self, host: HostIndex) -> bool {
@@ -177,7 +185,7 @@ impl<S: Store> Cluster<S> {
             None => Coordinator::new(config, owner, stored, self.now),
         };
         coordinator.set_continuity(continuity);
-        coordinator.set_saved_floor(state.saved_floor);
+        coordinator.set_saved_acked_position(state.saved_acked_position);
         state.owner = Some(ActiveOwner {
             coordinator,
             id,
@@ -371,8 +379,8 @@ impl<S: Store> Cluster<S> {
         Ok(())
     }
 
-    /// Returns what the other running owners of its volume have acknowledged, and the saved floors that
-    /// are published on request, until `host` has a proof.
+    /// Returns what the other running owners of its volume have acknowledged, and the saved acked
+    /// positions that are published on request, until `host` has a proof.
     fn list_live_positions(&self, host: HostIndex) -> Vec<Position> {
         if self.hosts[host].owner.as_ref().is_none_or(|owner| owner.knowledge.has_proof()) {
             return Vec::new();
@@ -380,19 +388,20 @@ impl<S: Store> Cluster<S> {
         (0..self.hosts.len())
             .filter(|&other| other != host && self.hosts[other].volume == self.hosts[host].volume)
             .filter_map(|other| {
-                let Host { saved_floor, is_floor_published, .. } = self.hosts[other];
+                let Host { saved_acked_position, is_acked_position_published, .. } =
+                    self.hosts[other];
                 let position =
                     self.get_coordinator(other).and_then(Coordinator::get_acked_position);
                 position
-                    .or(saved_floor.filter(|_| is_floor_published))
-                    .map(SavedFloor::get_position)
+                    .or(saved_acked_position.filter(|_| is_acked_position_published))
+                    .map(SavedAckedPosition::get_position)
             })
             .collect()
     }
 
     fn perform_action(&mut self, host: HostIndex, action: Action) -> CheckResult {
         let live_positions = self.list_live_positions(host);
-        let Host { volume, owner, saved_floor, .. } = &mut self.hosts[host];
+        let Host { volume, owner, saved_acked_position, .. } = &mut self.hosts[host];
         let owner = owner.as_mut().expect("the action came from this coordinator");
         let Volume { oracle, is_deleted, outdated_record, .. } = &mut self.volumes[*volume];
         let availability = owner.coordinator.get_availability();
@@ -429,7 +438,8 @@ impl<S: Store> Cluster<S> {
             Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result } => {
-                *saved_floor = owner.coordinator.get_acked_position().or(*saved_floor);
+                *saved_acked_position =
+                    owner.coordinator.get_acked_position().or(*saved_acked_position);
                 owner.requests.remove(&id);
                 oracle.check_reply(&owner.knowledge, id, &result)?;
                 self.notifications.push((host, Notification::Completed { id, result }));
@@ -474,15 +484,16 @@ impl<S: Store> Cluster<S> {
                             || (owner.knowledge.has_pre_reset_answer(get_node_index(node))
                                 && oracle.is_affected_by_restore(owner.epoch))
                     }
-                    CloseReason::SavedFloorMissing { sequence } => {
+                    CloseReason::SavedAckedPositionMissing { sequence } => {
                         let record = owner.coordinator.get_record();
                         let acked_sequence = match record.head {
                             Some(_) => owner.coordinator.get_acked_position().map(|it| it.sequence),
                             None => Some(Default::default()),
                         };
                         oracle.has_reset_below(sequence)
-                            || acked_sequence
-                                .is_some_and(|it| oracle.lacks_erased_floor(record, it, sequence))
+                            || acked_sequence.is_some_and(|it| {
+                                oracle.lacks_erased_acked_position(record, it, sequence)
+                            })
                     }
                     CloseReason::PromotionFailed { .. } => true,
                 };

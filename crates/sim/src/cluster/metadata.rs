@@ -39,7 +39,7 @@ impl<S: Store> Cluster<S> {
         self.notify_watchers(volume);
     }
 
-    /// A rebuild has checked or marked every record, so no earlier gap matters.
+    /// A rebuild has checked or marked every record, so no earlier etcd restart matters.
     pub fn finish_rebuild(&mut self) {
         self.is_marked_outdated = false;
         self.continuity.witness_check = WitnessCheck::Complete;
@@ -48,19 +48,20 @@ impl<S: Store> Cluster<S> {
         self.volumes.iter_mut().for_each(|volume| volume.oracle.record_rebuild());
     }
 
-    /// Starts a term after a gap.
+    /// Starts a term after an etcd restart.
     pub fn restart_metadata(&mut self) {
         let last = self.continuity.terms.last;
         let term = Term { raft_term: last.raft_term + 1, ..last };
-        let gap_id = self.continuity.gap_id + 1;
+        let etcd_restart_id = self.continuity.etcd_restart_id + 1;
         self.continuity = Continuity {
             terms: TermRange { first: term, last: term },
-            gap_id,
+            etcd_restart_id,
             witness_check: WitnessCheck::Pending,
         };
     }
 
-    /// A real watch repeats its record after a gap, which makes an idle owner confirm that record.
+    /// A real watch repeats its record after an etcd restart, which makes an idle owner confirm
+    /// that record.
     pub fn resume_watches(&mut self) {
         for volume in self.list_existing_volumes() {
             if !self.continuity.covers_record(self.get_record(volume)) {
@@ -158,10 +159,11 @@ impl<S: Store> Cluster<S> {
     pub(super) fn execute_call(&mut self, call: Call, message: Message) -> CheckResult {
         let volume = self.get_host_volume(call.host);
         let owner = self.get_coordinator(call.host);
-        let gap_id = owner.map_or(Some(self.continuity.gap_id), |it| it.get_swap_gap_id());
+        let etcd_restart_id =
+            owner.map_or(Some(self.continuity.etcd_restart_id), |it| it.get_swap_etcd_restart_id());
         let reply = match message {
             Message::SwapRecord { expected, record }
-                if !may_send_swap(&expected, &record, gap_id, self.check_continuity()) =>
+                if !may_send_swap(&expected, &record, etcd_restart_id, self.check_continuity()) =>
             {
                 Message::SwapOutcome(SwapOutcome::Unknown)
             }

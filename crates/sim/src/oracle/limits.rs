@@ -125,14 +125,16 @@ impl OwnerKnowledge {
         self.answers.extend(self.former_answers.drain(..).filter(has_no_later_write));
     }
 
-    /// Follows a reply that arrives while the owner's record has been confirmed since the last gap.
+    /// Follows a reply that arrives while the owner's record has been confirmed since the last etcd
+    /// restart.
     pub fn record_confirmed_answers(&mut self) {
         self.confirmed_nodes.clone_from(&self.history_nodes);
     }
 
-    /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before a gap
-    /// needs two histories, unless an operator has promoted a replica or removed the others. An owner is
-    /// not new if it had a proof, or the answers of all members, before that gap.
+    /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before an
+    /// etcd restart needs two histories, unless an operator has promoted a replica or removed the
+    /// others. An owner is not new if it had a proof, or the answers of all members, before that
+    /// etcd restart.
     pub fn check_confirmation(
         &self,
         previous: &VolumeRecord,
@@ -230,9 +232,10 @@ impl Oracle {
         self.resets.iter().any(|it| it.sequence < sequence && Some(sequence) <= it.max_sequence)
     }
 
-    /// Returns whether the restored `record` has a saved floor of `sequence` in a generation that the
-    /// restore has erased, and its owner, at `acked_sequence`, is below that floor.
-    pub fn lacks_erased_floor(
+    /// Returns whether the restored `record` has a saved acked position of `sequence` in a
+    /// generation that the restore has erased, and its owner, at `acked_sequence`, is below that
+    /// acked position.
+    pub fn lacks_erased_acked_position(
         &self,
         record: &VolumeRecord,
         acked_sequence: Sequence,
@@ -241,10 +244,10 @@ impl Oracle {
         let head = Position { generation: record.get_head_id(), sequence: Sequence::ZERO };
         acked_sequence < sequence
             && self.is_restored()
-            && record.saved_floors.iter().any(|floor| {
-                floor.sequence == sequence
-                    && floor.generation != head.generation
-                    && self.history.is_ancestor(head, floor.get_position())
+            && record.saved_acked_positions.iter().any(|acked_position| {
+                acked_position.sequence == sequence
+                    && acked_position.generation != head.generation
+                    && self.history.is_ancestor(head, acked_position.get_position())
             })
     }
 
@@ -322,7 +325,8 @@ impl Oracle {
             return;
         }
         let head = record.get_head_id();
-        let floor = record.get_head_floor().map(|floor| floor.position);
+        let acked_position =
+            record.get_head_acked_position().map(|acked_position| acked_position.position);
         let streamed = (knowledge.streams.values())
             .filter(|&&stream| !self.may_have_abandoned_stream(stream))
             .map(|stream| Position { generation: head, sequence: stream.acked_sequence })
@@ -334,7 +338,8 @@ impl Oracle {
             let acked_sequence = knowledge.diverged_sequences.get(&node).filter(|_| is_head_lost);
             acked_sequence.map_or(position, |&sequence| Position { sequence, ..position })
         });
-        let traces = answered.chain(floor).chain([self.stored_floor]).chain(streamed);
+        let traces =
+            answered.chain(acked_position).chain([self.stored_acked_position]).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
         // The answers precede the head if this owner has promoted it.
         let sequence = sequence.max(record.head.as_ref().map(|head| head.start_sequence));
@@ -524,12 +529,16 @@ impl Oracle {
     }
 
     /// Returns whether the current record comes from a rebuild that found no intact member of the
-    /// head of `previous`, whose floor shows no write in that head.
+    /// head of `previous`, whose acked position shows no write in that head.
     pub(super) fn is_rebuilt_without_trace(&self, previous: &VolumeRecord) -> bool {
-        let floor_sequence =
-            previous.get_head_floor().map_or(Sequence::ZERO, |floor| floor.position.sequence);
+        let recorded_acked_sequence = previous
+            .get_head_acked_position()
+            .map_or(Sequence::ZERO, |acked_position| acked_position.position.sequence);
         self.is_rebuilt_by_reset()
-            && previous.head.as_ref().is_some_and(|head| floor_sequence <= head.start_sequence)
+            && previous
+                .head
+                .as_ref()
+                .is_some_and(|head| recorded_acked_sequence <= head.start_sequence)
     }
 
     /// Returns whether the current record comes from a rebuild that found no intact member of the last head.

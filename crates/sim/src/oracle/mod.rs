@@ -97,8 +97,8 @@ pub struct Oracle {
     /// Each time that the exemption was granted.
     resets: Vec<Adoption>,
 
-    /// The floor in the metadata store, unless a write has lowered it within its generation.
-    stored_floor: Position,
+    /// The acked position in the metadata store, unless a write has lowered it within its generation.
+    stored_acked_position: Position,
     /// The highest epoch that the metadata store has held.
     max_epoch: Epoch,
     /// The highest size in bytes, and block count, that the metadata store has held.
@@ -145,7 +145,7 @@ impl Oracle {
             lost_head: None,
 
             resets: Vec::new(),
-            stored_floor: Position::default(),
+            stored_acked_position: Position::default(),
             max_epoch: Epoch::ZERO,
             max_size: (0, 0),
             restored_epoch: None,
@@ -180,11 +180,11 @@ impl Oracle {
     /// Precedes `check_record`, and also gets the records that name an outdated head.
     pub fn record_write(&mut self, record: &VolumeRecord) {
         self.max_epoch = self.max_epoch.max(record.epoch);
-        let floor = record.floor.position;
-        if floor.generation != self.stored_floor.generation
-            || floor.sequence > self.stored_floor.sequence
+        let acked_position = record.acked_position.position;
+        if acked_position.generation != self.stored_acked_position.generation
+            || acked_position.sequence > self.stored_acked_position.sequence
         {
-            self.stored_floor = floor;
+            self.stored_acked_position = acked_position;
         }
         self.backup_epoch.take_if(|epoch| *epoch != record.epoch);
         self.max_size.0 = self.max_size.0.max(record.volume.size_bytes);
@@ -201,13 +201,13 @@ impl Oracle {
         }
         (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
         self.snapshots.is_list_restored = true;
-        self.stored_floor = backup.floor.position;
+        self.stored_acked_position = backup.acked_position.position;
         (self.backup_epoch, self.is_rebuilt) = (Some(backup.epoch), false);
     }
 
     /// Follows `record_restore` if the metadata store is empty instead.
     pub fn record_metadata_loss(&mut self) {
-        self.stored_floor = Position::default();
+        self.stored_acked_position = Position::default();
     }
 
     pub fn record_rebuild(&mut self) {

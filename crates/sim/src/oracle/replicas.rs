@@ -519,7 +519,7 @@ impl Oracle {
             return Some("it lacks the head".into());
         }
         // A majority acknowledges writes that are still on their way to the third member.
-        let may_lag = head.has_majority_quorum() && !self.record.is_sealed();
+        let may_lag = head.has_majority_quorum() && !self.record.is_clean_release();
         self.explain_stale(&snapshot.image, 0..snapshot.image.len()).filter(|_| !may_lag)
     }
 

@@ -72,7 +72,7 @@ pub(super) struct SnapshotModel {
     overwritten_blocks: BlockSet,
     /// The last client request and the registers at the time of each request, by its `created_millis`.
     requests: BTreeMap<u64, (Stamp, Vec<Register>)>,
-    /// Published by a writable owner or within the floor, with no deletion requested since.
+    /// Published by a writable owner or within the acked position, with no deletion requested since.
     required: BTreeSet<SnapshotId>,
     deletion_requests: BTreeSet<SnapshotId>,
     /// The next record derives from a backup, so its list does not follow from the previous one.
@@ -280,12 +280,12 @@ impl Oracle {
         {
             let [old, new] = [&previous.snapshots, list]
                 .map(|list| BTreeSet::from_iter(list.published.iter().map(|it| it.id)));
-            let floor = self.record.floor.position;
+            let acked_position = self.record.acked_position.position;
             // A read-only owner may list a creation that was never acknowledged.
             let is_acknowledged = |id: &SnapshotId| {
                 !list.is_provisional
-                    || model.is_created_in(*id, floor.generation)
-                        && model.creations[id].0 <= floor.sequence
+                    || model.is_created_in(*id, acked_position.generation)
+                        && model.creations[id].0 <= acked_position.sequence
             };
             let is_confirmation = previous.snapshots.is_provisional && !list.is_provisional;
             let added = if is_confirmation { new.clone() } else { &new - &old };

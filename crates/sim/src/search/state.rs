@@ -91,8 +91,8 @@ impl State {
                 io_timeout: Duration::from_secs(3600),
                 eject_timeout: timeout,
                 takeover_timeout: timeout,
-                floor_interval: Duration::from_secs(3600),
-                floor_file_id: None,
+                acked_position_interval: Duration::from_secs(3600),
+                acked_position_file_id: None,
             },
             node: NodeConfig {
                 pacing: Pacing::FixedRate { bytes_per_second: u64::MAX },
@@ -428,11 +428,11 @@ impl State {
                 self.cluster.start_owner(0, None)?;
                 continue;
             }
-            let floor_answer = self.cluster.find_floor_answer(0);
+            let acked_position_answer = self.cluster.find_acked_position_answer(0);
             self.cluster.update_record(0, |record| {
                 record.discards = record.quarantined.clone();
-                if let Some((host, floor)) = floor_answer {
-                    record.add_final_floor(&get_host_name(host), floor);
+                if let Some((host, acked_position)) = acked_position_answer {
+                    record.add_final_acked_position(&get_host_name(host), acked_position);
                 }
             })?;
             self.deliver_message(Channel::Watch(0), trace)?;

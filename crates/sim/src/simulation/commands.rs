@@ -67,34 +67,37 @@ impl Simulation {
         }
     }
 
-    /// Has the gateways answer the floor requests. An answer without a floor is the least safe one,
-    /// so no fault delays it.
-    pub(super) fn answer_floor_requests(&mut self) -> CheckResult {
+    /// Has the gateways answer the acked position requests. An answer without an acked position is
+    /// the least safe one, so no fault delays it.
+    pub(super) fn answer_acked_position_requests(&mut self) -> CheckResult {
         for volume in 0..self.cluster.get_volume_count() {
-            if let Some((host, floor)) = self.cluster.find_floor_answer(volume)
+            if let Some((host, acked_position)) = self.cluster.find_acked_position_answer(volume)
                 && let process = Process::Host(host)
-                && (floor.is_none() || (self.reaches_metadata(process) && !self.is_paused(process)))
+                && (acked_position.is_none()
+                    || (self.reaches_metadata(process) && !self.is_paused(process)))
             {
-                self.update_record(volume, "answer floor request", |record| {
-                    record.add_final_floor(&get_host_name(host), floor);
+                self.update_record(volume, "answer acked position request", |record| {
+                    record.add_final_acked_position(&get_host_name(host), acked_position);
                 })?;
             }
         }
         Ok(())
     }
 
-    /// Has each gateway without an owner add its saved floor to the record.
-    pub fn publish_saved_floors(&mut self, volume: VolumeIndex) -> CheckResult {
+    /// Has each gateway without an owner add its saved acked position to the record.
+    pub fn publish_saved_acked_positions(&mut self, volume: VolumeIndex) -> CheckResult {
         for host in self.cluster.list_hosts(volume, OwnerKind::Gateway) {
             if self.cluster.get_coordinator(host).is_none()
                 && self.reaches_metadata(Process::Host(host))
                 && !self.cluster.is_marked_outdated
                 && !self.cluster.is_metadata_full
                 && !is_marked_outdated(self.cluster.get_record(volume))
-                && let Some(floor) = self.cluster.take_saved_floor(host)
-                && self.cluster.get_record(volume).clone().add_saved_floor(floor)
+                && let Some(acked_position) = self.cluster.take_saved_acked_position(host)
+                && self.cluster.get_record(volume).clone().add_saved_acked_position(acked_position)
             {
-                self.update_record(volume, "publish floor", |it| _ = it.add_saved_floor(floor))?;
+                self.update_record(volume, "publish acked position", |it| {
+                    _ = it.add_saved_acked_position(acked_position)
+                })?;
             }
         }
         Ok(())

@@ -177,7 +177,7 @@ impl Simulation {
 
     /// Runs the next step or timer. If none is due by `limit`, advances to it and returns `false`.
     pub fn run_step(&mut self, limit: Duration) -> CheckResult<bool> {
-        self.answer_floor_requests()?;
+        self.answer_acked_position_requests()?;
         self.run_witnesses()?;
         self.verify_changed_blocks();
         self.collect_outputs();

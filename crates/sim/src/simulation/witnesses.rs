@@ -1,4 +1,4 @@
-//! The nodes' checks after a gap, and the controller's witness rounds.
+//! The nodes' checks after an etcd restart, and the controller's witness rounds.
 //!
 //! Only as many nodes take part in a round as its quorum needs, which is the worst case for a check.
 
@@ -23,8 +23,8 @@ use crate::{
 pub struct WitnessDriver {
     pub model: WitnessModel,
     rng: Rng,
-    /// `Continuity::gap_id` and `Term::rebuilt_at_ms`, as the model knows them.
-    gap_id: u64,
+    /// `Continuity::etcd_restart_id` and `Term::rebuilt_at_ms`, as the model knows them.
+    etcd_restart_id: u64,
     rebuilt_at_ms: u64,
     /// What the running round covers.
     decisions: Vec<(VolumeIndex, PendingDecisions)>,
@@ -41,7 +41,7 @@ impl WitnessDriver {
         Self {
             model: WitnessModel::new(node_count, nodes.collect()),
             rng: Rng::with_seed(seed),
-            gap_id: 0,
+            etcd_restart_id: 0,
             rebuilt_at_ms: 0,
             decisions: Vec::new(),
             sole_member_heads: Vec::new(),
@@ -102,17 +102,17 @@ impl Simulation {
         Ok(())
     }
 
-    /// Tells the model of each gap and rebuild.
+    /// Tells the model of each etcd restart and rebuild.
     pub fn follow_metadata_history(&mut self) {
         let (driver, continuity) = (&mut self.witnesses, self.cluster.continuity);
         if driver.rebuilt_at_ms != continuity.terms.last.rebuilt_at_ms {
             (driver.rebuilt_at_ms, driver.last_nodes) = (continuity.terms.last.rebuilt_at_ms, None);
             driver.model.finish_rebuild();
         }
-        if driver.gap_id != continuity.gap_id {
-            (driver.gap_id, driver.last_nodes) = (continuity.gap_id, None);
+        if driver.etcd_restart_id != continuity.etcd_restart_id {
+            (driver.etcd_restart_id, driver.last_nodes) = (continuity.etcd_restart_id, None);
             if continuity.witness_check != WitnessCheck::Complete {
-                driver.model.start_gap();
+                driver.model.start_etcd_restart();
             }
         }
     }
@@ -162,7 +162,7 @@ impl Simulation {
         if self.cluster.continuity.witness_check == WitnessCheck::Complete
             && nodes.len() < self.machines.len()
         {
-            self.coverage.count_state("witnesses: gap checked without every node");
+            self.coverage.count_state("witnesses: etcd restart checked without every node");
         }
         Ok(())
     }

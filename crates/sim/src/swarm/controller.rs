@@ -43,8 +43,8 @@ impl Run {
         self.simulation.release_ended_owner(volume)?;
         // In the other runs, the proofs depend on the replicas' evidence alone.
         if self.profile.disruption_count.is_multiple_of(4) {
-            self.simulation.cluster.enable_floor_publication();
-            self.simulation.publish_saved_floors(volume)?;
+            self.simulation.cluster.enable_acked_position_publication();
+            self.simulation.publish_saved_acked_positions(volume)?;
         }
         let host = self.get_controller(volume);
         let view = self.registry.read_view(&self.simulation);

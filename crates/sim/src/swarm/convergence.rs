@@ -14,7 +14,7 @@ use mirrorvol_core::{
     lineage::Member,
     node::Pacing,
     record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
-    saved_floor::{FloorVerdict, classify_floor},
+    saved_acked_position::{AckedPositionVerdict, classify_acked_position},
 };
 use mirrorvol_policy::{assessment::is_scrub_pending, lineage::is_newer_than_record};
 
@@ -370,7 +370,7 @@ impl Run {
         let assigned_count = record.assignments.len();
         let is_in_sync = match record.owner {
             Some(_) => in_sync_count == assigned_count,
-            None => record.is_sealed(),
+            None => record.is_clean_release(),
         };
         let is_unavailable = matches!(record.report.availability, Availability::Unavailable { .. });
         let are_members_assigned = members.clone().count() == assigned_count
@@ -401,7 +401,7 @@ impl Run {
                 members.clone().all(|member| cluster.is_member_running(member)),
                 "a member has restarted",
             ),
-            (is_in_sync, "a replica is not in sync, or the record is not sealed"),
+            (is_in_sync, "a replica is not in sync, or the record has no clean release"),
             (are_replicas_assigned, "an unassigned replica is not deleted"),
         ];
         conditions
@@ -458,13 +458,14 @@ impl Run {
         let is_blocked_by_quarantine =
             usable_count < required_count && oracle.iterate_intact_members().any(is_quarantined);
         // The oracle's members are those of the newest head, which a restored record may lack.
-        let floor_sequence = record.get_head_floor().map(|floor| floor.position.sequence);
+        let recorded_acked_sequence =
+            record.get_head_acked_position().map(|acked_position| acked_position.position.sequence);
         let has_history = |member: &&Member| {
             let replica = cluster.get_replica(get_node_index(&member.node), volume);
             replica.is_some_and(|it| {
                 it.summary.is_intact()
                     && it.summary.lineage.get_last().is_some()
-                    && Some(it.summary.sequence) >= floor_sequence
+                    && Some(it.summary.sequence) >= recorded_acked_sequence
             })
         };
         let is_restored_head_unprovable = record.head.as_ref().is_some_and(|head| {
@@ -475,13 +476,13 @@ impl Run {
             && (!oracle.has_provable_head()
                 || is_blocked_by_quarantine
                 || self.lacks_intact_histories(volume)
-                || self.is_floor_from_lost_history(volume)
+                || self.is_acked_position_from_lost_history(volume)
                 || self.has_gateway_shown_exempt_loss(volume)
                 || is_restored_head_unprovable)
     }
 
     /// Returns whether an owner has continued without writes of which no disk had a trace, and the
-    /// gateway that acknowledged them has since published its floor.
+    /// gateway that acknowledged them has since published its acked position.
     pub(super) fn has_gateway_shown_exempt_loss(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
@@ -489,17 +490,21 @@ impl Run {
             (0..cluster.get_node_count()).filter_map(|node| cluster.get_replica(node, volume));
         let mut lineages = replicas.clone().map(|it| &it.summary.lineage);
         let ancestry = lineages.find(|it| it.get_last_id() == record.get_head_id());
-        if record.saved_floors.iter().any(|&floor| {
-            oracle.has_reset_below(floor.sequence)
-                && ancestry
-                    .is_some_and(|it| classify_floor(record, it, floor) == FloorVerdict::Lost)
+        if record.saved_acked_positions.iter().any(|&acked_position| {
+            oracle.has_reset_below(acked_position.sequence)
+                && ancestry.is_some_and(|it| {
+                    classify_acked_position(record, it, acked_position)
+                        == AckedPositionVerdict::Lost
+                })
         }) {
             return true;
         }
-        let Some(floor) = record.get_head_floor() else { return false };
-        oracle.has_reset_below(floor.position.sequence)
-            && replicas.all(|it| it.summary.sequence < floor.position.sequence)
-            && cluster.iterate_saved_floors(volume).any(|it| it.sequence == floor.position.sequence)
+        let Some(acked_position) = record.get_head_acked_position() else { return false };
+        oracle.has_reset_below(acked_position.position.sequence)
+            && replicas.all(|it| it.summary.sequence < acked_position.position.sequence)
+            && cluster
+                .iterate_saved_acked_positions(volume)
+                .any(|it| it.sequence == acked_position.position.sequence)
     }
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
@@ -514,7 +519,7 @@ impl Run {
             // Before generation 1 there is nothing to lose, unless a restore has erased that generation.
             let record = cluster.get_record(volume);
             let has_lost_writes = cluster.get_oracle(volume).is_restored()
-                && record.saved_floors.iter().any(|it| it.sequence > Sequence::ZERO);
+                && record.saved_acked_positions.iter().any(|it| it.sequence > Sequence::ZERO);
             return Ok(record.head.is_none() && !has_lost_writes);
         };
         self.simulation.coverage.count_state("operator: promotion needed to converge");

@@ -160,10 +160,11 @@ impl Run {
         } else {
             let have_all_answered = !self.awaits_lost_member(volume)
                 && record.iterate_evidence_nodes().all(|node| is_working(&get_node_index(node)));
-            let is_floor_exact = record.is_sealed()
+            let is_acked_position_exact = record.is_clean_release()
                 || (self.find_live_gateway(volume).is_some()
                     && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch));
-            running_count >= 1 || (witnesses.len() >= 2 && (is_floor_exact || have_all_answered))
+            running_count >= 1
+                || (witnesses.len() >= 2 && (is_acked_position_exact || have_all_answered))
         };
         let is_mark_explained =
             self.refused_volumes.contains(&volume) || oracle.has_lost_growth(record);

@@ -51,7 +51,7 @@ impl Run {
         let members = head.members.iter().filter(|member| !record.is_member_removed(&member.node));
         let holders = Vec::from_iter(members.filter(has_position));
         let running_count = holders.iter().filter(|it| cluster.is_member_running(it)).count();
-        let is_exact = record.is_sealed() || running_count >= head.count_takeover_quorum();
+        let is_exact = record.is_clean_release() || running_count >= head.count_takeover_quorum();
         (holders.iter().map(|member| get_node_index(&member.node)).collect(), is_exact)
     }
 

@@ -64,8 +64,8 @@ impl Run {
 
         let machines =
             Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
-        let lacks_histories = self.lacks_histories_after_gap(volume);
-        let has_blank_successor = self.has_blank_successor_after_gap(volume);
+        let lacks_histories = self.lacks_histories_after_etcd_restart(volume);
+        let has_blank_successor = self.has_blank_successor_after_etcd_restart(volume);
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
         while !self.try_read(volume)? {
             let plan = self.proceed_without(volume, &machines, |_| !lacks_histories)?;
@@ -112,7 +112,10 @@ impl Run {
     }
 
     /// Returns the summaries of the running assigned replicas, or `None` if the record is confirmed.
-    fn list_summaries_after_gap(&self, volume: VolumeIndex) -> Option<Vec<&ReplicaSummary>> {
+    fn list_summaries_after_etcd_restart(
+        &self,
+        volume: VolumeIndex,
+    ) -> Option<Vec<&ReplicaSummary>> {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
         let replicas = (record.assignments.iter())
@@ -122,14 +125,14 @@ impl Run {
     }
 
     /// The oracle accepts no confirmation by one history.
-    fn lacks_histories_after_gap(&self, volume: VolumeIndex) -> bool {
-        self.list_summaries_after_gap(volume).is_some_and(|summaries| {
+    fn lacks_histories_after_etcd_restart(&self, volume: VolumeIndex) -> bool {
+        self.list_summaries_after_etcd_restart(volume).is_some_and(|summaries| {
             summaries.iter().filter(|it| it.lineage.get_last().is_some()).count() < 2
         })
     }
 
     /// A blank node that a prepared generation names equals one that was wiped after that generation.
-    fn has_blank_successor_after_gap(&self, volume: VolumeIndex) -> bool {
+    fn has_blank_successor_after_etcd_restart(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let is_blank = |node| {
             cluster.get_node(node).is_some()
@@ -137,7 +140,7 @@ impl Run {
                     summary.lineage.get_last().is_none() && summary.resync_epoch.is_none()
                 })
         };
-        let summaries = self.list_summaries_after_gap(volume).into_iter().flatten();
+        let summaries = self.list_summaries_after_etcd_restart(volume).into_iter().flatten();
         let mut successors = summaries.flat_map(|it| &it.prepared).flat_map(|it| &it.members);
         successors.any(|member| is_blank(get_node_index(&member.node)))
     }

@@ -160,8 +160,8 @@ pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
             io_timeout: choose_millis(rng, &[500, 3000, 30_000]),
             eject_timeout: choose_millis(rng, &[3, 20, 150]),
             takeover_timeout: choose_millis(rng, &[20, 100, 500]),
-            floor_interval: choose_millis(rng, &[100, 10_000]),
-            floor_file_id: None,
+            acked_position_interval: choose_millis(rng, &[100, 10_000]),
+            acked_position_file_id: None,
         },
         node: NodeConfig {
             // A low rate stretches a resync over many writes and faults.

@@ -176,7 +176,7 @@ impl Run {
     }
 
     /// Returns whether only a promotion can end the wait for a proof: too many replicas have lost
-    /// their history to confirm a record from before a gap, or a member of a majority has.
+    /// their history to confirm a record from before an etcd restart, or a member of a majority has.
     pub(super) fn lacks_intact_histories(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
@@ -201,10 +201,11 @@ impl Run {
             Vec::from_iter(oracle.iterate_intact_members().filter(|_| !oracle.is_outdated(record)));
         let (intact_members, lost_members): (Vec<&Member>, Vec<_>) =
             head.members.iter().partition(|it| intact_nodes.contains(&get_node_index(&it.node)));
-        // A seal, or two members that have not restarted, prove a majority without its third member.
+        // A clean release, or two members that have not restarted, prove a majority without its
+        // third member.
         let lacks_proof = head.has_majority_quorum()
             && lost_members.iter().any(|member| record.find_assignment(&member.node).is_some())
-            && !record.is_sealed()
+            && !record.is_clean_release()
             && intact_members.iter().filter(|member| cluster.is_member_running(member)).count() < 2;
         // Intact members confirm a record whatever the spares hold, unless an entry has added one.
         let has_all_members = lost_members.is_empty()
@@ -221,7 +222,7 @@ impl Run {
             |member: &&Member| cluster.get_replica(get_node_index(&member.node), volume);
         let intact_sequence =
             intact_members.iter().filter_map(get_replica).map(|it| it.summary.sequence).max();
-        let lacks_later_writes = !record.is_sealed()
+        let lacks_later_writes = !record.is_clean_release()
             && !intact_members.iter().any(|member| cluster.is_member_running(member))
             && lost_members.iter().filter_map(get_replica).any(|it| {
                 it.summary.is_damaged
@@ -232,21 +233,23 @@ impl Run {
         lacks_proof || lacks_confirmation || lacks_later_writes
     }
 
-    /// Returns whether the only trace of the floor's write is in an unfinished copy of a history
-    /// that the metadata and its members have lost.
-    pub(super) fn is_floor_from_lost_history(&self, volume: VolumeIndex) -> bool {
+    /// Returns whether the only trace of the acked position's write is in an unfinished copy of a
+    /// history that the metadata and its members have lost.
+    pub(super) fn is_acked_position_from_lost_history(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
-        let Some(floor) = record.get_head_floor() else { return false };
+        let Some(acked_position) = record.get_head_acked_position() else { return false };
         let summaries = (record.assignments.iter())
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume))
             .map(|replica| &replica.summary);
         oracle.is_restored()
             && oracle.has_reached_limit()
-            && summaries.clone().any(|it| it.stream_acked_sequence == floor.position.sequence)
+            && summaries
+                .clone()
+                .any(|it| it.stream_acked_sequence == acked_position.position.sequence)
             && summaries
                 .filter(|it| it.is_intact() && it.lineage.get_last_id() == record.get_head_id())
-                .all(|it| it.sequence < floor.position.sequence)
+                .all(|it| it.sequence < acked_position.position.sequence)
     }
 
     /// A node answers only with durable state, so one that is syncing counts as absent.

@@ -186,9 +186,10 @@ fn new_volume_is_not_unavailable_while_its_replicas_await_verification() {
     });
 }
 
-/// From seed 94934527: the former owner lacks the saved floor of a generation that a restore has erased.
+/// From seed 94934527: the former owner lacks the saved acked position of a generation that a
+/// restore has erased.
 #[test]
-fn oracle_explains_a_missing_saved_floor_after_a_restore() {
+fn oracle_explains_a_missing_saved_acked_position_after_a_restore() {
     let mut script = Script::start(1);
     let (former_host, backup) = (script.host, script.simulation.cluster.read_record(0));
     script.cut_off_host(former_host, &[A, B, C].map(Process::Node));
@@ -198,17 +199,20 @@ fn oracle_explains_a_missing_saved_floor_after_a_restore() {
     script.crash_writer();
 
     script.simulation.cluster.restore_record(0, backup);
-    script.simulation.publish_saved_floors(0).unwrap();
+    script.simulation.publish_saved_acked_positions(0).unwrap();
     let (oracle, record) = (script.simulation.cluster.get_oracle(0), script.get_record());
-    let sequence = record.saved_floors[0].sequence;
-    assert!(!oracle.lacks_erased_floor(record, sequence, sequence), "the owner has that write");
+    let sequence = record.saved_acked_positions[0].sequence;
+    assert!(
+        !oracle.lacks_erased_acked_position(record, sequence, sequence),
+        "the owner has that write"
+    );
     script.reconnect_host(former_host, &[Process::Metadata]);
     script.run_for(SECOND);
     assert!(script.simulation.cluster.get_coordinator(former_host).is_none());
 }
 
 #[test]
-fn owner_outlasts_the_pause_of_a_required_member_after_a_gap() {
+fn owner_outlasts_the_pause_of_a_required_member_after_an_etcd_restart() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);

@@ -264,14 +264,14 @@ fn fail_only_member_of_interrupted_ejection(fault: Fault) -> Script {
 /// Known issue: the write may have been acknowledged by a commit that a restore has erased.
 #[test]
 #[should_panic(expected = "one failed node has stopped the volume")]
-fn one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change() {
+fn one_faulty_node_stops_no_volume_after_an_etcd_restart_during_a_generation_change() {
     let mut script = fail_only_member_of_interrupted_ejection(Fault::CutPower(A));
     script.run_for(20 * SECOND);
     assert!(script.read_block(BLOCKS[1]).is_some(), "one failed node has stopped the volume");
 }
 
 #[test]
-fn removal_of_the_former_disk_ends_the_wait_after_a_gap_during_a_generation_change() {
+fn removal_of_the_former_disk_ends_the_wait_after_an_etcd_restart_during_a_generation_change() {
     let mut script = fail_only_member_of_interrupted_ejection(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
     script.run_for(20 * SECOND);
@@ -284,7 +284,7 @@ fn removal_of_the_former_disk_ends_the_wait_after_a_gap_during_a_generation_chan
 /// Known issue: the promotion may have replaced an entry whose commit a restore has erased.
 #[test]
 #[should_panic(expected = "one failed node has stopped the volume")]
-fn one_faulty_node_stops_no_volume_after_a_gap_during_its_promotion() {
+fn one_faulty_node_stops_no_volume_after_an_etcd_restart_during_its_promotion() {
     let mut script = Script::start(1);
     script.cut_off_host(script.host, &[B, C].map(Process::Node));
     let sequence = script.get_summary(A).sequence;

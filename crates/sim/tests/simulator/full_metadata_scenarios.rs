@@ -84,7 +84,7 @@ fn refused_ejection_stops_writes_only_until_the_member_answers() {
 
 /// etcd may have applied the refused commit, and a restore may have erased it before the owner's read.
 #[test]
-fn refusal_that_follows_a_gap_does_not_settle_the_commit() {
+fn refusal_that_follows_an_etcd_restart_does_not_settle_the_commit() {
     let mut script = Script::start(1);
     script.write_block(BLOCKS[0]);
     script.run_for(SECOND);

@@ -36,7 +36,7 @@ fn handover_answers_outstanding_writes_and_needs_no_resync() {
         let id = script.submit_write(block);
         script.release_writer();
         assert!(script.wait_for_acknowledgement(id));
-        assert!(script.get_record().is_sealed());
+        assert!(script.get_record().is_clean_release());
         script.attach_writer();
         assert_eq!(script.read_block(block), Some(Stamp::from_request(id)));
     }
@@ -85,7 +85,7 @@ fn gateway_releases_a_restored_record_only_if_its_owner_has_ended() {
     script.simulation.cluster.restore_record(0, backup.clone());
     expect_no_violation(script.simulation.release_ended_owner(0));
     let record = script.get_record();
-    assert_eq!((&record.owner, record.floor), (&None, backup.record.floor));
+    assert_eq!((&record.owner, record.acked_position), (&None, backup.record.acked_position));
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }

@@ -1,5 +1,6 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
+mod acked_position_scenarios;
 mod attachment_command_scenarios;
 mod attachment_fixture;
 mod attachment_name_scenarios;
@@ -11,12 +12,10 @@ mod blocked_request_scenarios;
 mod confirmation_scenarios;
 mod conflict_scenarios;
 mod crash_scenarios;
-mod departure_scenarios;
 mod disk_fault_scenarios;
 mod erased_commit_scenarios;
 mod exhaustive_search;
 mod field_scenarios;
-mod floor_scenarios;
 mod full_metadata_scenarios;
 mod generation_change_scenarios;
 mod lifecycle_scenarios;
@@ -27,6 +26,7 @@ mod open_loop;
 mod oracle_checks;
 mod oracle_exemption_checks;
 mod oracle_session_checks;
+mod peer_dirty_set_scenarios;
 mod preallocation_scenarios;
 mod promotion_scenarios;
 mod protocol_scenarios;

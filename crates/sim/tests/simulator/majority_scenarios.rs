@@ -137,7 +137,8 @@ fn member_that_lags_at_the_release_is_not_reported_in_sync() {
     assert_eq!(script.list_nodes(ReplicaState::InSync), [A, B]);
 }
 
-/// The seal lets the last owner continue from C alone, so A and B do not show the other one that.
+/// The clean release lets the last owner continue from C alone, so A and B do not show the other
+/// one that.
 #[test]
 fn owner_that_did_not_commit_the_head_needs_all_confirmations() {
     let mut script = start_with_majority();
@@ -240,7 +241,7 @@ fn lagging_member_is_no_copy_of_a_block_that_the_others_have_lost() {
 /// from A shows what B has missed. Blocks 1 and 2 share a region, so no digest proves block 1.
 #[test]
 fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
-    // With a lost block no `Advance` starts a departure. A keeps no extents for 4,000 writes.
+    // With a lost block no `Advance` starts a peer dirty set. A keeps no extents for 4,000 writes.
     for (has_lost_block, missed_write_count) in [(false, 1), (true, 1), (false, 4000)] {
         let mut script = Script::start_with(1, 1, 3);
         script.update_record(switch_quorum);
@@ -276,11 +277,12 @@ fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
     }
 }
 
-/// From seed 94867576: a rebuild gives up the wiped B, and only the saved floor shows the rollback of A.
+/// From seed 94867576: a rebuild gives up the wiped B, and only the saved acked position shows the
+/// rollback of A.
 #[test]
-fn generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node() {
+fn generation_starts_at_the_saved_acked_position_after_a_rebuild_with_a_lost_node() {
     let (mut script, _) = start_with_lagging_member();
-    script.simulation.cluster.enable_floor_publication();
+    script.simulation.cluster.enable_acked_position_publication();
     script.restart_from_backup(A);
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B]);

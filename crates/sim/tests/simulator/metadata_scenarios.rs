@@ -126,7 +126,7 @@ fn running_owner_keeps_its_generation_but_commits_no_other_on_an_old_record() {
     assert!(!script.wait_for_acknowledgement(id));
 }
 
-/// Nothing but the gap distinguishes the stale replicas from current survivors.
+/// Nothing but the etcd restart distinguishes the stale replicas from current survivors.
 #[test]
 fn replicas_that_match_a_restored_record_are_not_served() {
     for (min_write_replicas, stale, current) in [(2, &[A][..], &[B, C][..]), (1, &[A, B], &[C])] {
@@ -352,7 +352,7 @@ fn serving_owner_confirms_its_record_without_a_new_generation() {
         |script: &Script| script.simulation.cluster.continuity.covers_record(script.get_record());
     script.update_record(|_| {});
     script.run_for(20 * SECOND);
-    assert!(!is_confirmed(&script), "answers from before the gap were used");
+    assert!(!is_confirmed(&script), "answers from before the etcd restart were used");
     script.release_messages();
     script.wait_until("the confirmation", is_confirmed);
     assert_eq!(script.get_record().head, head);
@@ -393,7 +393,7 @@ fn owner_whose_commit_meets_an_older_record_ends() {
     script.attach_writer();
     script.write_block(BLOCKS[0]);
     script.run_for(SECOND);
-    // A restore that no process recognizes as a gap.
+    // A restore that no process recognizes as an etcd restart.
     let continuity = script.simulation.cluster.continuity;
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.cluster.continuity = continuity;

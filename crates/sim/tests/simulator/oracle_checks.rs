@@ -221,7 +221,7 @@ fn rebuild_after_lost_prepare(write_count: usize) -> (Script, Stamp) {
 }
 
 #[test]
-fn rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion() {
+fn rebuilt_head_whose_last_member_is_below_the_acked_position_needs_a_promotion() {
     let (mut script, stamp) = rebuild_after_lost_prepare(2);
     script.assert_awaited(&[]);
     script.force_promote(C);

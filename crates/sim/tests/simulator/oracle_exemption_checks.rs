@@ -34,7 +34,9 @@ fn find_failed_check(script: &mut Script) -> Option<Check> {
 
 /// Has the effect of `cluster recover --without GATEWAY`, which the oracle does not count as giving up any write.
 fn remove_gateway(script: &mut Script) {
-    script.update_record(|record| record.final_floor_generation = Some(record.get_head_id()));
+    script.update_record(|record| {
+        record.final_acked_position_generation = Some(record.get_head_id())
+    });
 }
 
 /// A is promoted and wiped, and a rebuild selects the other history. Returns a stamp of `BLOCKS[0]`.
@@ -230,7 +232,7 @@ fn forge_read_after_answer(
 ) -> Option<Check> {
     let (mut oracle, mut record) =
         (script.simulation.cluster.get_oracle(0).clone(), script.get_record().clone());
-    record.floor = Default::default();
+    record.acked_position = Default::default();
     let (mut knowledge, session) = (OwnerKnowledge::default(), SessionId::default());
     let (volume, label, epoch) = (record.volume, script.get_replica(C).label.clone(), record.epoch);
     knowledge.record_request(

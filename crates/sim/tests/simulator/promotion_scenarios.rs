@@ -73,9 +73,10 @@ fn activation_of_a_promotion_clears_the_damage_record_of_disk_format_3() {
     assert!(replica.summary.is_intact());
 }
 
-/// A restore erases the promotion of A, whose gateway has saved a floor. B is then promoted in the same epoch.
+/// A restore erases the promotion of A, whose gateway has saved an acked position. B is then
+/// promoted in the same epoch.
 #[test]
-fn floor_of_an_erased_promotion_does_not_apply_to_another_with_its_epoch() {
+fn acked_position_of_an_erased_promotion_does_not_apply_to_another_with_its_epoch() {
     let mut script = Script::start_with(1, 1, 3);
     script.write_block(BLOCKS[0]);
     script.release_writer();
@@ -94,15 +95,16 @@ fn floor_of_an_erased_promotion_does_not_apply_to_another_with_its_epoch() {
     script.force_promote(B);
     assert_eq!(script.get_record().last_forced_epoch, erased_epoch);
     let stamp = script.write_block(BLOCKS[0]);
-    expect_no_violation(script.simulation.publish_saved_floors(0));
-    assert!(script.get_record().saved_floors.iter().any(|it| it.sequence == Sequence(4)));
+    expect_no_violation(script.simulation.publish_saved_acked_positions(0));
+    assert!(script.get_record().saved_acked_positions.iter().any(|it| it.sequence == Sequence(4)));
     script.run_for(SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
 
-/// Of the two members with a write, B is wiped and A is rolled back. Only the record's floor shows that write.
+/// Of the two members with a write, B is wiped and A is rolled back. Only the record's acked
+/// position shows that write.
 #[test]
-fn floor_outlasts_a_rebuild_with_a_lost_node_until_a_promotion() {
+fn acked_position_outlasts_a_rebuild_with_a_lost_node_until_a_promotion() {
     let mut script = Script::start(1);
     script.update_record(switch_quorum);
     script.wait_until("the majority", |script| script.get_record().has_majority_head());
@@ -113,8 +115,8 @@ fn floor_outlasts_a_rebuild_with_a_lost_node_until_a_promotion() {
     script.abandon_writer();
     // Stands for the owner's periodic update, which precedes the ejection of C.
     script.update_record(|record| {
-        record.floor.position.generation = record.get_head_id();
-        record.floor.position.sequence = Sequence(1);
+        record.acked_position.position.generation = record.get_head_id();
+        record.acked_position.position.sequence = Sequence(1);
     });
     script.restart_from_backup(A);
     script.inject_fault(Fault::WipeDisk(B));

@@ -104,7 +104,7 @@ fn node_that_lost_its_fence_confirms_no_read() {
 #[test]
 fn rolled_back_member_needs_a_witness() {
     let mut script = Script::start(1);
-    // The seal of the previous generation must not count as a witness.
+    // The clean release of the previous generation must not count as a witness.
     script.release_writer();
     script.attach_writer();
     script.write_block(BLOCKS[0]);
@@ -121,7 +121,7 @@ fn rolled_back_member_needs_a_witness() {
 }
 
 #[test]
-fn seal_proves_only_a_member_at_its_position() {
+fn clean_release_proves_only_a_member_at_its_position() {
     for is_backup_current in [false, true] {
         let mut script = Script::start(1);
         script.inject_fault(Fault::BackUpDisk(C));
@@ -248,12 +248,12 @@ fn promotion_is_refused_if_the_replica_is_marked_damaged_in_its_epoch() {
 
 /// The two would be each other's witness.
 #[test]
-fn published_floor_exposes_two_rolled_back_members() {
+fn published_acked_position_exposes_two_rolled_back_members() {
     let mut script = Script::start(1);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.write_block(BLOCKS[0]);
-    script.wait_until("the floor", |script| {
-        script.get_record().floor.position.sequence == Sequence(1)
+    script.wait_until("the acked position", |script| {
+        script.get_record().acked_position.position.sequence == Sequence(1)
     });
     let stamp = script.write_block(BLOCKS[0]);
     script.write_block(BLOCKS[1]);
@@ -262,13 +262,13 @@ fn published_floor_exposes_two_rolled_back_members() {
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
     script.attach_writer();
     script.assert_unavailable();
-    // An owner that had adopted the floor as its position could not continue from C.
+    // An owner that had adopted the acked position as its position could not continue from C.
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
 #[test]
-fn floor_excludes_a_write_that_no_member_received() {
+fn acked_position_excludes_a_write_that_no_member_received() {
     let mut script = Script::start(1);
     script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO), (C, Sequence::ZERO)]);
     script.submit_write(BLOCKS[0]);

@@ -313,7 +313,8 @@ fn owner_with_an_unsettled_commit_serves_until_the_rebuild() {
     assert!(script.wait_for_acknowledgement(id));
     script.simulation.cluster.restore_record(0, backup);
 
-    // The watch shows the gap first. The driver marks the store once it reads the older record.
+    // The watch shows the etcd restart first. The driver marks the store once it reads the older
+    // record.
     script.hold_messages(|channel, _| matches!(channel, Channel::MetadataRequest(_)));
     script.reconnect_host(script.host, &[Process::Metadata]);
     script.run_for(SECOND / 100);

@@ -53,10 +53,11 @@ fn read_timeout_doubles_until_a_slow_required_member_answers() {
     assert!((0..4).any(|_| script.wait_for_acknowledgement(id)));
 }
 
-/// Known issue: after a gap, nothing shows that the entry which only A has prepared was never committed.
+/// Known issue: after an etcd restart, nothing shows that the entry which only A has prepared was
+/// never committed.
 #[test]
 #[should_panic(expected = "after the wipe of A, the volume is Unavailable")]
-fn takeover_needs_no_former_disk_after_a_gap_during_a_generation_change() {
+fn takeover_needs_no_former_disk_after_an_etcd_restart_during_a_generation_change() {
     let mut script = Script::start_with(1, 1, 3);
     script.write_block(0);
     script.run_for(SECOND);

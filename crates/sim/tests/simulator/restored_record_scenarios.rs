@@ -1,4 +1,5 @@
-//! Restored records that lack a resize or a promotion, or whose replacement was assigned after a gap.
+//! Restored records that lack a resize or a promotion, or whose replacement was assigned after an
+//! etcd restart.
 
 use mirrorvol_core::{id::Incarnation, message::OwnerRequest};
 use mirrorvol_policy::assessment::is_marked_outdated;
@@ -42,7 +43,7 @@ fn replacement_in_a_restored_record_counts_as_a_possible_member() {
 
 /// A and B keep the owner's fence, while a successor writes on C and on D, which the backup lacks.
 #[test]
-fn serving_owner_waits_for_an_absent_member_after_a_gap() {
+fn serving_owner_waits_for_an_absent_member_after_an_etcd_restart() {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCKS[0]);
     script.run_for(20 * SECOND);
@@ -246,17 +247,17 @@ fn write_on_an_absent_replacement_survives_a_restore_of_etcd_and_of_the_other_me
 }
 
 #[test]
-fn saved_floor_shows_a_restore_that_hides_the_only_node_with_its_generation() {
+fn saved_acked_position_shows_a_restore_that_hides_the_only_node_with_its_generation() {
     let mut script = restore_beside_an_absent_replacement();
     script.simulation.witnesses.remove_node(D);
-    script.simulation.cluster.enable_floor_publication();
+    script.simulation.cluster.enable_acked_position_publication();
     script.attach_writer();
     script.assert_awaited(&[]);
 
     script.inject_fault(Fault::WipeDisk(D));
     script.force_promote(A);
     script.wait_until_in_sync(&[A, B, C]);
-    assert_eq!(script.get_record().saved_floors, []);
+    assert_eq!(script.get_record().saved_acked_positions, []);
 }
 
 /// Both members of the newest head are wiped and given up. The partial copy on C has their last write
@@ -289,7 +290,7 @@ fn partial_copy_of_a_lost_head_is_no_intact_replica() {
 
 /// No member has restarted or has prepared the generation of D, but its source has recorded the copy.
 #[test]
-fn running_members_wait_for_an_absent_copy_target_after_a_gap() {
+fn running_members_wait_for_an_absent_copy_target_after_an_etcd_restart() {
     let mut script = Script::start_with(1, 1, 4);
     script.write_block(BLOCKS[0]);
     script.run_for(20 * SECOND);

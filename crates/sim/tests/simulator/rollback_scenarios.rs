@@ -120,7 +120,7 @@ fn resync_of_a_damaged_member_waits_until_its_writes_are_stored_elsewhere() {
 /// Only A stores a write, and returns damaged to a read-only owner whose record is unconfirmed. A
 /// resync that cleared that write would leave a position which stops the proof of the restarted B.
 #[test]
-fn late_damaged_member_supplies_its_writes_before_its_resync_after_a_gap() {
+fn late_damaged_member_supplies_its_writes_before_its_resync_after_an_etcd_restart() {
     let mut script = Script::start(1);
     script.cut_power(&[C]);
     script.wait_until_in_sync(&[A, B]);
@@ -214,7 +214,7 @@ fn start_with_write_on_resync_target_only() -> (Script, Stamp) {
     let mut script = Script::start(1);
     script.inject_fault(Fault::WipeDisk(C));
     script.wait_until_in_sync(&[A, B]);
-    // The record must not get the floor, which would stop the proof by itself.
+    // The record must not get the acked position, which would stop the proof by itself.
     script.cut_off_host(script.host, &[Process::Metadata]);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     let stamp = script.write_block(BLOCKS[0]);
@@ -222,8 +222,14 @@ fn start_with_write_on_resync_target_only() -> (Script, Stamp) {
     script.start_nodes(&[C]);
     script.run_for(SECOND);
     script.abandon_writer();
-    let floor = script.get_record().get_head_floor().map(|floor| floor.position.sequence);
-    assert!(floor < Some(script.get_summary(C).stream_acked_sequence), "floor={floor:?}");
+    let acked_position = script
+        .get_record()
+        .get_head_acked_position()
+        .map(|acked_position| acked_position.position.sequence);
+    assert!(
+        acked_position < Some(script.get_summary(C).stream_acked_sequence),
+        "acked_position={acked_position:?}"
+    );
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
     (script, stamp)
 }
@@ -241,7 +247,7 @@ fn acknowledgement_that_is_reported_during_the_load_of_retained_writes_stops_the
     let mut script = Script::start(1);
     script.inject_fault(Fault::WipeDisk(C));
     script.wait_until_in_sync(&[A, B]);
-    // The record must not get the floor.
+    // The record must not get the acked position.
     script.cut_off_host(script.host, &[Process::Metadata]);
     // The backups retain this write, because they do not know that it was acknowledged.
     script.write_block(BLOCKS[1]);
@@ -570,44 +576,45 @@ fn gateway_refuses_the_rollback_after_another_owner_has_written() {
     script.assert_awaited(&[]);
     script.force_promote(A);
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO), (BLOCKS[1], later_stamp)]);
-    assert_eq!(script.get_record().saved_floors, []);
+    assert_eq!(script.get_record().saved_acked_positions, []);
 }
 
 #[test]
-fn reset_explains_no_missing_floor_above_the_lost_writes() {
+fn reset_explains_no_missing_acked_position_above_the_lost_writes() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
-    let lost_floor = script.simulation.cluster.take_saved_floor(script.host).unwrap();
+    let lost_acked_position =
+        script.simulation.cluster.take_saved_acked_position(script.host).unwrap();
     script.attach_writer();
     (0..3).for_each(|_| _ = script.write_block(BLOCKS[1]));
     let oracle = script.simulation.cluster.get_oracle(0);
-    assert!(oracle.has_reset_below(lost_floor.sequence));
-    assert!(!oracle.has_reset_below(lost_floor.sequence.get_next()));
+    assert!(oracle.has_reset_below(lost_acked_position.sequence));
+    assert!(!oracle.has_reset_below(lost_acked_position.sequence.get_next()));
 }
 
 /// Has the effect of a restart of `gateway`, to which no client connects.
-fn publish_saved_floor(script: &mut Script, gateway: HostIndex) {
-    let floor = script.simulation.cluster.take_saved_floor(gateway).unwrap();
-    script.update_record(|record| assert!(record.add_saved_floor(floor)));
+fn publish_saved_acked_position(script: &mut Script, gateway: HostIndex) {
+    let acked_position = script.simulation.cluster.take_saved_acked_position(gateway).unwrap();
+    script.update_record(|record| assert!(record.add_saved_acked_position(acked_position)));
 }
 
 #[test]
-fn published_floor_makes_another_gateway_refuse_the_rollback_of_every_disk() {
+fn published_acked_position_makes_another_gateway_refuse_the_rollback_of_every_disk() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
     let gateway = script.host;
-    publish_saved_floor(&mut script, gateway);
+    publish_saved_acked_position(&mut script, gateway);
     script.attach_writer();
     script.assert_awaited(&[]);
 }
 
 #[test]
-fn published_floor_stops_an_owner_at_any_step_of_its_takeover_and_writes() {
+fn published_acked_position_stops_an_owner_at_any_step_of_its_takeover_and_writes() {
     for step_count in 0..150 {
         let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
         let gateway = script.host;
         script.attach_writer();
         script.submit_write(BLOCKS[1]);
         script.run_steps(step_count);
-        publish_saved_floor(&mut script, gateway);
+        publish_saved_acked_position(&mut script, gateway);
         script.run_for(SECOND);
         if script.simulation.cluster.get_coordinator(script.host).is_none() {
             script.attach_writer();
@@ -617,7 +624,7 @@ fn published_floor_stops_an_owner_at_any_step_of_its_takeover_and_writes() {
 }
 
 #[test]
-fn published_floor_that_the_history_includes_is_removed_and_stops_no_owner() {
+fn published_acked_position_that_the_history_includes_is_removed_and_stops_no_owner() {
     let mut script = Script::start(1);
     let (gateway, stamp) = (script.host, script.write_block(BLOCKS[0]));
     for _ in 0..2 {
@@ -625,8 +632,10 @@ fn published_floor_that_the_history_includes_is_removed_and_stops_no_owner() {
         script.attach_writer();
         script.write_block(BLOCKS[1]);
     }
-    publish_saved_floor(&mut script, gateway);
-    script.wait_until("the floor's removal", |it| it.get_record().saved_floors.is_empty());
+    publish_saved_acked_position(&mut script, gateway);
+    script.wait_until("the acked position's removal", |it| {
+        it.get_record().saved_acked_positions.is_empty()
+    });
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -649,7 +658,7 @@ fn rollback_of_every_disk_that_stored_a_write_is_detected() {
 /// Returns the former gateway, which cannot reach the metadata store.
 fn attach_beside_absent_gateway(script: &mut Script) -> HostIndex {
     let gateway = script.host;
-    script.simulation.cluster.enable_floor_publication();
+    script.simulation.cluster.enable_acked_position_publication();
     script.cut_off_host(gateway, &[Process::Metadata]);
     script.attach_writer();
     gateway
@@ -674,8 +683,9 @@ fn restarted_members_are_served_once_the_gateway_answers_or_is_removed() {
         let gateway = attach_beside_absent_gateway(&mut script);
         script.assert_awaited(&[]);
         match is_removed {
-            true => script
-                .update_record(|it| assert!(it.add_final_floor(&get_host_name(gateway), None))),
+            true => script.update_record(|it| {
+                assert!(it.add_final_acked_position(&get_host_name(gateway), None))
+            }),
             false => script.reconnect_host(gateway, &[Process::Metadata]),
         }
         script.assert_converged(&[(BLOCKS[0], stamp)]);
@@ -686,29 +696,32 @@ fn restarted_members_are_served_once_the_gateway_answers_or_is_removed() {
 fn removal_of_a_gateway_ends_when_its_owner_reaches_the_record_again() {
     let mut script = Script::start(1);
     let gateway = get_host_name(script.host);
-    script.update_record(|record| assert!(record.add_final_floor(&gateway, None)));
+    script.update_record(|record| assert!(record.add_final_acked_position(&gateway, None)));
     script.run_for(SECOND);
     let actual = script.get_record().find_awaited_gateway();
     assert_eq!(actual, Some(&gateway), "the removal covers later writes");
 }
 
-/// etcd is lost again before the gateway has deleted the floor that a rebuild gave up.
+/// etcd is lost again before the gateway has deleted the acked position that a rebuild gave up.
 #[test]
-fn floor_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_etcd() {
+fn acked_position_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_etcd() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
     let gateway = script.host;
-    script.update_record(|record| record.min_floor_epoch = Some(record.epoch.get_next()));
+    script.update_record(|record| record.min_acked_position_epoch = Some(record.epoch.get_next()));
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
     script.release_writer();
-    script.update_record(|record| record.min_floor_epoch = None);
-    publish_saved_floor(&mut script, gateway);
+    script.update_record(|record| record.min_acked_position_epoch = None);
+    publish_saved_acked_position(&mut script, gateway);
     script.attach_writer();
-    assert!(script.read_block(BLOCKS[0]).is_some(), "a floor that was given up stops the volume");
+    assert!(
+        script.read_block(BLOCKS[0]).is_some(),
+        "an acked position that was given up stops the volume"
+    );
 }
 
 #[test]
-fn failure_of_the_rack_with_the_gateway_and_one_member_needs_no_saved_floor() {
+fn failure_of_the_rack_with_the_gateway_and_one_member_needs_no_saved_acked_position() {
     for quorum in [WriteQuorum::All, WriteQuorum::Majority] {
         let mut script = Script::start(1);
         script.update_record(|record| record.write_quorum = quorum);
@@ -724,13 +737,13 @@ fn failure_of_the_rack_with_the_gateway_and_one_member_needs_no_saved_floor() {
 }
 
 #[test]
-fn release_without_a_seal_ends_the_wait_for_its_gateway() {
+fn release_without_a_clean_release_ends_the_wait_for_its_gateway() {
     let mut script = Script::start(1);
     let stamp = script.write_block(BLOCKS[0]);
     script.hold_writes([A, B, C].map(|node| (node, Sequence::ZERO)));
     script.submit_write(BLOCKS[1]);
     script.release_writer();
-    assert!(!script.get_record().is_sealed());
+    assert!(!script.get_record().is_clean_release());
     script.cut_power(&[A, B, C]);
     script.abandon_writer();
     script.start_nodes(&[A, B, C]);
@@ -740,9 +753,9 @@ fn release_without_a_seal_ends_the_wait_for_its_gateway() {
 
 /// Outside the fault model: every stored byte equals that of a power loss before the write.
 #[test]
-fn rollback_of_every_disk_and_the_saved_floor_serves_the_state_before_the_write() {
+fn rollback_of_every_disk_and_the_saved_acked_position_serves_the_state_before_the_write() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
-    script.simulation.cluster.take_saved_floor(script.host);
+    script.simulation.cluster.take_saved_acked_position(script.host);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);

@@ -54,7 +54,7 @@ pub fn apply_as_resync(script: &mut Script, node: NodeIndex, record: ReplicaReco
             source_base: replica.bitmap.get_base(),
             source_regions: replica.bitmap.get_regions(),
             covers_stream: true,
-            source_departures: Vec::new(),
+            source_peer_dirty_sets: Vec::new(),
         },
     ];
     let cluster = &mut script.simulation.cluster;

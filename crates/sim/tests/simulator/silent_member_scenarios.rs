@@ -63,7 +63,8 @@ fn partial_write_succeeds_after_a_short_pause_of_the_only_valid_copy() {
     }
 }
 
-/// C alone cannot confirm the record after the gap, so the drain cannot store the last write on it.
+/// C alone cannot confirm the record after the etcd restart, so the drain cannot store the last
+/// write on it.
 fn release_after_refusal(script: &mut Script) {
     script.wait_until("the refusal", |script| {
         matches!(script.get_record().report.availability, Availability::Unavailable { .. })
@@ -72,20 +73,20 @@ fn release_after_refusal(script: &mut Script) {
 }
 
 #[test]
-fn member_that_lags_at_a_release_after_a_gap_is_not_reported_in_sync() {
+fn member_that_lags_at_a_release_after_an_etcd_restart_is_not_reported_in_sync() {
     let mut script = start_with_quorum(true);
     script.hold_writes([(C, Sequence::ZERO)]);
     script.write_block(BLOCKS[0]);
     script.cut_power(&[A, B]);
     script.simulation.cluster.restart_metadata();
     release_after_refusal(&mut script);
-    assert!(script.get_record().is_sealed());
+    assert!(script.get_record().is_clean_release());
     assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
 }
 
 /// A and B may have stored the write, and the next owner then adopts it.
 #[test]
-fn member_without_an_unanswered_write_at_a_release_after_a_gap_is_not_reported_in_sync() {
+fn member_without_an_unanswered_write_at_a_release_after_an_etcd_restart_is_not_reported_in_sync() {
     let mut script = start_with_quorum(true);
     script.hold_writes([(C, Sequence::ZERO)]);
     script.submit_write(BLOCKS[0]);

@@ -42,7 +42,7 @@ fn deposed_leader_is_not_taken_for_a_restore() {
 fn idle_owner_finds_an_assignment_whose_event_was_dropped() {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCKS[0]);
-    // The floor is published first, since a conflict of that swap would return the new record.
+    // The acked position is published first, since a conflict of that swap would return the new record.
     script.run_for(20 * SECOND);
     script.inject_fault(Fault::SetMemberFault(script.host, Some(MemberFault::DroppedEvents)));
     script.assign_node(D);

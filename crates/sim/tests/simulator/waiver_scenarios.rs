@@ -68,7 +68,7 @@ fn waiver_covers_no_other_node() {
 }
 
 #[test]
-fn waiver_does_not_lower_the_floor() {
+fn waiver_does_not_lower_the_acked_position() {
     let mut script = Script::start(1);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     let stamp = script.write_block(BLOCKS[0]);
@@ -111,7 +111,7 @@ fn evidence_of_a_rollback_stays_in_the_record_throughout_the_next_takeover() {
 fn waiver_ends_when_its_node_answers() {
     let mut script = Script::start(1);
     let gateway = script.host;
-    script.simulation.cluster.enable_floor_publication();
+    script.simulation.cluster.enable_acked_position_publication();
     script.cut_off_host(gateway, &[Process::Metadata]);
     let stamp = cut_power_after_write(&mut script, &[A, B]);
     script.attach_writer();

@@ -51,7 +51,7 @@ fn run_seed(seed: u64, counts: &mut Counts) -> CheckResult {
             5..7 => model.back_up_disk(node),
             7 => model.restore_disk(node),
             8 if rng.bool() => model.wipe_disk(node),
-            9 => model.start_gap(),
+            9 => model.start_etcd_restart(),
             10..18 => backups.push(model.back_up_store()),
             18..21 => {
                 let index = backups.len() - 1 - rng.usize(..backups.len().min(4));

@@ -1,4 +1,4 @@
-//! The witness quorum: what waits for a round, and what waits for the check after a gap.
+//! The witness quorum: what waits for a round, and what waits for the check after an etcd restart.
 
 use mirrorvol_core::{
     message::OwnerRequest,

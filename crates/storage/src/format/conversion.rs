@@ -6,7 +6,9 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{ChecksumKey, Checksums},
     counter::{Epoch, Sequence},
-    id::{AttachmentId, DiskId, FloorFileId, Incarnation, InstanceId, Name, OwnerId, VolumeId},
+    id::{
+        AckedPositionFileId, AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId,
+    },
     index_set::IndexSet,
     lineage::GenerationId,
 };
@@ -99,7 +101,7 @@ macro_rules! define_newtypes {
 }
 
 define_identities!(bool, i32, u16, u32, u64, usize, Bytes, Name, IndexSet);
-define_newtypes!(u64: AttachmentId, DiskId, Epoch, FloorFileId, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
+define_newtypes!(u64: AttachmentId, DiskId, Epoch, AckedPositionFileId, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);
 

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use mirrorvol_core::{
     attachment::{Access, AttachmentList, ListEntry, Principal},
-    bitmap::{BlockSet, ChangedBlocks, Changes, Departure, IntentBitmap, RegionSet},
+    bitmap::{BlockSet, ChangedBlocks, Changes, IntentBitmap, PeerDirtySet, RegionSet},
     block::{Blocks, Extent},
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member, WriteQuorum},
@@ -53,8 +53,8 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
         source_regions: StoredRegions,
         #[serde(default)]
         covers_stream: bool,
-        #[serde(default)]
-        source_departures: Vec<StoredDeparture>,
+        #[serde(default, rename = "source_departures")]
+        source_peer_dirty_sets: Vec<StoredPeerDirtySet>,
     },
     SetChecksums { extents: Vec<StoredExtent>, checksums: Bytes },
     Quarantine,
@@ -172,11 +172,11 @@ define_stored_struct!(StoredBitmap for IntentBitmap {
     older_blocks: Option<BlockSet>,
     #[serde(default)]
     newer_blocks: Option<BlockSet>,
-    #[serde(default)]
-    departures: Vec<StoredDeparture>,
+    #[serde(default, rename = "departures")]
+    peer_dirty_sets: Vec<StoredPeerDirtySet>,
 });
 
-define_stored_struct!(StoredDeparture for Departure {
+define_stored_struct!(StoredPeerDirtySet for PeerDirtySet {
     node: Option<Name>,
     last_writes: Vec<StoredExtent>,
     changes: StoredChanges,
@@ -235,10 +235,10 @@ define_stored_struct!(StoredGeneration for Generation {
     gateway: Option<Name>,
     #[serde(default)]
     keeps_clients: bool,
-    #[serde(default)]
-    floor_file_id: Option<u64>,
-    #[serde(default)]
-    min_floor_epoch: Option<u64>,
+    #[serde(default, rename = "floor_file_id")]
+    acked_position_file_id: Option<u64>,
+    #[serde(default, rename = "min_floor_epoch")]
+    min_acked_position_epoch: Option<u64>,
 });
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]

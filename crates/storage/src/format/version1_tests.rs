@@ -84,7 +84,7 @@ fn build_history() -> History {
         source_base: Sequence(1),
         source_regions: bitmap.get_regions(),
         covers_stream: false,
-        source_departures: Vec::new(),
+        source_peer_dirty_sets: Vec::new(),
     });
     history.append_record(ReplicaRecord::Quarantine);
     history.append_record(ReplicaRecord::MarkDamaged);

@@ -1,7 +1,7 @@
 //! Backpressure, a full file system, and the cost of idle and large replicas.
 
 use mirrorvol_core::{
-    bitmap::{BlockSet, Changes, Departure, MAX_ADOPTED_BYTES, REGION_BLOCKS, RegionSet},
+    bitmap::{BlockSet, Changes, MAX_ADOPTED_BYTES, PeerDirtySet, REGION_BLOCKS, RegionSet},
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES},
     counter::{Epoch, Sequence},
     id::{DiskId, Incarnation, InstanceId, MAX_NAME_LENGTH, OwnerId, VolumeId},
@@ -134,14 +134,14 @@ fn smallest_log_takes_the_largest_record_at_every_fill_level() {
     // Every second index takes one bit for each, which no run length encoding shortens.
     let blocks = Some(BlockSet::from_bits(&vec![0x55; MAX_ADOPTED_BYTES]));
     let changes = Changes { blocks, ..Changes::new(Sequence::ZERO) };
-    let departure = Departure::new(Some(&member), Vec::new(), changes);
+    let peer_dirty_set = PeerDirtySet::new(Some(&member), Vec::new(), changes);
     let record = ReplicaRecord::FinishResync {
         lineage,
         acked_sequence: Sequence::ZERO,
         source_base: Sequence::ZERO,
         source_regions,
         covers_stream: true,
-        source_departures: vec![departure],
+        source_peer_dirty_sets: vec![peer_dirty_set],
     };
 
     let config = build_default_config(MIN_LOG_BYTES);

@@ -75,7 +75,7 @@ impl<D: Disk> TestStore<D> {
                 source_base: Sequence::ZERO,
                 source_regions: RegionSet::default(),
                 covers_stream: true,
-                source_departures: Vec::new(),
+                source_peer_dirty_sets: Vec::new(),
             },
             2 => ReplicaRecord::BeginResync {
                 stream_start: sequence + 10,

@@ -209,7 +209,7 @@ impl AttachmentManager {
         // its successor drops. Its clients must not see that on one connection.
         let is_history_uncertain = matches!(
             reason,
-            CloseReason::NewerReplicaFound { .. } | CloseReason::SavedFloorMissing { .. }
+            CloseReason::NewerReplicaFound { .. } | CloseReason::SavedAckedPositionMissing { .. }
         ) || (has_answered_read && !was_writable);
         if is_history_uncertain {
             for connection in self.connections.list_accepted() {

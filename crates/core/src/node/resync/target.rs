@@ -225,7 +225,7 @@ impl Resync {
             source_base: summary.base,
             source_regions: summary.regions,
             covers_stream: true,
-            source_departures: summary.departures,
+            source_peer_dirty_sets: summary.peer_dirty_sets,
         };
         context.store.append_record(self.owner.volume, record);
         context.statistics.finished_resync_count += 1;

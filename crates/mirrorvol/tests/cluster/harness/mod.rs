@@ -231,7 +231,7 @@ impl TestCluster {
     pub fn crash_cluster(&self) {
         self.kill(&["gateway", "controller", "node", "etcd"]);
         // Only the replicas and etcd then show what was acknowledged.
-        self.clear_saved_floors();
+        self.clear_saved_acked_positions();
         self.start_processes(&["etcd", "controller", "gateway"]);
     }
 

@@ -6,9 +6,9 @@ use super::TestCluster;
 
 /// A `--set` option that keeps a member in the head however long it stalls.
 pub const NO_EJECTION: &str = "gateway.eject_timeout=1min";
-/// The durable file of saved floors has this header before the content of the runtime file.
-pub const FLOOR_HEADER_BYTES: usize = 256;
-const FLOOR_COUNT_OFFSET: usize = 24;
+/// The durable file of saved acked positions has this header before the content of the runtime file.
+pub const ACKED_POSITION_HEADER_BYTES: usize = 256;
+const ACKED_POSITION_COUNT_OFFSET: usize = 24;
 
 impl TestCluster {
     /// Starts the default topology with `VOLUME`, whose generation changes only with its owner or
@@ -20,21 +20,21 @@ impl TestCluster {
     }
 
     /// Returns the runtime file and the durable file with the positions that `gateway` has acknowledged.
-    pub fn list_floor_files(&self, gateway: impl Display) -> [PathBuf; 2] {
+    pub fn list_acked_position_files(&self, gateway: impl Display) -> [PathBuf; 2] {
         let socket = self.get_process(&gateway.to_string()).nbd_socket.as_ref().unwrap();
         let state_dir = self.get_credentials_dir(&format!("gateway/{gateway}")).join("state");
         [socket.with_added_extension("d"), state_dir].map(|directory| directory.join("floors"))
     }
 
-    /// Reverts the stopped gateways' saved floors to those of their first start, as a power loss does
-    /// before the first copy to `state_dir`.
-    pub fn clear_saved_floors(&self) {
+    /// Reverts the stopped gateways' saved acked positions to those of their first start, as a
+    /// power loss does before the first copy to `state_dir`.
+    pub fn clear_saved_acked_positions(&self) {
         for gateway in self.select_processes("gateway") {
-            let [runtime_path, durable_path] = self.list_floor_files(&gateway.name);
+            let [runtime_path, durable_path] = self.list_acked_position_files(&gateway.name);
             fs::remove_file(runtime_path).ok();
             if let Ok(mut content) = fs::read(&durable_path) {
-                content.truncate(FLOOR_COUNT_OFFSET);
-                content.resize(FLOOR_HEADER_BYTES, 0);
+                content.truncate(ACKED_POSITION_COUNT_OFFSET);
+                content.resize(ACKED_POSITION_HEADER_BYTES, 0);
                 fs::write(durable_path, content).unwrap();
             }
         }

@@ -76,7 +76,7 @@ fn replica_that_left_second_keeps_its_unchanged_blocks() {
 
 /// Both writes are unacknowledged when B leaves, and it has stored only the first.
 #[test]
-fn departure_distinguishes_the_unacknowledged_writes() {
+fn peer_dirty_set_distinguishes_the_unacknowledged_writes() {
     let (mut script, _) = start_without_first_replica(1, 3);
     let sequence = script.get_summary(B).sequence;
     script.hold_writes([(B, sequence + 1), (C, sequence)]);
@@ -90,7 +90,7 @@ fn departure_distinguishes_the_unacknowledged_writes() {
 }
 
 #[test]
-fn bitmap_request_that_overtakes_the_activation_gets_the_departure() {
+fn bitmap_request_that_overtakes_the_activation_gets_the_peer_dirty_set() {
     let (mut script, _) = start_without_first_replica(1, 3);
     script.run_for(SECOND);
     let reply = Rc::new(RefCell::new(None));
@@ -113,7 +113,7 @@ fn bitmap_request_that_overtakes_the_activation_gets_the_departure() {
 }
 
 #[test]
-fn bitmap_for_another_target_has_the_departure_of_the_prepared_entry() {
+fn bitmap_for_another_target_has_the_peer_dirty_set_of_the_prepared_entry() {
     let (mut script, _) = start_without_first_replica(1, 3);
     script.run_for(SECOND);
     script.hold_messages(|channel, message| {
@@ -124,13 +124,15 @@ fn bitmap_for_another_target_has_the_departure_of_the_prepared_entry() {
     assert!(script.get_summary(C).prepared.is_some());
     let target = get_node_name(A);
     let summary = script.get_replica(C).get_source_bitmap().build_summary(&target);
-    let nodes = Vec::from_iter(summary.departures.into_iter().map(|departure| departure.node));
+    let nodes = Vec::from_iter(
+        summary.peer_dirty_sets.into_iter().map(|peer_dirty_set| peer_dirty_set.node),
+    );
     assert_eq!(nodes, [Some(get_node_name(B))]);
 }
 
 /// A misses the generation that removes B. `MISSED_BLOCK` is written before its resync, or during it.
 #[test]
-fn resynced_source_adopts_the_departures() {
+fn resynced_source_adopts_the_peer_dirty_sets() {
     for is_streamed in [false, true] {
         let (mut script, unchanged) = start_without_first_replica(1, 3);
         script.cut_power(&[B]);
@@ -165,7 +167,7 @@ fn start_stalled_resync(script: &mut Script, node: usize) {
 
 /// The loss of a source ends a resync, so B joins only after A has read its source's bitmap.
 #[test]
-fn departure_during_the_resync_of_the_source_is_recorded() {
+fn peer_dirty_set_during_the_resync_of_the_source_is_recorded() {
     let mut script = Script::start_with(1, 1, 3);
     script.cut_power(&[A]);
     script.write_block(MISSED_BLOCK);
@@ -184,7 +186,7 @@ fn departure_during_the_resync_of_the_source_is_recorded() {
 }
 
 #[test]
-fn later_departure_does_not_change_an_earlier_one() {
+fn later_peer_dirty_set_does_not_change_an_earlier_one() {
     let (mut script, unchanged) = start_without_first_replica(1, 4);
     script.assign_node(D);
     script.wait_until_in_sync(&[B, C, D]);
@@ -214,7 +216,7 @@ fn second_attempt_keeps_the_unchanged_blocks() {
     assert_exact_return(&mut script, C, unchanged);
 }
 
-/// B returns from a backup that is older than its departure, so only the base that A has adopted
+/// B returns from a backup that is older than its peer dirty set, so only the base that A has adopted
 /// reaches back to it. A is rebuilt from an unreadable C, and so has no digest for the first region.
 #[test]
 fn rolled_back_replica_uses_the_base_of_a_rebuilt_source() {
@@ -346,7 +348,7 @@ fn disk_that_is_mounted_late_keeps_its_unchanged_blocks() {
 }
 
 #[test]
-fn departures_of_many_later_disks_do_not_evict_an_earlier_one() {
+fn peer_dirty_sets_of_many_later_disks_do_not_evict_an_earlier_one() {
     let mut script = Script::start_with(1, 1, 3);
     script.write_block(MISSED_BLOCK);
     let unchanged = script.write_block(UNCHANGED_BLOCK);

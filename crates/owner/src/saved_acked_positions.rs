@@ -4,11 +4,12 @@
 //! evidence of that write. Each position is written to a runtime file before the client's reply, and
 //! copied to a durable file in the background, so that no request waits for the host's disk.
 //!
-//! Any position that was ever acknowledged is a valid floor, so a failed write only loses evidence, and
-//! stops no I/O. An unreadable file stops the start, since the gateway would report that it has no floor.
+//! Any position that was ever acknowledged is a valid acked position, so a failed write only loses
+//! evidence, and stops no I/O. An unreadable file stops the start, since the gateway would report
+//! that it has no acked position.
 //!
 //! The durable file has a random id, which each generation stores. A missing or incomplete file gets a
-//! new id, so that the lack of a floor in it proves nothing about earlier generations.
+//! new id, so that the lack of an acked position in it proves nothing about earlier generations.
 
 use std::{
     collections::HashMap,
@@ -22,9 +23,9 @@ use std::{
 
 use mirrorvol_core::{
     counter::{Epoch, Sequence},
-    id::{FloorFileId, MAX_NAME_LENGTH, Name, VolumeId},
+    id::{AckedPositionFileId, MAX_NAME_LENGTH, Name, VolumeId},
     lineage::GenerationId,
-    saved_floor::SavedFloor,
+    saved_acked_position::SavedAckedPosition,
 };
 use mirrorvol_wire::{credentials::generate_random_bytes, durable_file};
 use parking_lot::Mutex;
@@ -47,7 +48,7 @@ const COPY_INTERVAL: Duration = Duration::from_secs(1);
 struct Entry {
     volume: VolumeId,
     name: Name,
-    position: SavedFloor,
+    position: SavedAckedPosition,
     /// Orders the entries of the two files. Positions do not, since a promotion lowers the sequence.
     version: u64,
     /// The record or its history has included `position`, so only a restore of etcd can lose it.
@@ -56,8 +57,14 @@ struct Entry {
 
 fn encode_entry(entry: &Entry) -> [u8; ENTRY_BYTES] {
     let (mut bytes, name) = ([0; ENTRY_BYTES], entry.name.as_str().as_bytes());
-    let SavedFloor { generation, sequence, generation_number, epoch, last_forced_epoch, .. } =
-        entry.position;
+    let SavedAckedPosition {
+        generation,
+        sequence,
+        generation_number,
+        epoch,
+        last_forced_epoch,
+        ..
+    } = entry.position;
     let fields = [
         entry.volume.0,
         entry.version,
@@ -86,7 +93,7 @@ fn decode_entry(bytes: &[u8]) -> Option<Entry> {
     let entry = Entry {
         volume: VolumeId(volume),
         name: name.trim_end_matches('\0').parse().ok()?,
-        position: SavedFloor {
+        position: SavedAckedPosition {
             generation: GenerationId(u128::from_le_bytes(*generation)),
             sequence: Sequence(sequence),
             generation_number,
@@ -104,7 +111,7 @@ fn iterate_used_slots(content: &[u8]) -> impl Iterator<Item = &[u8]> {
     content.chunks(ENTRY_BYTES).filter(|it| *it != [0; ENTRY_BYTES])
 }
 
-fn encode_durable_file(id: FloorFileId, content: &[u8]) -> Vec<u8> {
+fn encode_durable_file(id: AckedPositionFileId, content: &[u8]) -> Vec<u8> {
     let fields = [id.0, iterate_used_slots(content).count() as u64].map(u64::to_le_bytes);
     let mut bytes = [HEADER_MAGIC, fields.as_flattened()].concat();
     bytes.resize(ENTRY_BYTES, 0);
@@ -113,10 +120,10 @@ fn encode_durable_file(id: FloorFileId, content: &[u8]) -> Vec<u8> {
 }
 
 /// Returns the id, unless the header or an entry is missing, and the slots of the entries.
-fn decode_durable_file(bytes: &[u8]) -> (Option<FloorFileId>, &[u8]) {
+fn decode_durable_file(bytes: &[u8]) -> (Option<AckedPositionFileId>, &[u8]) {
     let Some(fields) = bytes.strip_prefix(HEADER_MAGIC) else { return (None, bytes) };
     let content = bytes.get(ENTRY_BYTES..).unwrap_or_default();
-    let id = fields.first_chunk().map(|id| FloorFileId(u64::from_le_bytes(*id)));
+    let id = fields.first_chunk().map(|id| AckedPositionFileId(u64::from_le_bytes(*id)));
     (id.filter(|&id| encode_durable_file(id, content) == bytes), content)
 }
 
@@ -196,15 +203,15 @@ struct DurableCopy {
     is_failing: bool,
 }
 
-pub struct SavedFloors {
+pub struct SavedAckedPositions {
     table: Mutex<Table>,
     /// Locked throughout a copy, so that an older one cannot replace a later one.
     durable_copy: Mutex<DurableCopy>,
     durable_path: PathBuf,
-    file_id: FloorFileId,
+    file_id: AckedPositionFileId,
 }
 
-impl SavedFloors {
+impl SavedAckedPositions {
     /// No other process may use the directories. `runtime_dir` should be in memory, as `/run` is.
     pub fn open(runtime_dir: Option<&Path>, state_dir: &Path) -> io::Result<Self> {
         let mut table = Table::default();
@@ -239,7 +246,7 @@ impl SavedFloors {
         table.max_version =
             table.iterate_entries().map(|it| it.version).fold(time_micros, u64::max);
         let file_id = file_id.unwrap_or_else(|| {
-            let id = FloorFileId(u64::from_le_bytes(generate_random_bytes()));
+            let id = AckedPositionFileId(u64::from_le_bytes(generate_random_bytes()));
             let bytes = encode_durable_file(id, &table.content);
             report_write_result(
                 &durable_path,
@@ -251,7 +258,7 @@ impl SavedFloors {
         Ok(Self { table: Mutex::new(table), durable_copy: Mutex::default(), durable_path, file_id })
     }
 
-    pub fn get_file_id(&self) -> FloorFileId {
+    pub fn get_file_id(&self) -> AckedPositionFileId {
         self.file_id
     }
 
@@ -263,11 +270,16 @@ impl SavedFloors {
         self.table.lock().find_entry(volume).map(|entry| entry.name)
     }
 
-    pub(crate) fn find_floor(&self, volume: VolumeId) -> Option<SavedFloor> {
+    pub(crate) fn find_acked_position(&self, volume: VolumeId) -> Option<SavedAckedPosition> {
         self.table.lock().find_entry(volume).map(|entry| entry.position)
     }
 
-    pub(crate) fn save_floor(&self, volume: VolumeId, name: Name, position: SavedFloor) {
+    pub(crate) fn save_acked_position(
+        &self,
+        volume: VolumeId,
+        name: Name,
+        position: SavedAckedPosition,
+    ) {
         let table = &mut *self.table.lock();
         table.max_version += 1;
         table.save_entry(&Entry {
@@ -279,12 +291,12 @@ impl SavedFloors {
         });
     }
 
-    pub(crate) fn has_unrecorded_floor(&self, volume: VolumeId) -> bool {
+    pub(crate) fn has_unrecorded_acked_position(&self, volume: VolumeId) -> bool {
         self.table.lock().find_entry(volume).is_some_and(|entry| !entry.is_recorded)
     }
 
     /// Has no effect if the entry has changed from `position`.
-    pub(crate) fn mark_recorded(&self, volume: VolumeId, position: SavedFloor) {
+    pub(crate) fn mark_recorded(&self, volume: VolumeId, position: SavedAckedPosition) {
         let table = &mut *self.table.lock();
         if let Some(entry) =
             table.find_entry(volume).filter(|it| it.position == position && !it.is_recorded)
@@ -294,8 +306,8 @@ impl SavedFloors {
         }
     }
 
-    /// Returns the floors of the volumes named `name`.
-    pub(crate) fn list_floors(&self, name: &Name) -> Vec<(VolumeId, SavedFloor)> {
+    /// Returns the acked positions of the volumes named `name`.
+    pub(crate) fn list_acked_positions(&self, name: &Name) -> Vec<(VolumeId, SavedAckedPosition)> {
         // The digests take too long to verify while the shards wait for the lock.
         let has_name = |bytes: &&[u8]| bytes[NAME_OFFSET..].starts_with(name.as_str().as_bytes());
         let table = self.table.lock();
@@ -304,7 +316,7 @@ impl SavedFloors {
     }
 
     /// Removes the entry unless it has changed from `position`.
-    pub(crate) fn remove_floor(&self, volume: VolumeId, position: SavedFloor) {
+    pub(crate) fn remove_acked_position(&self, volume: VolumeId, position: SavedAckedPosition) {
         let table = &mut *self.table.lock();
         if table.find_entry(volume).is_some_and(|entry| entry.position == position)
             && let Some(offset) = table.offsets.remove(&volume)
@@ -344,8 +356,8 @@ impl SavedFloors {
 mod tests {
     use super::*;
 
-    fn build_position(sequence: u64) -> SavedFloor {
-        SavedFloor {
+    fn build_position(sequence: u64) -> SavedAckedPosition {
+        SavedAckedPosition {
             generation: GenerationId(7),
             sequence: Sequence(sequence),
             generation_number: 4,
@@ -355,8 +367,16 @@ mod tests {
         }
     }
 
-    fn save_floor(floors: &SavedFloors, id: u64, position: SavedFloor) {
-        floors.save_floor(VolumeId(id), "v".repeat(MAX_NAME_LENGTH).parse().unwrap(), position);
+    fn save_acked_position(
+        acked_positions: &SavedAckedPositions,
+        id: u64,
+        position: SavedAckedPosition,
+    ) {
+        acked_positions.save_acked_position(
+            VolumeId(id),
+            "v".repeat(MAX_NAME_LENGTH).parse().unwrap(),
+            position,
+        );
     }
 
     #[test]
@@ -365,7 +385,7 @@ mod tests {
         let mut bytes = [fields.as_flattened(), b"vm-17"].concat();
         bytes.resize(DIGEST_OFFSET, 0);
         bytes.extend(XxHash3_128::oneshot(&bytes).to_le_bytes());
-        let expected = SavedFloor { last_forced_id: None, ..build_position(6) };
+        let expected = SavedAckedPosition { last_forced_id: None, ..build_position(6) };
         assert_eq!(decode_entry(&bytes).map(|entry| entry.position), Some(expected));
     }
 
@@ -376,24 +396,28 @@ mod tests {
             let path = state_dir.path().join(FILE_NAME);
             if is_corrupt { fs::write(path, [1; ENTRY_BYTES]) } else { fs::create_dir(path) }
                 .unwrap();
-            assert!(SavedFloors::open(None, state_dir.path()).is_err(), "is_corrupt={is_corrupt}");
+            assert!(
+                SavedAckedPositions::open(None, state_dir.path()).is_err(),
+                "is_corrupt={is_corrupt}"
+            );
         }
     }
 
     #[test]
     fn durable_file_keeps_its_id_only_with_every_entry() {
         let state_dir = tempfile::tempdir().unwrap();
-        let open_floors = || SavedFloors::open(None, state_dir.path()).unwrap();
-        let floors = open_floors();
-        assert_eq!(open_floors().file_id, floors.file_id);
-        (1..=2).for_each(|id| save_floor(&floors, id, build_position(id)));
-        let bytes = encode_durable_file(floors.file_id, &floors.table.lock().content);
+        let open_acked_positions = || SavedAckedPositions::open(None, state_dir.path()).unwrap();
+        let acked_positions = open_acked_positions();
+        assert_eq!(open_acked_positions().file_id, acked_positions.file_id);
+        (1..=2).for_each(|id| save_acked_position(&acked_positions, id, build_position(id)));
+        let bytes =
+            encode_durable_file(acked_positions.file_id, &acked_positions.table.lock().content);
         for intact_bytes in (0..=bytes.len()).step_by(ENTRY_BYTES) {
             for length in [intact_bytes, bytes.len()] {
                 let mut content = bytes[..intact_bytes].to_vec();
                 content.resize(length, 0);
-                fs::write(&floors.durable_path, &content).unwrap();
-                let has_same_id = open_floors().file_id == floors.file_id;
+                fs::write(&acked_positions.durable_path, &content).unwrap();
+                let has_same_id = open_acked_positions().file_id == acked_positions.file_id;
                 assert_eq!(
                     has_same_id,
                     content == bytes,
@@ -406,13 +430,20 @@ mod tests {
     #[test]
     fn entry_that_was_saved_without_the_durable_file_outlasts_its_return() {
         let [runtime_dir, state_dir, mount_point] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let floors = SavedFloors::open(None, state_dir.path()).unwrap();
-        (1..=2).for_each(|sequence| save_floor(&floors, 1, build_position(sequence)));
-        let bytes = encode_durable_file(floors.file_id, &floors.table.lock().content);
-        fs::write(&floors.durable_path, bytes).unwrap();
-        let open_floors = |path| SavedFloors::open(Some(runtime_dir.path()), path).unwrap();
-        save_floor(&open_floors(mount_point.path()), 1, build_position(3));
-        assert_eq!(open_floors(state_dir.path()).find_floor(VolumeId(1)), Some(build_position(3)));
+        let acked_positions = SavedAckedPositions::open(None, state_dir.path()).unwrap();
+        (1..=2).for_each(|sequence| {
+            save_acked_position(&acked_positions, 1, build_position(sequence))
+        });
+        let bytes =
+            encode_durable_file(acked_positions.file_id, &acked_positions.table.lock().content);
+        fs::write(&acked_positions.durable_path, bytes).unwrap();
+        let open_acked_positions =
+            |path| SavedAckedPositions::open(Some(runtime_dir.path()), path).unwrap();
+        save_acked_position(&open_acked_positions(mount_point.path()), 1, build_position(3));
+        assert_eq!(
+            open_acked_positions(state_dir.path()).find_acked_position(VolumeId(1)),
+            Some(build_position(3))
+        );
     }
 
     /// The runtime file is the older one if it is on a disk, and the host has lost power.
@@ -421,18 +452,18 @@ mod tests {
         for is_runtime_file_older in [false, true] {
             let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
             let mut paths = [&runtime_dir, &state_dir].map(|it| it.path().join(FILE_NAME));
-            let open_floors =
-                || SavedFloors::open(Some(runtime_dir.path()), state_dir.path()).unwrap();
-            let expected = SavedFloor { generation: GenerationId(8), ..build_position(1) };
+            let open_acked_positions =
+                || SavedAckedPositions::open(Some(runtime_dir.path()), state_dir.path()).unwrap();
+            let expected = SavedAckedPosition { generation: GenerationId(8), ..build_position(1) };
             let contents = [build_position(50), expected].map(|position| {
-                save_floor(&open_floors(), 1, position);
+                save_acked_position(&open_acked_positions(), 1, position);
                 fs::read(&paths[0]).unwrap()
             });
             if !is_runtime_file_older {
                 paths.reverse();
             }
             paths.iter().zip(contents).for_each(|(path, it)| fs::write(path, it).unwrap());
-            let actual = open_floors().find_floor(VolumeId(1));
+            let actual = open_acked_positions().find_acked_position(VolumeId(1));
             assert_eq!(actual, Some(expected), "is_runtime_file_older={is_runtime_file_older}");
         }
     }
@@ -440,17 +471,20 @@ mod tests {
     #[test]
     fn reopened_table_has_the_valid_entries_and_reuses_the_other_slots() {
         let [runtime_dir, state_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let open_floors = || SavedFloors::open(Some(runtime_dir.path()), state_dir.path()).unwrap();
-        let floors = open_floors();
-        (1..=3).for_each(|id| save_floor(&floors, id, build_position(id)));
-        (1..=2).for_each(|id| floors.remove_floor(VolumeId(id), build_position(2)));
+        let open_acked_positions =
+            || SavedAckedPositions::open(Some(runtime_dir.path()), state_dir.path()).unwrap();
+        let acked_positions = open_acked_positions();
+        (1..=3).for_each(|id| save_acked_position(&acked_positions, id, build_position(id)));
+        (1..=2)
+            .for_each(|id| acked_positions.remove_acked_position(VolumeId(id), build_position(2)));
         let path = runtime_dir.path().join(FILE_NAME);
         let mut content = fs::read(&path).unwrap();
         content[2 * ENTRY_BYTES + 9] ^= 1;
         fs::write(&path, content).unwrap();
 
-        (4..=5).for_each(|id| save_floor(&open_floors(), id, build_position(id)));
-        let actual = [1, 2, 3, 4, 5].map(|id| open_floors().find_floor(VolumeId(id)));
+        (4..=5).for_each(|id| save_acked_position(&open_acked_positions(), id, build_position(id)));
+        let actual =
+            [1, 2, 3, 4, 5].map(|id| open_acked_positions().find_acked_position(VolumeId(id)));
         assert_eq!(
             actual,
             [Some(1), None, None, Some(4), Some(5)].map(|it| it.map(build_position))

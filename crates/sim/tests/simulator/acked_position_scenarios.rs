@@ -1,4 +1,4 @@
-//! Rolled-back members that have every answer for a proof, so that only the floor stops it.
+//! Rolled-back members that have every answer for a proof, so that only the acked position stops it.
 
 use mirrorvol_core::{counter::Sequence, message::OwnerRequest};
 use mirrorvol_sim::{cluster::Process, simulation::Fault};
@@ -6,11 +6,13 @@ use mirrorvol_sim::{cluster::Process, simulation::Fault};
 use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 #[test]
-fn removal_of_the_third_member_does_not_prove_members_below_the_floor() {
+fn removal_of_the_third_member_does_not_prove_members_below_the_acked_position() {
     let mut script = Script::start(1);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.write_block(BLOCKS[0]);
-    script.wait_until("the floor", |it| it.get_record().floor.position.sequence == Sequence(1));
+    script.wait_until("the acked position", |it| {
+        it.get_record().acked_position.position.sequence == Sequence(1)
+    });
     let stamp = script.write_block(BLOCKS[0]);
     script.write_block(BLOCKS[1]);
     script.crash_writer();
@@ -19,7 +21,7 @@ fn removal_of_the_third_member_does_not_prove_members_below_the_floor() {
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
     script.attach_writer();
     script.assert_unavailable();
-    // An owner that had adopted the floor as its position could not continue from C.
+    // An owner that had adopted the acked position as its position could not continue from C.
     script.start_nodes(&[C]);
     script.assign_node(C);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
@@ -28,7 +30,7 @@ fn removal_of_the_third_member_does_not_prove_members_below_the_floor() {
 #[test]
 fn removed_member_that_returns_during_the_load_of_retained_writes_stops_the_proof() {
     let mut script = Script::start(1);
-    // The record must not get the floor.
+    // The record must not get the acked position.
     script.cut_off_host(script.host, &[Process::Metadata]);
     // The backups retain this write, because they do not know that it was acknowledged.
     script.write_block(BLOCKS[1]);

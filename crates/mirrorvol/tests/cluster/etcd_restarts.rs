@@ -1,9 +1,9 @@
-//! A restart of a majority of etcd's members is a gap, although another member keeps running.
+//! A restart of a majority of etcd's members is an etcd restart, although another member keeps running.
 
 use crate::harness::{Disk, TestCluster, Topology, wait_until};
 
 #[test]
-fn restart_of_two_members_is_a_gap_and_that_of_one_is_not() {
+fn restart_of_two_members_is_an_etcd_restart_and_that_of_one_is_not() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     cluster.stop(&["gateway", "controller", "node"]);
     let client = cluster.connect_etcd();
@@ -18,7 +18,7 @@ fn restart_of_two_members_is_a_gap_and_that_of_one_is_not() {
     let term = read_terms().last;
     cluster.kill(&["etcd-0"]);
     cluster.start_processes(&["etcd-0"]);
-    let term = wait_until("the election is no gap", || {
+    let term = wait_until("the election is no etcd restart", || {
         let terms = read_terms();
         (terms.first <= term && term < terms.last).then_some(terms.last).ok_or(terms)
     });
@@ -32,5 +32,5 @@ fn restart_of_two_members_is_a_gap_and_that_of_one_is_not() {
     });
     wait_until("etcd answers", || Disk::block_on(client.check_cluster()));
     cluster.resume(&["etcd-2"]);
-    assert!(read_terms().first > term, "a surviving minority hides the gap");
+    assert!(read_terms().first > term, "a surviving minority hides the etcd restart");
 }
