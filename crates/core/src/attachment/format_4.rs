@@ -76,6 +76,8 @@ impl TryFrom<DecodedAttachment> for Attachment {
 pub struct DecodedAttachments {
     epoch: Option<Epoch>,
     entries: Vec<Attachment>,
+    #[serde(default)]
+    ancestors: Vec<super::ListVersion>,
     is_shared: bool,
     #[serde(default)]
     detached_ids: Vec<AttachmentId>,
@@ -90,6 +92,7 @@ impl From<DecodedAttachments> for Attachments {
         let DecodedAttachments {
             epoch,
             mut entries,
+            ancestors,
             is_shared,
             detached_ids,
             unconfirmed_gateways,
@@ -98,7 +101,15 @@ impl From<DecodedAttachments> for Attachments {
         entries.retain(|entry| epoch.is_some() || entry.state != AttachmentState::Ended);
         let is_converted = is_converted || (epoch.is_none() && (is_shared || !entries.is_empty()));
         let epoch = epoch.unwrap_or(CONVERTED_LIST_EPOCH);
-        Self { epoch, entries, is_shared, detached_ids, unconfirmed_gateways, is_converted }
+        Self {
+            epoch,
+            entries,
+            ancestors,
+            is_shared,
+            detached_ids,
+            unconfirmed_gateways,
+            is_converted,
+        }
     }
 }
 

@@ -21,6 +21,17 @@ pub struct ListEntry {
     pub listed_epoch: Epoch,
 }
 
+/// An owner that a restore has erased is recognized if it made at most this many changes that reached
+/// no replica.
+const MAX_ANCESTOR_COUNT: usize = 4;
+
+/// Identifies an earlier state of a list. `epoch` alone can repeat after a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListVersion {
+    pub epoch: Epoch,
+    pub digest: u32,
+}
+
 /// All explicit attachments, and the implicit writers. An implicit reader is only in the record, so
 /// that its arrival interrupts no writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +40,8 @@ pub struct AttachmentList {
     pub epoch: Epoch,
     pub is_shared: bool,
     pub entries: Vec<ListEntry>,
+    /// The last lists before this one, newest first. A rebuilt list has none.
+    pub ancestors: Vec<ListVersion>,
 }
 
 impl AttachmentList {
@@ -36,7 +49,27 @@ impl AttachmentList {
     /// epoch does not suffice: an owner that a restore has erased may reach the replicas late.
     pub fn can_follow(&self, earlier: &Self) -> bool {
         self == earlier
-            || (self.epoch > earlier.epoch && !self.entries.iter().any(|it| earlier.has_ended(it)))
+            || (self.may_descend_from(earlier)
+                && !self.entries.iter().any(|it| earlier.has_ended(it)))
+    }
+
+    /// Every list before the oldest known ancestor counts as one.
+    fn may_descend_from(&self, earlier: &Self) -> bool {
+        let oldest_epoch = self.ancestors.last().map_or(self.epoch, |oldest| oldest.epoch);
+        earlier.epoch < oldest_epoch || self.ancestors.contains(&earlier.compute_version())
+    }
+
+    /// Replicas store the result, so its computation is part of the format.
+    fn compute_version(&self) -> ListVersion {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&[self.is_shared.into()]);
+        for ListEntry { id, gateway, access, .. } in &self.entries {
+            hasher.update(&id.0.to_le_bytes()).update(gateway.as_str().as_bytes());
+            hasher.update(&[0, (*access == Access::ReadWrite).into()]);
+        }
+        let mut digest = [0; 4];
+        hasher.finalize_xof().fill(&mut digest);
+        ListVersion { epoch: self.epoch, digest: u32::from_le_bytes(digest) }
     }
 
     /// Returns whether this list lacks `entry`, although that is not newer.
@@ -60,7 +93,8 @@ impl Attachments {
     pub fn build_list(&self) -> AttachmentList {
         let listed = self.entries.iter().filter(|entry| entry.is_listed());
         let entries = listed.map(Attachment::build_list_entry).collect();
-        AttachmentList { epoch: self.epoch, is_shared: self.is_shared, entries }
+        let ancestors = self.ancestors.clone();
+        AttachmentList { epoch: self.epoch, is_shared: self.is_shared, entries, ancestors }
     }
 }
 
@@ -81,9 +115,14 @@ impl VolumeRecord {
         let is_revoked = |entry: &Attachment| {
             attachments.find_by_id(entry.id).is_none_or(|it| it.gateway != entry.gateway)
         };
-        if attachments.build_list() != previous.build_list() || previous.iter_all().any(is_revoked)
-        {
+        let previous_list = previous.build_list();
+        if attachments.build_list() != previous_list || previous.iter_all().any(is_revoked) {
             attachments.epoch = self.epoch.get_next();
+            // The changes of one swap share an epoch.
+            if previous.epoch < attachments.epoch {
+                attachments.ancestors.insert(0, previous_list.compute_version());
+                attachments.ancestors.truncate(MAX_ANCESTOR_COUNT);
+            }
             attachments.remove_entries(|entry| entry.state == AttachmentState::Ended);
         }
     }
@@ -140,8 +179,10 @@ impl VolumeRecord {
         has_given_up_replicas: bool,
     ) {
         let lists = replicas.iter().map(|details| &details.label.attachments);
-        let newest = lists.clone().max_by_key(|list| list.epoch).filter(|_| !has_given_up_replicas);
-        let mut list = newest.cloned().unwrap_or_default();
+        // Nothing orders the lists of two histories, so sharing needs the consent of both.
+        let tips = lists.clone().filter(|list| !lists.clone().any(|it| it.may_descend_from(list)));
+        let newest = tips.max_by_key(|list| (!list.is_shared, list.epoch));
+        let mut list = newest.filter(|_| !has_given_up_replicas).cloned().unwrap_or_default();
         list.entries.retain(|entry| !lists.clone().any(|other| other.has_ended(entry)));
         let restore_entry = |ListEntry { id, gateway, principal, access, alias, listed_epoch }| {
             Attachment { alias, listed_epoch, ..Attachment::new(id, gateway, principal, access) }

@@ -138,6 +138,9 @@ pub struct Attachments {
     pub(super) epoch: Epoch,
     /// Oldest first, with distinct ids.
     pub(super) entries: Vec<Attachment>,
+    /// See `AttachmentList::ancestors`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) ancestors: Vec<super::ListVersion>,
     /// `volume share` lets several clients of one gateway write.
     pub(super) is_shared: bool,
     /// The ids that `volume detach` was last given, newest first. A command that failed before the

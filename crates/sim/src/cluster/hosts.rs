@@ -487,7 +487,11 @@ impl<S: Store> Cluster<S> {
                     CloseReason::SavedAckedPositionMissing { sequence } => {
                         let record = owner.coordinator.get_record();
                         let acked_sequence = match record.head {
-                            Some(_) => owner.coordinator.get_acked_position().map(|it| it.sequence),
+                            // An owner without a generation of its own stays at the position of its proof.
+                            Some(_) => {
+                                (owner.coordinator.get_acked_position().map(|it| it.sequence))
+                                    .or(owner.knowledge.get_adopted_sequence())
+                            }
                             None => Some(Default::default()),
                         };
                         oracle.has_reset_below(sequence)

@@ -104,6 +104,10 @@ impl OwnerKnowledge {
         self.adoption.is_some()
     }
 
+    pub fn get_adopted_sequence(&self) -> Option<Sequence> {
+        self.adoption.map(|adoption| adoption.sequence)
+    }
+
     fn has_answer(&self, node: NodeIndex) -> bool {
         self.answers.iter().any(|answer| answer.0 == node)
     }
@@ -409,6 +413,17 @@ impl Oracle {
                 .resets
                 .last()
                 .is_some_and(|it| (it.epoch, it.replaced_head, it.head) == expected)
+    }
+
+    /// Returns whether the operator has kept the parent of both `head` and the head of `previous`, in
+    /// which no replica has stored a write. This resets nothing, so `head` still needs every write.
+    pub(super) fn follows_kept_parent(&self, head: &Generation, previous: &VolumeRecord) -> bool {
+        previous.head.as_ref().is_some_and(|replaced| {
+            let start = Position { generation: replaced.id, sequence: replaced.start_sequence };
+            replaced.parent_id == head.parent_id
+                && self.kept_generations.contains(&(replaced.id, head.parent_id))
+                && !self.history.has_later_position(start)
+        })
     }
 
     fn create_adoption(&mut self, position: Position, epoch: Epoch) -> Adoption {

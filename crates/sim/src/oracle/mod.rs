@@ -93,6 +93,8 @@ pub struct Oracle {
     discards: Vec<Branch>,
     /// The last head of which the operator has named every member as lost.
     lost_head: Option<GenerationId>,
+    /// Each head, with a generation that the operator has kept in its place.
+    kept_generations: BTreeSet<(GenerationId, GenerationId)>,
 
     /// Each time that the exemption was granted.
     resets: Vec<Adoption>,
@@ -143,6 +145,7 @@ impl Oracle {
             old_copies: BTreeMap::new(),
             discards: Vec::new(),
             lost_head: None,
+            kept_generations: BTreeSet::new(),
 
             resets: Vec::new(),
             stored_acked_position: Position::default(),
@@ -290,6 +293,12 @@ impl Oracle {
         }
     }
 
+    /// The operator has named `generations` with `cluster rebuild --keep-generation`.
+    pub fn record_kept_generations(&mut self, generations: &[GenerationId]) {
+        let head_id = self.record.get_head_id();
+        self.kept_generations.extend(generations.iter().map(|&kept| (head_id, kept)));
+    }
+
     /// Checks a successful write to the metadata store.
     pub fn check_record(&mut self, record: &VolumeRecord) -> CheckResult {
         if let Some(head) = &record.head
@@ -367,6 +376,7 @@ impl Oracle {
             head.parent_id == previous_id
                 || self.is_affected_by_restore(head.epoch)
                 || self.follows_reset(head, previous_id)
+                || self.follows_kept_parent(head, previous)
                 || self.is_rebuilt_without_trace(previous),
             LostWrite,
             "{head:?} replaces {previous_id:?}"

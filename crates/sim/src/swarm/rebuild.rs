@@ -59,6 +59,9 @@ impl Run {
         let resolutions = Vec::from_iter(chosen_volumes.into_iter().map(|volume| {
             (volume, self.get_committed_head(volume), self.count_stale_sectors(volume))
         }));
+        for oracle in self.simulation.cluster.iterate_oracles_mut() {
+            oracle.record_kept_generations(&survey.kept_generations);
+        }
         self.apply_rebuild(plan_rebuild(&survey).0, &survey.lost_nodes)?;
         for (volume, committed_head, stale_counts) in resolutions {
             self.resolve_to_newest_history(volume, committed_head, &stale_counts)?;

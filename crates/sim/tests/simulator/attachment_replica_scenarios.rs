@@ -175,9 +175,8 @@ fn later_list_of_an_erased_history_does_not_revert_a_detach() {
     assert!([A, B, C].iter().all(|&it| list.can_follow(&script.get_replica(it).label.attachments)));
 }
 
-/// Known issue: the same owner arrives after an attach on the restored record, which its list lacks.
+/// The same owner arrives after an attach on the restored record, which its list lacks.
 #[test]
-#[should_panic(expected = "the attachment is lost")]
 fn later_list_of_an_erased_history_does_not_end_an_attachment() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
@@ -190,6 +189,42 @@ fn later_list_of_an_erased_history_does_not_end_an_attachment() {
     script.run_for(SECOND);
     let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
     assert_eq!(list_ids(&rebuilt), [1, 2, 3], "the attachment is lost");
+    assert!(!rebuilt.attachments.build_list().is_shared);
+}
+
+/// Known issue: B's list is later, and nothing shows that its history is the erased one.
+#[test]
+#[should_panic(expected = "the attachment is lost")]
+fn erased_list_on_a_node_that_missed_an_attach_does_not_end_that_attachment() {
+    let mut script = Script::start_with_attachments();
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record.epoch += 5;
+    erased.record = erased.record.apply_command(&Command::Share(true), true).unwrap();
+    script.cut_power(&[B]);
+    script.run_command(build_attach_command(3, Access::ReadOnly));
+    script.crash_writer();
+    script.start_nodes(&[B]);
+    script.simulation.cluster.restore_record(0, erased);
+    script.attach_writer();
+    script.run_for(SECOND);
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    assert_eq!(list_ids(&rebuilt), [1, 2, 3], "the attachment is lost");
+}
+
+/// The erased owner enabled sharing, and reaches only nodes that have missed the later change.
+#[test]
+fn rebuild_does_not_take_sharing_from_an_erased_history() {
+    let mut script = Script::start_with_attachments();
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record.epoch += 5;
+    erased.record = erased.record.apply_command(&Command::Share(true), true).unwrap();
+    script.detach_writer_on_one_replica();
+    script.simulation.cluster.restore_record(0, erased);
+    script.attach_writer();
+    script.run_for(SECOND);
+    assert!(script.get_replica(B).label.attachments.is_shared);
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    assert!(!rebuilt.attachments.build_list().is_shared);
 }
 
 #[test]

@@ -84,6 +84,44 @@ fn rebuilt_head_may_replace_a_promotion_whose_member_was_given_up() {
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
 
+/// From seed 132104973. Every member is rolled back to the head's parent, from which a rebuild
+/// continues. Returns the check that fails.
+fn continue_from_parent(has_head_write: bool, is_parent_kept: bool) -> Option<Check> {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    let parent_id = backup.record.get_head_id();
+    script.simulation.cluster.restore_record(0, backup);
+    // A commit in a new epoch ends the effects of the restore.
+    script.update_record(|record| record.epoch += 2);
+    [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+    script.attach_writer();
+    script.wait_until("the next generation", |it| it.get_record().get_head_id() != parent_id);
+    if has_head_write {
+        script.write_block(BLOCKS[1]);
+    }
+    script.abandon_writer();
+    [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::RestoreDisk(node)));
+    script.start_nodes(&[A, B, C]);
+    script.simulation.cluster.finish_rebuild();
+    let mut rebuilt = script.simulation.cluster.derive_record_of_node(&[], A).unwrap();
+    rebuilt.final_acked_position_generation = Some(parent_id);
+    if is_parent_kept {
+        script.simulation.cluster.get_oracle_mut(0).record_kept_generations(&[parent_id]);
+    }
+    script.update_record(|record| *record = rebuilt);
+    (0..2).for_each(|_| script.attach_writer());
+    find_failed_check(&mut script)
+}
+
+#[test]
+fn kept_parent_replaces_only_a_head_without_writes() {
+    assert_eq!(continue_from_parent(false, true), None);
+    assert_eq!(continue_from_parent(false, false), Some(Check::LostWrite));
+    assert_eq!(continue_from_parent(true, true), Some(Check::LostWrite));
+}
+
 /// Only A has the last write, and a new owner starts without it. Returns the stamp before that write.
 fn start_without_removed_node(is_removed_before_write: bool) -> (Script, Stamp) {
     let mut script = Script::start_with(1, 1, 3);

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    attachment::{Access, AttachmentList, ListEntry, Principal},
+    attachment::{Access, AttachmentList, ListEntry, ListVersion, Principal},
     bitmap::{BlockSet, ChangedBlocks, Changes, IntentBitmap, PeerDirtySet, RegionSet},
     block::{Blocks, Extent},
     id::Name,
@@ -110,6 +110,13 @@ define_stored_struct!(StoredList for AttachmentList {
     epoch: u64,
     is_shared: bool,
     entries: Vec<StoredListEntry>,
+    #[serde(default)]
+    ancestors: Vec<StoredListVersion>,
+});
+
+define_stored_struct!(StoredListVersion for ListVersion {
+    epoch: u64,
+    digest: u32,
 });
 
 define_stored_struct!(StoredListEntry for ListEntry {
