@@ -267,10 +267,14 @@ pub fn compare_images(volume: &VolumeStatus) -> Result<(), ClusterError> {
     let paths: Vec<_> = (volume.replicas.iter())
         .map(|replica| Path::new(replica.image_path.as_deref().unwrap_or_default()))
         .collect();
+    compare_image_files(&paths, volume.size_bytes)
+}
+
+pub fn compare_image_files(paths: &[&Path], size_bytes: u64) -> Result<(), ClusterError> {
     for pair in paths.windows(2) {
         let paths = [pair[0], pair[1]];
-        if let Some(offset_bytes) = find_first_difference(paths, volume.size_bytes)
-            .map_err(describe_file_error(paths[1]))?
+        if let Some(offset_bytes) =
+            find_first_difference(paths, size_bytes).map_err(describe_file_error(paths[1]))?
         {
             return Err(ClusterError::ImagesDiffer {
                 paths: paths.map(Path::to_owned),

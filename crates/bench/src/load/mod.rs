@@ -20,6 +20,7 @@ use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde::Serialize;
 use tokio::sync::watch;
 
+pub(crate) use self::arrivals::Arrivals;
 use self::worker::{Assignment, Worker};
 pub use self::{arrivals::Bursts, pattern::Pattern};
 use crate::{
@@ -120,9 +121,34 @@ impl LoadConfig {
 struct RunClock {
     start: Instant,
     start_unix: Duration,
+    /// Arrival times are generated for the configured rate. From `rate_change`, which is arrival
+    /// time `rate_change_offset`, they pass `rate_factor` times as fast as real time.
+    rate_factor: f64,
+    rate_change: Instant,
+    rate_change_offset: Duration,
 }
 
 impl RunClock {
+    fn new() -> Self {
+        let start = Instant::now();
+        Self {
+            start,
+            start_unix: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
+            rate_factor: 1.0,
+            rate_change: start,
+            rate_change_offset: Duration::ZERO,
+        }
+    }
+
+    fn set_rate_factor(&mut self, rate_factor: f64, now: Instant) {
+        self.rate_change_offset += (now - self.rate_change).mul_f64(self.rate_factor);
+        (self.rate_factor, self.rate_change) = (rate_factor, now);
+    }
+
+    fn get_scheduled_time(self, arrival: Duration) -> Instant {
+        self.rate_change + arrival.saturating_sub(self.rate_change_offset).div_f64(self.rate_factor)
+    }
+
     fn get_unix_ms(self, instant: Instant) -> u64 {
         (self.start_unix + instant.saturating_duration_since(self.start)).as_millis() as u64
     }
@@ -159,9 +185,18 @@ impl LoadRun {
         if ready_receiver.iter().count() < run.workers.len() {
             return Err(run.stop().expect_err("a worker that never became ready has failed"));
         }
-        let start_unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        run.control.send_replace(Some(RunClock { start: Instant::now(), start_unix }));
+        run.control.send_replace(Some(RunClock::new()));
         Ok(run)
+    }
+
+    /// Makes an open loop's rate `rate_factor` times the configured one. The factor is positive.
+    pub fn set_rate_factor(&self, rate_factor: f64) {
+        self.control.send_modify(|clock| {
+            clock
+                .as_mut()
+                .expect("the load has begun")
+                .set_rate_factor(rate_factor, Instant::now());
+        });
     }
 
     /// Returns each target's verifier, for its counters.
@@ -217,4 +252,20 @@ fn assign_volumes(
         });
     }
     workers.into_iter().map(|(_, assignments)| assignments).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_factor_applies_from_the_time_of_its_change() {
+        let mut clock = RunClock::new();
+        let start = clock.start;
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        clock.set_rate_factor(4.0, get_time(10));
+        assert_eq!(clock.get_scheduled_time(Duration::from_secs(18)), get_time(12));
+        clock.set_rate_factor(0.5, get_time(12));
+        assert_eq!(clock.get_scheduled_time(Duration::from_secs(19)), get_time(14));
+    }
 }

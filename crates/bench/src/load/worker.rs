@@ -129,7 +129,7 @@ impl Worker {
         recorder: &Arc<Mutex<Recorder>>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<()> {
-        let start = recorder.lock().clock.start;
+        let mut clock = recorder.lock().clock;
         let timer = PreciseTimer::new()?;
         let mut arrivals: Vec<_> = (self.assignments.iter_mut())
             .map(|assignment| {
@@ -138,18 +138,19 @@ impl Worker {
             })
             .collect();
         let mut schedule: BinaryHeap<_> = (arrivals.iter_mut().enumerate())
-            .map(|(index, arrivals)| Reverse((start + arrivals.generate_arrival(), index)))
+            .map(|(index, arrivals)| Reverse((arrivals.generate_arrival(), index)))
             .collect();
         loop {
             while tasks.try_join_next().is_some() {}
             let now = Instant::now();
             let next_arrival = loop {
                 let mut earliest = schedule.peek_mut().expect("a worker has a volume");
-                let Reverse((scheduled_at, index)) = *earliest;
+                let Reverse((arrival, index)) = *earliest;
+                let scheduled_at = clock.get_scheduled_time(arrival);
                 if scheduled_at > now {
                     break scheduled_at;
                 }
-                *earliest = Reverse((start + arrivals[index].generate_arrival(), index));
+                *earliest = Reverse((arrivals[index].generate_arrival(), index));
                 let request = loads[index].schedule_request(recorder, scheduled_at);
                 if tasks.len() < MAX_BACKLOG {
                     tasks.spawn(request.execute().map(drop));
@@ -157,7 +158,10 @@ impl Worker {
             };
             tokio::select! {
                 biased;
-                Err(_) = self.control.changed() => return Ok(()),
+                result = self.control.changed() => match (result, *self.control.borrow()) {
+                    (Ok(()), Some(new_clock)) => clock = new_clock,
+                    _ => return Ok(()),
+                },
                 result = timer.sleep_until(next_arrival) => result?,
             }
         }

@@ -1,32 +1,48 @@
 //! The main job as a measurement: under load, a rack fails, returns and is resynced.
 
+mod phase;
 mod plot;
+mod status;
+mod summary;
 
 use std::{
-    ops::Range,
+    io,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
-use mirrorvol_api::{ClusterStatus, VolumeStatus};
 use rayon::prelude::*;
 use rustix::process::Signal;
 use serde::Serialize;
 
-pub use self::plot::draw_plot;
+pub use self::{
+    phase::Phase,
+    plot::draw_plot,
+    summary::{SUMMARY_LEGEND, format_summary},
+};
+use self::{
+    phase::PhaseRecorder,
+    status::{ClusterStatus, VolumeStatus},
+};
 use crate::{
+    cores::CorePartition,
     load::{LoadConfig, LoadError, LoadRun, Target},
     local_cluster::{
         AUDIT_MISMATCH_METRIC, ClusterError, LocalCluster, RESYNC_BYTES_METRIC, Topology,
-        compare_images,
+        compare_image_files,
     },
-    report::{INTERVAL_MS, Operation, Report, Summary, get_unix_ms},
+    replication_probe::ReplicationProbe,
+    report::{Report, get_unix_ms},
 };
 
 const FAILED_RACK: &str = "rack-0";
-/// The volumes with a replica in the failed rack. Every figure is for these alone.
+/// The volumes with a replica in the failed rack.
 pub const AFFECTED_GROUP: &str = "affected";
-const EJECTION_METRIC: &str = "mirrorvol_volume_events_total{kind=\"replica_ejected\"}";
+const UNAFFECTED_GROUP: &str = "unaffected";
+/// Enough for a p99 of a short phase, and a small part of the load on the disk.
+const PROBE_WRITES_PER_SECOND: f64 = 200.0;
+/// A rate step is the last one if it completes less than this share of its writes.
+const MIN_COMPLETED_SHARE: f64 = 0.9;
 /// The length of the failure phase, and of the recovered phase.
 const TRANSITION_DURATION: Duration = Duration::from_secs(2);
 /// Nodes need this long to notice that the load has stopped.
@@ -57,14 +73,8 @@ pub struct Scenario {
     pub resync_timeout: Duration,
     /// Stops the load and disconnects before the rack returns.
     pub is_resync_idle: bool,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Phase {
-    pub name: &'static str,
-    pub window_unix_ms: Range<u64>,
-    pub write: Summary,
-    pub read: Summary,
+    /// Request rates that follow the recovery, each for `healthy_duration`.
+    pub rate_steps: Vec<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -81,7 +91,7 @@ pub struct ResyncSample {
 pub struct Outcome {
     pub scenario: Scenario,
     pub affected_volume_count: usize,
-    /// In order: healthy, failure, degraded, resync, recovered.
+    /// In order: healthy, failure, degraded, resync, recovered, and the rate steps.
     pub phases: Vec<Phase>,
     /// From the start of the nodes' processes. `None` if the resync timed out.
     pub redundancy_seconds: Option<f64>,
@@ -104,6 +114,10 @@ pub enum ScenarioError {
     Cluster(#[from] ClusterError),
     #[error(transparent)]
     Load(#[from] LoadError),
+    #[error("the replication probe failed: {0}")]
+    Probe(io::Error),
+    #[error("cannot set the CPU affinity: {0}")]
+    Affinity(#[from] io::Error),
     #[error("no volume has a replica in {FAILED_RACK}; use more volumes")]
     NoAffectedVolume,
     #[error("interrupted")]
@@ -113,29 +127,19 @@ pub enum ScenarioError {
 pub struct Runner<'a> {
     pub scenario: &'a Scenario,
     pub cluster: &'a LocalCluster,
+    pub cores: CorePartition,
     pub is_interrupted: &'a AtomicBool,
     /// Receives one sentence for each step.
     pub log_progress: &'a dyn Fn(String),
 }
 
-fn is_affected(volume: &VolumeStatus) -> bool {
-    volume
-        .replicas
-        .iter()
-        .any(|replica| replica.rack.as_ref().is_some_and(|rack| rack.as_str() == FAILED_RACK))
-}
-
-fn count_out_of_sync_replicas(status: &ClusterStatus) -> usize {
-    status
-        .racks
-        .iter()
-        .map(|rack| rack.replica_count.saturating_sub(rack.in_sync_replica_count))
-        .sum()
-}
-
 impl Runner<'_> {
     /// Needs a cluster without volumes, and leaves its nodes stopped.
     pub fn run_scenario(&self) -> Result<Outcome, ScenarioError> {
+        self.cores.generator.run_pinned(|| self.run_phases())?
+    }
+
+    fn run_phases(&self) -> Result<Outcome, ScenarioError> {
         let Self { scenario, cluster, log_progress, .. } = self;
         let targets = self.create_targets()?;
         let affected_volume_count =
@@ -144,6 +148,12 @@ impl Runner<'_> {
             return Err(ScenarioError::NoAffectedVolume);
         }
         log_progress(format!("Created {} volumes. Connecting over NBD.", targets.len()));
+        let probe = ReplicationProbe::start(
+            cluster.get_directory(),
+            PROBE_WRITES_PER_SECOND,
+            self.cores.cluster,
+        )
+        .map_err(ScenarioError::Probe)?;
         let load = LoadRun::start(&targets, &scenario.load)?;
         let verifiers = load.get_verifiers().to_vec();
         let take_changed_bytes = || -> u64 {
@@ -151,12 +161,13 @@ impl Runner<'_> {
                 verifiers.iter().zip(&targets).filter(|(_, target)| target.group == AFFECTED_GROUP);
             affected.map(|(verifier, _)| verifier.lock().take_changed_bytes()).sum()
         };
-        let healthy_ms = get_unix_ms();
+        let mut recorder = PhaseRecorder::new(cluster);
+        recorder.begin_phase("healthy")?;
         log_progress("The load is running, and every read is verified.".into());
         self.sleep_for(scenario.healthy_duration)?;
 
         let initial_bytes = self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?;
-        let failure_ms = self.begin_phase()?;
+        recorder.begin_phase("failure")?;
         take_changed_bytes();
         self.fail_rack()?;
         log_progress(format!(
@@ -164,7 +175,7 @@ impl Runner<'_> {
         ));
         let transition = TRANSITION_DURATION.min(scenario.outage_duration / 2);
         self.sleep_for(transition)?;
-        let degraded_ms = self.begin_phase()?;
+        recorder.begin_phase("degraded")?;
         self.sleep_for(scenario.outage_duration - transition)?;
 
         let mut load = Some(load);
@@ -176,10 +187,10 @@ impl Runner<'_> {
         log_progress(format!(
             "{FAILED_RACK} returns. Its replicas are classified by lineage and resynced."
         ));
-        let resync_ms = self.begin_phase()?;
+        recorder.begin_phase("resync")?;
         let changed_bytes = take_changed_bytes();
         let returned_at = Instant::now();
-        self.restore_rack()?;
+        self.cores.cluster.run_pinned(|| self.restore_rack())??;
         // A restart resets the counter, and a pause does not.
         let resync_samples = self.observe_resync(if scenario.failure == FailureKind::Stop {
             initial_bytes
@@ -189,14 +200,14 @@ impl Runner<'_> {
         let last_sample = resync_samples[resync_samples.len() - 1];
         let redundancy_seconds = (last_sample.out_of_sync_replica_count == 0)
             .then(|| returned_at.elapsed().as_secs_f64());
-        let recovered_ms = self.begin_phase()?;
+        recorder.begin_phase("recovered")?;
         self.sleep_for(TRANSITION_DURATION)?;
-        let end_ms = self.begin_phase()?;
+        if let Some(load) = &load {
+            self.run_rate_steps(load, &mut recorder)?;
+        }
+        recorder.end_last_phase()?;
+        let probe_report = probe.stop().map_err(ScenarioError::Probe)?;
 
-        let ejection_count = match self.sum_metric("gateway", EJECTION_METRIC) {
-            Err(ClusterError::MissingMetric { .. }) => 0,
-            count => count?,
-        };
         log_progress(
             "Stopping the load, reading back every write and comparing the images.".into(),
         );
@@ -204,43 +215,52 @@ impl Runner<'_> {
         let audit_mismatch_count = self.sum_metric("node", AUDIT_MISMATCH_METRIC)?;
         let volumes = self.wait_for_final_volumes()?;
         cluster.control_processes("stop", &["node"])?;
-        let differences = volumes
-            .par_iter()
-            .filter(|volume| is_affected(volume))
-            .filter_map(|volume| compare_images(volume).err());
+        let differences =
+            volumes.par_iter().filter(|volume| volume.has_replica_in(FAILED_RACK)).filter_map(
+                |volume| compare_image_files(&volume.list_image_paths(), volume.size_bytes).err(),
+            );
 
-        let phases = [
-            ("healthy", healthy_ms..failure_ms),
-            ("failure", failure_ms..degraded_ms),
-            ("degraded", degraded_ms..resync_ms),
-            ("resync", resync_ms..recovered_ms),
-            ("recovered", recovered_ms..end_ms),
-        ];
-        let phases = phases.map(|(name, window_unix_ms)| {
-            let summarize =
-                |operation| report.summarize(&window_unix_ms, Some(AFFECTED_GROUP), operation);
-            Phase {
-                name,
-                write: summarize(Operation::Write),
-                read: summarize(Operation::Read),
-                window_unix_ms,
-            }
-        });
+        let phases = recorder.summarize_phases(&report, &probe_report);
         Ok(Outcome {
             scenario: (*scenario).clone(),
             affected_volume_count,
-            phases: phases.into(),
+            ejection_count: phases.iter().map(|phase| phase.ejection_count).sum(),
+            phases,
             redundancy_seconds,
             catch_up_ratio: redundancy_seconds
                 .map(|seconds| scenario.outage_duration.as_secs_f64() / seconds),
             changed_bytes,
             copied_bytes: last_sample.received_bytes,
-            ejection_count,
             audit_mismatch_count,
             image_differences: differences.map(|error| error.to_string()).collect(),
             resync_samples,
             report,
         })
+    }
+
+    fn run_rate_steps(
+        &self,
+        load: &LoadRun,
+        recorder: &mut PhaseRecorder,
+    ) -> Result<(), ScenarioError> {
+        let Scenario { load: config, healthy_duration, rate_steps, .. } = self.scenario;
+        let count_writes = || -> u64 {
+            let verifiers = load.get_verifiers().iter();
+            verifiers.map(|verifier| verifier.lock().get_acknowledged_write_count()).sum()
+        };
+        for &rate in rate_steps {
+            (self.log_progress)(format!("The rate is now {rate} requests/s."));
+            recorder.begin_phase(&format!("{rate}/s"))?;
+            load.set_rate_factor(rate / config.rate.expect("the scenario is an open loop"));
+            let initial_count = count_writes();
+            self.sleep_for(*healthy_duration)?;
+            let expected_count =
+                rate * (1.0 - config.pattern.read_share) * healthy_duration.as_secs_f64();
+            if ((count_writes() - initial_count) as f64) < MIN_COMPLETED_SHARE * expected_count {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn create_targets(&self) -> Result<Vec<Target>, ClusterError> {
@@ -250,8 +270,13 @@ impl Runner<'_> {
         let volumes: Vec<VolumeStatus> = self.cluster.query_json(&["volume", "list"])?;
         let gateways = self.cluster.select_processes("gateway");
         let targets = volumes.iter().zip(gateways.iter().cycle()).map(|(volume, gateway)| Target {
-            uri: self.cluster.get_uri(&gateway.name, volume.name.as_str()),
-            group: if is_affected(volume) { AFFECTED_GROUP } else { "unaffected" }.to_owned(),
+            uri: self.cluster.get_uri(&gateway.name, &volume.name),
+            group: if volume.has_replica_in(FAILED_RACK) {
+                AFFECTED_GROUP
+            } else {
+                UNAFFECTED_GROUP
+            }
+            .to_owned(),
         });
         Ok(targets.collect())
     }
@@ -288,7 +313,7 @@ impl Runner<'_> {
         let mut samples = Vec::new();
         loop {
             let status = self.query_status()?;
-            let out_of_sync_replica_count = count_out_of_sync_replicas(&status);
+            let out_of_sync_replica_count = status.count_out_of_sync_replicas();
             let received_bytes =
                 self.sum_metric(FAILED_RACK, RESYNC_BYTES_METRIC)?.saturating_sub(initial_bytes);
             samples.push(ResyncSample {
@@ -321,7 +346,7 @@ impl Runner<'_> {
     /// A replica that was ejected late in the run must catch up before the images are compared.
     fn wait_for_final_volumes(&self) -> Result<Vec<VolumeStatus>, ScenarioError> {
         let deadline = Instant::now() + self.scenario.resync_timeout;
-        while count_out_of_sync_replicas(&self.query_status()?) > 0 && Instant::now() < deadline {
+        while self.query_status()?.count_out_of_sync_replicas() > 0 && Instant::now() < deadline {
             self.sleep_for(POLL_INTERVAL)?;
         }
         Ok(self.cluster.query_json(&["volume", "list"])?)
@@ -333,15 +358,6 @@ impl Runner<'_> {
             .iter()
             .map(|process| process.read_metric(metric))
             .sum()
-    }
-
-    /// Returns the start of the next report interval, shortly after it. The delay keeps requests
-    /// that the next step stalls out of the previous phase.
-    fn begin_phase(&self) -> Result<u64, ScenarioError> {
-        let now_ms = get_unix_ms();
-        let start_ms = now_ms.next_multiple_of(INTERVAL_MS);
-        self.sleep_for(Duration::from_millis(start_ms - now_ms + INTERVAL_MS / 5))?;
-        Ok(start_ms)
     }
 
     fn sleep_for(&self, duration: Duration) -> Result<(), ScenarioError> {

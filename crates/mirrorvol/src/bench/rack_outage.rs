@@ -14,8 +14,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use mirrorvol_bench::{
+    cores::CorePartition,
     local_cluster::{LocalCluster, Topology},
-    rack_outage::{FailureKind, Outcome, Runner, Scenario, draw_plot},
+    rack_outage::{
+        FailureKind, Outcome, Runner, SUMMARY_LEGEND, Scenario, draw_plot, format_summary,
+    },
     report::Operation,
     verifier::InitialContent,
 };
@@ -40,6 +43,7 @@ enum Failure {
 
 #[derive(clap::Args)]
 #[group(skip)]
+#[command(args_override_self = true)]
 pub struct Options {
     /// Racks in the cluster; the first one fails
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..))]
@@ -77,6 +81,15 @@ pub struct Options {
     /// Stop the load before the rack returns
     #[arg(long)]
     idle_resync: bool,
+    /// After the recovery, run each of these request rates for --healthy, until one overloads the cluster
+    #[arg(long, value_name = "RATE", value_delimiter = ',', value_parser = value_parser!(u32).range(1..), conflicts_with = "idle_resync")]
+    rate_steps: Vec<u32>,
+    /// Keep the cluster off this many cores, and run the generator on them
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    generator_cores: usize,
+    /// Run the cluster with this mirrorvol binary, such as another release [default: this one]
+    #[arg(long, value_name = "FILE")]
+    cluster_binary: Option<PathBuf>,
     /// Create the temporary cluster under this directory, whose disk is measured [default: $TMPDIR]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -154,7 +167,10 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         outage_duration: options.outage,
         resync_timeout: options.resync_timeout,
         is_resync_idle: options.idle_resync,
+        rate_steps: options.rate_steps.iter().copied().map(f64::from).collect(),
     };
+    let cores = CorePartition::new(options.generator_cores).context("invalid --generator-cores")?;
+    let binary = options.cluster_binary.clone().map_or_else(env::current_exe, Ok)?;
     let started_at = Instant::now();
     let log_progress =
         |message| eprintln!("[{:5.1} s] {message}", started_at.elapsed().as_secs_f64());
@@ -167,15 +183,13 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
     let directory = TempDir::with_prefix_in("mirrorvol-", &parent)
         .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
     let up_options: Vec<_> = options.local_up_options.iter().map(String::as_str).collect();
-    let cluster = LocalCluster::start(
-        &env::current_exe()?,
-        directory.path(),
-        scenario.topology,
-        &up_options,
-    )?;
+    let cluster = cores.cluster.run_pinned(|| {
+        LocalCluster::start(&binary, directory.path(), scenario.topology, &up_options)
+    })??;
     let outcome = Runner {
         scenario: &scenario,
         cluster: &cluster,
+        cores,
         is_interrupted,
         log_progress: &log_progress,
     }
@@ -226,6 +240,7 @@ fn format_outcome(outcome: &Outcome, directory: &Path) -> String {
             volume_count - outcome.image_differences.len()
         ),
         format!("Plot: {}", directory.join("plot.svg").display()),
+        format!("\n{SUMMARY_LEGEND}\n{}", format_summary(outcome)),
     ]
     .join("\n")
 }
