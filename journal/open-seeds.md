@@ -394,4 +394,8 @@ Seven of 1,000,000 fail at 6f56f883. All are open, and none has a scenario yet.
 | 132107984 space S | `NoConvergence` | Not traced. The volume stays unavailable after a rebuild |
 
 Of 345 planted bugs, `waiver-lowers-floor` and `witness-quorum-fits-in-one-rack` survived at 1bf7beeb. The first has a new patch, and the runner now includes the unit tests that catch the second.
-`release-without-drain-reports-lagging-member` still survives.
+`release-without-drain-reports-lagging-member` survived too: both of its scenarios waited until the member counted as slow. A release for a missing saved position now catches it.
+
+Since then, 132015375, 132104973 and 132134205 pass through corrections of the oracle. In the first two the operator kept the parent of a head without writes, which the oracle now learns. It resets nothing for that.
+In the third, an owner without its own generation closed correctly. 132112924 and 131008348 pass since [lists have ancestors](list-ancestry.md).
+132125269, 132133748 and 132107984 stay open. In 132133748, a prepared entry names a blank replacement beside the dead node. In 132107984, the only member left is below the acked position, and the modelled operator does not promote it.

@@ -97,6 +97,27 @@ fn member_without_an_unanswered_write_at_a_release_after_an_etcd_restart_is_not_
     assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
 }
 
+/// The owner releases at once, before C has lagged long enough to count as slow.
+#[test]
+fn member_that_lags_at_a_release_for_a_missing_write_is_not_reported_in_sync() {
+    let mut script = start_with_quorum(true);
+    script.hold_writes([(C, Sequence::ZERO)]);
+    script.write_block(BLOCKS[0]);
+    let owner = script.simulation.cluster.get_coordinator(script.host).unwrap();
+    let mut missing_position = owner.get_acked_position().unwrap();
+    missing_position.sequence += 1;
+    let result = script.simulation.cluster.update_record(0, |record| {
+        record.add_saved_acked_position(missing_position);
+    });
+    result.unwrap();
+    // The oracle ends the run at the closure, since no restore explains the forged position.
+    let limit = script.simulation.get_time() + SECOND;
+    while script.get_record().owner.is_some() {
+        assert!(script.simulation.run_step(limit).unwrap(), "the owner has not released");
+    }
+    assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);
+}
+
 /// A third member that keeps returning would otherwise restart the hung one's timeout for ever.
 #[test]
 fn member_that_does_not_answer_an_abandoned_proposal_is_ejected() {
