@@ -302,6 +302,22 @@ fn added_nodes_are_filled_with_few_moves_at_a_time() {
     scenario.assert_three_racks_in_sync();
 }
 
+/// Each of three racks holds a third of the replicas, so the largest rack is below the cluster's mean.
+#[test]
+fn rebalancing_fills_a_rack_that_has_grown() {
+    let mut scenario = Scenario::new(3, 1, 40);
+    (1..4).for_each(|index| scenario.fleet.add_node(0, index));
+    scenario.advance_time(SECOND);
+    scenario.advance_time(MINUTE);
+    scenario.converge_fleet();
+    for index in 0..4 {
+        let node = format!("node-0-{index}").parse().unwrap();
+        let volumes = scenario.fleet.view.volumes.values();
+        let replica_count = volumes.filter(|it| it.record.find_assignment(&node).is_some()).count();
+        assert_eq!(replica_count, 10, "{node}");
+    }
+}
+
 #[test]
 fn periodic_scrubs_run_one_at_a_time_in_a_small_cluster() {
     let mut scenario = Scenario::new(3, 2, 4);

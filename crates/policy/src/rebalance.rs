@@ -13,8 +13,14 @@ use super::{
 };
 use crate::view::View;
 
-/// A node within this fraction of the mean load causes no move.
+/// A source's load exceeds its target's by more than this fraction. The cluster's mean is no measure,
+/// since placement can confine replicas to racks whose loads differ.
 const LOAD_TOLERANCE: f64 = 0.05;
+
+/// Returns the load above which a node moves a replica of `size_bytes` to `target`.
+fn compute_min_source_load(target: &Candidate, size_bytes: u64) -> f64 {
+    target.get_load_with(size_bytes).max(target.get_load_with(0) * (1.0 + LOAD_TOLERANCE))
+}
 
 /// Plans up to `move_count` moves of `volumes`, which are healthy and have three assignments.
 /// No move involves one of `busy_nodes`, and no node takes part in two.
@@ -26,18 +32,17 @@ pub fn plan_moves<'a>(
     placer: &mut Placer,
 ) -> Vec<(&'a VolumeRecord, Reassignment)> {
     let candidates = placer.get_candidates();
-    let allocated_bytes: f64 = candidates.iter().map(|node| node.allocated_bytes as f64).sum();
-    let capacity_bytes: f64 = candidates.iter().map(|node| node.capacity_bytes as f64).sum();
-    let mean_load = allocated_bytes / capacity_bytes;
-    let is_outside = |load: f64| (load - mean_load).abs() > mean_load * LOAD_TOLERANCE;
-    if move_count == 0
-        || !placer.has_any_room(SpaceThreshold::Preferred)
-        || !candidates.iter().any(|node| is_outside(node.get_load_with(0)))
-    {
+    if move_count == 0 || !placer.has_any_room(SpaceThreshold::Preferred) {
         return Vec::new();
     }
-    let sources = candidates.iter().map(|node| (node.get_load_with(0), node.name.clone()));
-    let mut sources: Vec<_> = sources.filter(|source| source.0 > mean_load).collect();
+    let step_bytes = placer.get_mean_replica_bytes();
+    let thresholds = candidates.iter().map(|node| compute_min_source_load(node, step_bytes));
+    let min_source_load = thresholds.fold(f64::INFINITY, f64::min);
+    let sources = candidates.iter().filter(|node| node.get_load_with(0) > min_source_load);
+    let mut sources = Vec::from_iter(sources.map(|it| (it.get_load_with(0), it.name.clone())));
+    if sources.is_empty() {
+        return Vec::new();
+    }
     sources.sort_by(|first, second| second.0.total_cmp(&first.0));
     let mut volumes_by_node: HashMap<&Name, Vec<&VolumeRecord>> = HashMap::new();
     // The source of a move could not be deleted while the volume may have lost blocks.
@@ -59,8 +64,7 @@ pub fn plan_moves<'a>(
             let target = find_move_target(view, record, &source, threshold, &busy_nodes, placer)?;
             // A difference of less than one typical replica is not worth moving small volumes for.
             let step_bytes = size_bytes.max(placer.get_mean_replica_bytes());
-            let is_useful = target.get_load_with(step_bytes) < source_load
-                && (is_outside(source_load) || is_outside(target.get_load_with(0)));
+            let is_useful = source_load > compute_min_source_load(target, step_bytes);
             (is_useful && moved_volumes.insert(record.volume.id))
                 .then(|| (record, target.name.clone()))
         });
