@@ -139,7 +139,7 @@ async fn list_events(
 pub fn validate_limits(limits: VolumeLimits) -> Result<IoLimits, Failure> {
     let VolumeLimits { requests_per_second, bytes_per_second } = limits;
     if [requests_per_second, bytes_per_second].contains(&Some(0)) {
-        let message = "a limit of 0 would block all I/O; give a positive limit, or none";
+        let message = "a limit of 0 would block all I/O; give a positive limit, or `unlimited` (null in the API)";
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
     Ok(IoLimits { requests_per_second, bytes_per_second })

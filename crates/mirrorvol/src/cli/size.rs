@@ -2,6 +2,10 @@
 
 /// Parses plain bytes, `200GB` (decimal), or `1GiB` and `1G` (binary, as in qemu-img).
 pub fn parse_size(text: &str) -> Result<u64, String> {
+    if text.ends_with('b') && text.contains(char::is_uppercase) {
+        let prefix = text.trim_end_matches('b');
+        return Err(format!("{text} can mean bits or bytes; give bytes, such as {prefix}B"));
+    }
     let mut config = parse_size::Config::new();
     if !text.ends_with(['b', 'B']) {
         config = config.with_binary();
@@ -30,6 +34,14 @@ mod tests {
         for (text, expected) in cases {
             assert_eq!(parse_size(text), Ok(expected), "{text}");
         }
+    }
+
+    #[test]
+    fn unit_of_bits_is_rejected() {
+        assert_eq!(parse_size("100mb"), Ok(100_000_000));
+        let expected = "100Mb can mean bits or bytes; give bytes, such as 100MB";
+        assert_eq!(parse_size("100Mb"), Err(expected.into()));
+        assert!(["1Gib", "100Mbit", "100Mbps"].iter().all(|text| parse_size(text).is_err()));
     }
 
     #[test]
