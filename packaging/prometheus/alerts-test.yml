@@ -297,6 +297,18 @@ tests:
               summary: "The write p99 of g1 exceeds 50 ms."
   - interval: 1m
     input_series:
+      - series: mirrorvol_resync_throttled{instance="n1"}
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolResyncThrottled, eval_time: 32m }
+      - alertname: MirrorvolResyncThrottled
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: "Guest latency throttles a resync on n1. Reduce its load, or raise latency_target."
+  - interval: 1m
+    input_series:
       - series: mirrorvol_nodes{state="slow"}
         values: 0x29 1x90
     alert_rule_test:

@@ -107,6 +107,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of space. Guests may be paused."
+      - alert: MirrorvolResyncThrottled
+        expr: avg_over_time(mirrorvol_resync_throttled[5m]) > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Guest latency throttles a resync on {{ $labels.instance }}. Reduce its load, or raise latency_target."
       - alert: MirrorvolNodesSlow
         expr: max(max_over_time(mirrorvol_nodes{state="slow"}[2m])) > 0
         for: 5m

@@ -45,10 +45,8 @@ pub struct SessionId {
 /// The classes of background I/O, in the order in which a node serves them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
-    /// A resync that the volume's writes wait for. No rate limits it.
+    /// A resync that the volume's writes wait for, or of its last current replica. No rate limits it.
     Urgent,
-    /// A request of a resync that its target paces. The source's feedback does not delay it.
-    Paced,
     /// A resync that restores redundancy, or an export.
     Normal,
     /// A resync of a volume that already has full redundancy: a drain or rebalancing.

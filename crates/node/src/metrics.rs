@@ -74,6 +74,7 @@ fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
         ("resyncs_queued", "Resyncs that receive new writes and wait to copy", node.queued_resync_count),
         ("resync_remaining_bytes", "The estimated bytes that resyncs to this node have yet to copy", node.remaining_resync_bytes),
         ("background_rate_limit_bytes_per_second", "The present limit on background I/O", node.background_bytes_per_second),
+        ("resync_throttled", "1 while the foreground latency holds a resync or an export below 8 MiB/s", node.is_resync_throttled.into()),
         ("storage_log_size_bytes", "The size of the log", engine.log_bytes),
         ("storage_log_used_bytes", "Log space that no checkpoint has freed yet", engine.log_used_bytes),
         ("storage_table_backlog_bytes", "Memory of the checksums that are not yet in their table files", engine.table_backlog_bytes),

@@ -109,7 +109,8 @@ fn is_resync_urgent(volume: &OwnedVolume) -> bool {
 pub fn choose_priority(volume: &OwnedVolume) -> Priority {
     match volume.count_writable_followers() {
         _ if is_resync_urgent(volume) => Priority::Urgent,
-        ..REPLICA_COUNT => Priority::Normal,
+        ..2 => Priority::Urgent,
+        2..REPLICA_COUNT => Priority::Normal,
         _ => Priority::Move,
     }
 }

@@ -30,7 +30,7 @@ pub struct NodeConfig {
     pub pacing: Pacing,
     /// The most resyncs that copy blocks to this node at once.
     pub resync_slot_count: usize,
-    /// The Unix time at which the node's clock is zero. Only the timing of pauses depends on it.
+    /// The Unix time at which the node's clock is zero. Only the timing of probes depends on it.
     pub unix_time_origin: Duration,
 }
 
@@ -112,4 +112,5 @@ pub struct NodeStatistics {
     pub queued_resync_count: u64,
     pub remaining_resync_bytes: u64,
     pub background_bytes_per_second: u64,
+    pub is_resync_throttled: bool,
 }

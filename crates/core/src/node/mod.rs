@@ -94,6 +94,7 @@ impl<S: Store> Node<S> {
             queued_resync_count: self.resyncs.count_queued() as u64,
             remaining_resync_bytes: self.resyncs.count_remaining_bytes(),
             background_bytes_per_second: self.context.scheduler.get_rate() as u64,
+            is_resync_throttled: self.context.scheduler.is_throttled(self.context.get_time()),
             ..self.context.statistics
         }
     }

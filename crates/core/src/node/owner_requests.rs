@@ -140,7 +140,9 @@ impl<S: Store> Node<S> {
                 self.space.start_reservation(&mut self.context, owner, id, extents, zero_blocks)?;
             }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
-                let start_time = (latency_micros == 0).then(|| self.context.get_time());
+                // The owner's latency omits a resync target.
+                let is_timed = latency_micros == 0 || replica.summary.resync_epoch.is_some();
+                let start_time = is_timed.then(|| self.context.get_time());
                 let known_sequence =
                     replica.summary.acked_sequence.max(replica.summary.stream_acked_sequence);
                 self.store_write(owner, write, acked_sequence, start_time, verified_key)?;
@@ -154,9 +156,6 @@ impl<S: Store> Node<S> {
             }
             OwnerRequest::Read { id, extent } => {
                 let job = self.create_owner_job(owner, extent, Requester::OwnerRead { id })?;
-                self.context
-                    .scheduler
-                    .record_foreground_request(extent.block_count * BLOCK_BYTES as u64);
                 self.context.statistics.read_count += 1;
                 self.reads.start_foreground(&mut self.context, job);
             }
@@ -300,8 +299,7 @@ impl<S: Store> Node<S> {
             "the blocks must match their checksums",
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
-        self.resyncs.note_write(&mut self.context, volume, &write);
-        self.context.scheduler.record_foreground_request(write.get_data_bytes() as u64);
+        self.resyncs.note_write(volume, write.extent);
         let is_contended =
             self.contention.record_write(volume, write.get_data_bytes(), self.context.get_time());
         self.context.statistics.write_count += 1;

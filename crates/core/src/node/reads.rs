@@ -181,7 +181,8 @@ impl Reads {
                 if !can_start {
                     return;
                 }
-                permit = Some(context.scheduler.take_read_permit(priority, cost));
+                let is_for_resync = read.job.requester.get_peer_id().is_some();
+                permit = Some(context.scheduler.take_read_permit(cost, is_for_resync));
             }
             let read = self.queued.pop_first_if(|_, read| is_ready(read, context, sessions));
             let job = read.expect("the read is still queued").1.job;
@@ -206,9 +207,8 @@ impl Reads {
                 && read.is_sequence_reached(&context.store)
                 && read.job.check_start(context, sessions).is_ok()
         });
-        if let Some((priority, BackgroundRead { job, .. })) = read {
-            let permit =
-                job.compute_cost().map(|it| context.scheduler.take_read_permit(priority, it));
+        if let Some((_, BackgroundRead { job, .. })) = read {
+            let permit = job.compute_cost().map(|it| context.scheduler.take_read_permit(it, false));
             self.start_read(context, job, permit);
         }
     }

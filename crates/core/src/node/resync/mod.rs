@@ -4,7 +4,6 @@
 //! time copy blocks: the least redundant volumes first, and among those the fewest missed writes.
 //! A resync belongs to the session that began it, and ends with that session.
 
-mod catch_up;
 mod comparison;
 mod target;
 
@@ -16,17 +15,14 @@ use std::{
 use bytes::Bytes;
 
 pub use self::comparison::encode_differing_regions;
-use self::{
-    catch_up::CatchUp,
-    target::{Rank, Resync, ScanProgress},
-};
+use self::target::{Rank, Resync, ScanProgress};
 use super::{Context, OwnerAddress, require};
 use crate::{
+    block::Extent,
     counter::Sequence,
     id::{Name, VolumeId},
     lineage::Lineage,
     message::{NodeError, Priority, Reply, ResyncPlan},
-    replica::Write,
     store::{ReadResult, ReadToken, Store, space::ReservationPurpose},
 };
 
@@ -43,7 +39,6 @@ pub struct Resyncs {
     pending_volumes: BTreeSet<VolumeId>,
     /// The resyncs that may have an operation to start.
     ready_volumes: BTreeSet<(Rank, VolumeId)>,
-    catch_up: CatchUp,
     next_tick: Duration,
 }
 
@@ -79,9 +74,6 @@ impl Resyncs {
         plan: ResyncPlan,
     ) -> Result<(), NodeError> {
         require(!self.is_running(owner.volume), "the replica must not be in a resync")?;
-        if self.running.is_empty() {
-            self.catch_up = CatchUp::default();
-        }
         let scan_progress = self.interrupted_scans.get(&owner.volume).cloned().unwrap_or_default();
         self.running.insert(owner.volume, Resync::begin(context, owner, plan, scan_progress)?);
         self.interrupted_scans.remove(&owner.volume);
@@ -135,17 +127,9 @@ impl Resyncs {
         }
     }
 
-    pub fn note_write(
-        &mut self,
-        context: &mut Context<impl Store>,
-        volume: VolumeId,
-        write: &Write,
-    ) {
+    pub fn note_write(&mut self, volume: VolumeId, extent: Extent) {
         if let Some(resync) = self.running.get_mut(&volume) {
-            resync.note_write(write.extent);
-        }
-        if !self.running.is_empty() {
-            context.scheduler.require_cost(self.catch_up.compute_required_cost(volume, write));
+            resync.note_write(extent);
         }
     }
 
@@ -209,7 +193,7 @@ impl Resyncs {
         context.schedule_advance(self.next_tick);
         self.pending_volumes.retain(|&volume| {
             let resync = self.running.get_mut(&volume).expect("a pending resync is running");
-            if let Err(error) = resync.advance(context, &mut self.catch_up, is_tick) {
+            if let Err(error) = resync.advance(context, is_tick) {
                 failures.push((volume, error));
             }
             self.ready_volumes.insert((resync.get_rank(), volume));

@@ -27,7 +27,6 @@ use self::{
     scope::Scope,
     sources::{SourceReply, Sources, report_malformed_reply},
 };
-use super::catch_up::CatchUp;
 use crate::{
     block::{BLOCK_BYTES, Extent},
     counter::Sequence,
@@ -235,7 +234,6 @@ impl Resync {
     pub fn advance(
         &mut self,
         context: &mut Context<impl Store>,
-        catch_up: &mut CatchUp,
         should_report: bool,
     ) -> Result<(), NodeError> {
         if self.is_copied() {
@@ -251,7 +249,7 @@ impl Resync {
             && self.pulls.poll_space(context, reply)?
         {
             let reply = self.sources.pop_reply();
-            self.use_reply(context, catch_up, reply)?;
+            self.use_reply(context, reply)?;
         }
         self.is_waiting_for_store =
             self.pulls.has_pending_repairs() || self.sources.peek_reply(Sequence::MAX).is_some();
@@ -270,7 +268,6 @@ impl Resync {
     fn use_reply(
         &mut self,
         context: &mut Context<impl Store>,
-        catch_up: &mut CatchUp,
         reply: SourceReply,
     ) -> Result<(), NodeError> {
         let Self { phase, scope, sources, comparisons, pulls, .. } = self;
@@ -289,8 +286,7 @@ impl Resync {
         } else {
             scope.set_source_bitmap(changes, *summary);
             if let Some(blocks) = scope.list_missed_blocks() {
-                let cost = pulls.queue_missed_blocks(&blocks);
-                catch_up.add_volume(self.owner.volume, self.missed_write_count, cost);
+                pulls.queue_missed_blocks(&blocks);
                 pulls.set_estimate(blocks.get_count());
             } else {
                 // What a blank replica holds is from an earlier attempt.

@@ -1,70 +1,93 @@
 //! Chooses the rate of background I/O from the latency of foreground requests.
 //!
-//! The rate is the highest of three:
-//! - the one at which the p99 is just below the operator's target,
-//! - the one that raises the latency by a small share of what it is during pauses,
-//! - the minimum, with which the work finishes in bounded time.
-//!
-//! The node pauses only while the target permits no more than the minimum. Rates are costs per second.
+//! One integrator keeps the estimated p99 below the latency target. If that takes the rate below
+//! `PROBE_RATE`, a probe holds `MIN_RATE` to find the cause. If the p99 still exceeds the
+//! target, background I/O is not the cause, and the integrator instead keeps the mean latency near the
+//! one that the probe has measured. Rates are costs per second.
 
 use std::time::Duration;
 
-use super::pause_comparison::{LatencySums, PauseComparison};
-
 const MIB: f64 = (1 << 20) as f64;
-const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
 /// Background work always finishes.
-const MIN_RATE: f64 = 8.0 * MIB;
-/// The minimum under heavy load, relative to the cost of the foreground requests.
-const MIN_SHARE: f64 = 0.125;
-/// The rate stays within this multiple of the work that starts, so that a decrease has an effect.
+const MIN_RATE: f64 = MIB;
+const INITIAL_RATE: f64 = 8.0 * MIB;
+const MAX_RATE: f64 = 4096.0 * MIB;
+/// Work that is delayed at a lower rate counts as throttled.
+const THROTTLED_RATE: f64 = 8.0 * MIB;
+/// A rate that delays no work rises to this multiple of the work that starts.
 const MAX_HEADROOM: f64 = 2.0;
-/// A rate that is held at its required minimum counts as overdue despite its fluctuations.
-const OVERDUE_MARGIN: f64 = 1.2;
-/// The number of intervals that the mean of the background cost covers, and the other means.
-const FAST_MEAN_LENGTH: f64 = 4.0;
-const SLOW_MEAN_LENGTH: f64 = 20.0;
 
-/// The rest of the target covers the time that a request spends outside the gateway's window.
-const THRESHOLD_SHARE: f64 = 0.75;
-/// A latency counts as at most this multiple of the threshold, so that one stall does not dominate.
-const MAX_THRESHOLD_MULTIPLE: f64 = 1.5;
-/// The logarithm of the increase in an interval whose latencies are far below the threshold.
-const GAIN: f64 = 0.1;
-/// An interval with fewer requests changes the rate less.
-const FULL_GAIN_REQUEST_COUNT: f64 = 50.0;
-/// Bounds the decrease in one interval. An interval above it may belong to a surge.
-const MAX_TAIL_LOAD: f64 = 4.0;
-/// The rest of a decrease cancels later increases, up to this much of the rate's logarithm. So
-/// stalls that recur lower the rate although each one lowers it little.
-const MAX_PENDING_DECREASE: f64 = 2.0;
-/// A surge of this many intervals is no single stall, and stops the work for `PAUSE_PERIOD`. If it
-/// continues for as long again, it has another cause, and the work resumes.
-const MIN_SURGE_LENGTH: u32 = 3;
-
-/// Pauses start at multiples of this in Unix time, so nodes that share a bottleneck pause together.
-const PAUSE_PERIOD: Duration = Duration::from_secs(1);
-const PAUSE_DURATION: Duration = Duration::from_millis(140);
-/// Requests that complete in this first part of a pause have met the work that was in flight.
-const DRAIN_DURATION: Duration = Duration::from_millis(40);
-/// A node pauses for this long after the target has forced the rate to its minimum.
-const YIELD_DURATION: Duration = Duration::from_secs(2);
+const MIN_INTERVAL: Duration = Duration::from_millis(20);
+/// An interval without a request ends after this long, and changes nothing.
+const MAX_INTERVAL: Duration = Duration::from_millis(250);
 /// The measurements of earlier work are discarded after this long without any.
 const IDLE_RESET_TIME: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Default)]
-struct Interval {
-    start: Duration,
-    /// With each outlier lowered to a limit.
-    latencies: LatencySums,
-    unclipped_latencies: LatencySums,
-    /// The sum of `compute_tail_load` over the requests.
+/// The share of the latency target that the p99 may reach at `MIN_RATE`. The rest covers the time
+/// that a request spends outside the gateway's window.
+const THRESHOLD_SHARE: f64 = 0.925;
+/// That share falls by this much for each doubling of the rate, so that nodes which share a
+/// bottleneck converge to equal rates.
+const THRESHOLD_SHARE_PER_DOUBLING: f64 = 0.025;
+/// A latency counts as at most this multiple of the threshold, so that one stall does not dominate.
+const MAX_THRESHOLD_MULTIPLE: f64 = 2.0;
+
+/// The change of the rate's logarithm per second, for an error of 1.
+const GAIN: f64 = 0.5;
+/// Added to the gain of an increase, in full while the recent tail load is 0.
+const SEARCH_GAIN: f64 = 7.0;
+/// The recent tail load at which `SEARCH_GAIN` no longer applies, and the time that it covers.
+const SEARCH_END_LOAD: f64 = 0.6;
+const RECENT_SECONDS: f64 = 2.0;
+const MAX_RECENT_LOAD: f64 = 4.0;
+/// Bounds the change of the rate's logarithm in one interval.
+const MAX_STEP: f64 = 0.4;
+/// The rest of a decrease cancels later increases, up to this much of the rate's logarithm. So
+/// stalls that recur lower the rate although each one lowers it little.
+const MAX_PENDING_DECREASE: f64 = 1.5;
+
+/// A decrease below this rate starts a probe.
+const PROBE_RATE: f64 = 2.0 * MIB;
+/// While there is a baseline, probes start at multiples of this in Unix time. Nodes that share a
+/// bottleneck then probe together, and none takes the load of another for its baseline.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
+/// Requests that complete in this first part of a probe have met the earlier work.
+const DRAIN_DURATION: Duration = Duration::from_millis(200);
+const PROBE_DURATION: Duration = Duration::from_millis(600);
+/// A probe continues until it has this many requests.
+const MIN_PROBE_REQUEST_COUNT: f64 = 16.0;
+/// A mean latency of this many requests can lower the baseline.
+const BASELINE_REQUEST_COUNT: f64 = 64.0;
+/// The mean latency may exceed the baseline by this share of it, or by that share of the target.
+const BASELINE_MARGIN: f64 = 0.3;
+const MIN_MARGIN_SHARE: f64 = 0.1;
+/// The baseline is dropped after this many consecutive probes within the threshold, or once the recent
+/// tail load has been below `MAX_CLEAN_LOAD`, a p99 near the target, for `MAX_CLEAN_TIME`.
+const MAX_CLEAN_PROBE_COUNT: u32 = 2;
+const MAX_CLEAN_LOAD: f64 = 1.5;
+const MAX_CLEAN_TIME: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Default)]
+struct LatencySums {
+    count: f64,
+    seconds: f64,
     tail_load: f64,
-    foreground_cost: u64,
-    background_cost: u64,
-    required_cost: u64,
-    /// Whether the rate delayed any work. A rate that did not is not raised.
-    was_limiting: bool,
+}
+
+impl LatencySums {
+    fn add_sums(&mut self, other: Self) {
+        self.count += other.count;
+        self.seconds += other.seconds;
+        self.tail_load += other.tail_load;
+    }
+
+    fn get_mean_seconds(self) -> f64 {
+        self.seconds / self.count
+    }
+
+    fn get_mean_tail_load(self) -> f64 {
+        self.tail_load / self.count
+    }
 }
 
 /// Returns a value whose mean is 1 if the p99 equals the threshold.
@@ -75,91 +98,84 @@ fn compute_tail_load(threshold_multiple: f64) -> f64 {
     (2.0 * threshold_multiple.min(MAX_THRESHOLD_MULTIPLE)).powi(4)
 }
 
+#[derive(Clone, Default)]
+struct Interval {
+    start: Duration,
+    latencies: LatencySums,
+    background_cost: u64,
+    /// Whether the rate delayed any work.
+    was_limiting: bool,
+}
+
+#[derive(Clone)]
+struct Probe {
+    start: Duration,
+    latencies: LatencySums,
+}
+
+/// The latency of a foreground load that misses the target by itself.
+#[derive(Clone)]
+struct Baseline {
+    mean_seconds: f64,
+    /// The requests since `mean_seconds` was last compared with the present mean.
+    latencies: LatencySums,
+    next_probe_time: Duration,
+    clean_probe_count: u32,
+    last_excess_time: Duration,
+}
+
 #[derive(Clone)]
 pub struct Feedback {
+    target_seconds: f64,
     threshold_seconds: f64,
     unix_time_origin: Duration,
-    /// The rate that the latency target permits, or the minimum.
-    target_rate: f64,
+    /// The rate outside a probe.
+    rate: f64,
     pending_decrease: f64,
-    comparison: PauseComparison,
-    foreground_rate: f64,
-    /// The mean over the intervals with background work.
-    background_rate: f64,
-    required_rate: f64,
-    /// The intervals since work was first required. `required_rate` covers no earlier ones.
-    required_interval_count: f64,
+    recent_tail_load: f64,
+    probe: Option<Probe>,
+    baseline: Option<Baseline>,
     last_demand: Option<Duration>,
-    yield_end: Duration,
-    surge_length: u32,
-    hold_end: Duration,
     interval: Interval,
 }
 
 impl Feedback {
     pub fn new(latency_target: Duration, unix_time_origin: Duration) -> Self {
-        Self {
-            threshold_seconds: latency_target.as_secs_f64() * THRESHOLD_SHARE,
+        let mut feedback = Self {
+            target_seconds: latency_target.as_secs_f64(),
+            threshold_seconds: 0.0,
             unix_time_origin,
-            target_rate: MIN_RATE,
+            rate: 0.0,
             pending_decrease: 0.0,
-            comparison: PauseComparison::default(),
-            foreground_rate: 0.0,
-            background_rate: 0.0,
-            required_rate: 0.0,
-            required_interval_count: 0.0,
+            recent_tail_load: 0.0,
+            probe: None,
+            baseline: None,
             last_demand: None,
-            yield_end: Duration::ZERO,
-            surge_length: 0,
-            hold_end: Duration::ZERO,
             interval: Interval::default(),
-        }
-    }
-
-    fn get_min_rate(&self) -> f64 {
-        MIN_RATE.max(self.foreground_rate * MIN_SHARE).max(self.required_rate)
+        };
+        feedback.set_rate(INITIAL_RATE);
+        feedback
     }
 
     pub fn get_rate(&self) -> f64 {
-        if self.interval.start < self.hold_end {
-            return self.get_min_rate();
-        }
-        let relative_rate = self.comparison.compute_permitted_rate(self.get_min_rate());
-        let max_rate = self.background_rate * MAX_HEADROOM;
-        self.target_rate.max(relative_rate.min(max_rate)).max(self.get_min_rate())
+        if self.probe.is_some() { MIN_RATE } else { self.rate }
     }
 
-    /// Returns whether less work starts than `require_cost` has asked for, or only just as much.
-    pub fn is_overdue(&self) -> bool {
-        self.background_rate < self.required_rate * OVERDUE_MARGIN
+    fn set_rate(&mut self, rate: f64) {
+        self.rate = rate.clamp(MIN_RATE, MAX_RATE);
+        let share = THRESHOLD_SHARE - THRESHOLD_SHARE_PER_DOUBLING * (self.rate / MIN_RATE).log2();
+        self.threshold_seconds = self.target_seconds * share;
     }
 
-    fn get_time_in_period(&self, time: Duration) -> Duration {
-        Duration::from_nanos(
-            ((self.unix_time_origin + time).as_nanos() % PAUSE_PERIOD.as_nanos()) as u64,
-        )
-    }
-
-    /// Returns when to ask again, if no work may start now. Required work continues in a surge.
-    pub fn find_pause_end(&self, now: Duration) -> Option<Duration> {
-        if now < self.hold_end && self.required_rate < MIN_RATE {
-            return Some(self.hold_end.min(now + ADJUSTMENT_INTERVAL));
-        }
-        let remaining = PAUSE_DURATION.saturating_sub(self.get_time_in_period(now));
-        (now < self.yield_end && !remaining.is_zero()).then_some(now + remaining)
+    /// Returns whether the foreground latency holds the rate near `MIN_RATE`.
+    pub fn is_throttled(&self) -> bool {
+        self.rate < THROTTLED_RATE
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
         let seconds = latency.as_secs_f64();
-        self.interval.tail_load += compute_tail_load(seconds / self.threshold_seconds);
-        let max_seconds = (self.threshold_seconds * MAX_THRESHOLD_MULTIPLE)
-            .max(self.comparison.get_outlier_seconds());
-        self.interval.latencies.add_latency(seconds.min(max_seconds));
-        self.interval.unclipped_latencies.add_latency(seconds);
-    }
-
-    pub fn record_foreground_cost(&mut self, cost: u64) {
-        self.interval.foreground_cost += cost;
+        let tail_load = compute_tail_load(seconds / self.threshold_seconds);
+        self.interval.latencies.add_sums(LatencySums { count: 1.0, seconds, tail_load });
     }
 
     pub fn record_background_cost(&mut self, cost: u64) {
@@ -170,91 +186,112 @@ impl Feedback {
         self.interval.background_cost = self.interval.background_cost.saturating_sub(cost);
     }
 
-    pub fn require_cost(&mut self, cost: u64) {
-        self.interval.required_cost += cost;
-    }
-
     /// Notes that background work is ready, and whether the rate delays it.
     pub fn record_demand(&mut self, is_delayed: bool, now: Duration) {
         if self.last_demand.replace(now).is_none_or(|time| now >= time + IDLE_RESET_TIME) {
-            (self.target_rate, self.background_rate) = (MIN_RATE, MIN_RATE);
-            (self.comparison, self.pending_decrease, self.required_interval_count) =
-                Default::default();
+            (self.probe, self.baseline, self.pending_decrease) = Default::default();
+            self.set_rate(INITIAL_RATE);
         }
         self.interval.was_limiting |= is_delayed;
     }
 
     pub fn adjust_rate(&mut self, now: Duration) {
         let elapsed = now - self.interval.start;
-        let is_measuring =
-            |time| (DRAIN_DURATION..PAUSE_DURATION).contains(&self.get_time_in_period(time));
-        let was_measuring = is_measuring(self.interval.start);
-        if elapsed.is_zero()
-            || (elapsed < ADJUSTMENT_INTERVAL && was_measuring == is_measuring(now))
-        {
+        let has_requests = self.interval.latencies.count > 0.0;
+        if elapsed < if has_requests { MIN_INTERVAL } else { MAX_INTERVAL } {
             return;
         }
         let interval =
             std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
-        let interval_count = elapsed.div_duration_f64(ADJUSTMENT_INTERVAL);
-        let update_mean = |mean: &mut f64, cost: u64, length: f64| {
-            let weight = interval_count / length.max(interval_count);
-            *mean += (cost as f64 / elapsed.as_secs_f64() - *mean) * weight;
+        if !has_requests {
+            return;
+        }
+        let seconds = elapsed.min(MAX_INTERVAL).as_secs_f64();
+        let load_change = interval.latencies.get_mean_tail_load() - self.recent_tail_load;
+        self.recent_tail_load =
+            (self.recent_tail_load + load_change * seconds / RECENT_SECONDS).min(MAX_RECENT_LOAD);
+        self.update_baseline(interval.latencies, now);
+        if self.probe.is_some() {
+            self.continue_probe(&interval, now);
+        } else if self.baseline.as_ref().is_some_and(|it| now >= it.next_probe_time) {
+            self.start_probe(now);
+        } else if self.last_demand.is_some_and(|time| interval.start < time + MAX_INTERVAL) {
+            self.apply_step(&interval, seconds, now);
+        }
+    }
+
+    fn update_baseline(&mut self, latencies: LatencySums, now: Duration) {
+        let Some(baseline) = &mut self.baseline else { return };
+        baseline.latencies.add_sums(latencies);
+        if baseline.latencies.count >= BASELINE_REQUEST_COUNT {
+            let mean_seconds = std::mem::take(&mut baseline.latencies).get_mean_seconds();
+            baseline.mean_seconds = baseline.mean_seconds.min(mean_seconds);
+        }
+        if self.recent_tail_load > MAX_CLEAN_LOAD {
+            baseline.last_excess_time = now;
+        } else if now >= baseline.last_excess_time + MAX_CLEAN_TIME {
+            self.baseline = None;
+        }
+    }
+
+    /// Returns the change of the rate's logarithm per second.
+    fn compute_slope(&self, latencies: LatencySums) -> f64 {
+        let Some(Baseline { mean_seconds, .. }) = self.baseline else {
+            let error = 1.0 - latencies.get_mean_tail_load();
+            let search_share = (1.0 - self.recent_tail_load / SEARCH_END_LOAD).max(0.0);
+            return GAIN * error + SEARCH_GAIN * search_share * error.max(0.0);
         };
-        update_mean(&mut self.foreground_rate, interval.foreground_cost, SLOW_MEAN_LENGTH);
-        if interval.required_cost > 0 || self.required_interval_count > 0.0 {
-            self.required_interval_count += interval_count;
-        }
-        let length = self.required_interval_count.clamp(FAST_MEAN_LENGTH, SLOW_MEAN_LENGTH);
-        update_mean(&mut self.required_rate, interval.required_cost, length);
-
-        self.detect_surge(&interval, now);
-        if interval.background_cost > 0 || interval.was_limiting {
-            update_mean(&mut self.background_rate, interval.background_cost, FAST_MEAN_LENGTH);
-            let rate = interval.background_cost as f64 / elapsed.as_secs_f64();
-            self.comparison.add_active_interval(interval.latencies, rate);
-            if interval.start >= self.hold_end {
-                self.update_target_rate(&interval, now);
-            }
-        } else if was_measuring && interval.start < self.yield_end {
-            self.comparison.add_paused_interval(interval.latencies);
-        }
+        // The bound keeps the stalls that the baseline excuses from lowering the rate much.
+        let margin = (mean_seconds * BASELINE_MARGIN).max(self.target_seconds * MIN_MARGIN_SHARE);
+        let error = 1.0 - (latencies.get_mean_seconds() - mean_seconds) / margin;
+        SEARCH_GAIN * error.clamp(-1.0, 0.5)
     }
 
-    fn detect_surge(&mut self, interval: &Interval, now: Duration) {
-        let is_surging = interval.tail_load > interval.latencies.count * MAX_TAIL_LOAD
-            && self.comparison.is_surge(interval.unclipped_latencies);
-        self.surge_length = if is_surging { self.surge_length.saturating_add(1) } else { 0 };
-        if self.surge_length == MIN_SURGE_LENGTH {
-            self.hold_end = now + PAUSE_PERIOD;
-        } else if self.surge_length == 2 * MIN_SURGE_LENGTH {
-            self.hold_end = now;
-        }
-    }
-
-    fn update_target_rate(&mut self, interval: &Interval, now: Duration) {
-        let request_count = interval.latencies.count;
-        let gain = GAIN * (request_count / FULL_GAIN_REQUEST_COUNT).min(1.0).sqrt();
-        let tail_load = interval.tail_load / request_count.max(1.0);
-        let full_step = gain * (1.0 - tail_load);
+    fn apply_step(&mut self, interval: &Interval, seconds: f64, now: Duration) {
+        let full_step = self.compute_slope(interval.latencies) * seconds;
         let step = match full_step > 0.0 {
             true => (full_step - self.pending_decrease).max(0.0),
-            false => full_step.max(GAIN * (1.0 - MAX_TAIL_LOAD)),
+            false => full_step.max(-MAX_STEP),
         };
         self.pending_decrease =
             (self.pending_decrease + step - full_step).min(MAX_PENDING_DECREASE);
-        if step < 0.0 || interval.was_limiting {
-            let max_rate = self.background_rate * MAX_HEADROOM;
-            self.target_rate = (self.target_rate * step.exp()).min(max_rate);
+        let has_headroom = !interval.was_limiting
+            && self.rate * seconds > interval.background_cost as f64 * MAX_HEADROOM;
+        if step < 0.0 || !has_headroom {
+            self.set_rate(self.rate * step.min(MAX_STEP).exp());
         }
-        if self.target_rate < self.get_min_rate() {
-            (self.target_rate, self.pending_decrease) = (self.get_min_rate(), 0.0);
-            if step < 0.0 {
-                self.yield_end = now + YIELD_DURATION;
-            }
+        if step < 0.0 && self.rate < PROBE_RATE {
+            self.start_probe(now);
         }
     }
-}
 
-#[cfg(test)]
-mod tests;
+    fn start_probe(&mut self, now: Duration) {
+        self.probe = Some(Probe { start: now, latencies: LatencySums::default() });
+        self.pending_decrease = 0.0;
+    }
+
+    fn continue_probe(&mut self, interval: &Interval, now: Duration) {
+        let Some(probe) = &mut self.probe else { return };
+        if interval.start >= probe.start + DRAIN_DURATION {
+            probe.latencies.add_sums(interval.latencies);
+        }
+        let Probe { start, latencies } = *probe;
+        if now < start + PROBE_DURATION || latencies.count < MIN_PROBE_REQUEST_COUNT {
+            return;
+        }
+        let earlier = self.baseline.take();
+        let clean_probe_count = match latencies.get_mean_tail_load() > 1.0 {
+            true => 0,
+            false => earlier.map_or(MAX_CLEAN_PROBE_COUNT, |it| it.clean_probe_count + 1),
+        };
+        let phase_nanos = (self.unix_time_origin + now).as_nanos() % PROBE_PERIOD.as_nanos();
+        self.probe = None;
+        self.baseline = (clean_probe_count < MAX_CLEAN_PROBE_COUNT).then(|| Baseline {
+            mean_seconds: latencies.get_mean_seconds(),
+            latencies: LatencySums::default(),
+            next_probe_time: now + PROBE_PERIOD - Duration::from_nanos(phase_nanos as u64),
+            clean_probe_count,
+            last_excess_time: now,
+        });
+    }
+}

@@ -1,11 +1,13 @@
 //! The scheduler of all background I/O, paced by feedback from foreground latency.
 //!
 //! The rate bounds the mean load, and the bytes in flight bound the queue that a foreground request
-//! can find ahead of it. Without foreground load only a large bound on the bytes in flight applies.
+//! can find ahead of it. That bound is small, so a disk that slows down also slows the background I/O
+//! before any feedback arrives. Without foreground load only a large bound on the bytes in flight applies.
 
 mod feedback;
-mod pause_comparison;
 mod queue;
+#[cfg(test)]
+mod tests;
 
 use std::{
     hash::{Hash, Hasher},
@@ -31,11 +33,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REPORTED_WRITE_COUNT: u64 = 64;
 /// Unused rate accumulates for this long, which covers the resolution of timers.
 const BURST_SECONDS: f64 = 0.005;
-/// The work in flight takes this long at the present rate.
-const IN_FLIGHT_SECONDS: f64 = 0.03;
-/// Earlier requests, from up to twice the rate, may be waiting at a source. They must not block those
-/// that keep the minimum rate.
-const OVERDUE_IN_FLIGHT_SECONDS: f64 = 3.0 * IN_FLIGHT_SECONDS;
+/// At the present rate, the work in flight takes this share of the latency target.
+const IN_FLIGHT_SHARE: f64 = 0.75;
+/// The same time for a fixed rate, which must be reached whatever the round trip.
+const FIXED_IN_FLIGHT_SECONDS: f64 = 0.03;
+/// A source reads once what its target writes, indexes and checkpoints. So the target's rate is the
+/// limit, unless the source's foreground latency is the higher one.
+const SOURCE_COST_DIVISOR: u64 = 2;
 const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
 /// Urgent work is exempt from the rate. Its cost delays other work for at most this long.
 const MAX_URGENT_DELAY_SECONDS: f64 = 0.1;
@@ -79,6 +83,7 @@ pub struct Scheduler {
     feedback: Feedback,
     /// Replaces the rate that `feedback` chooses.
     fixed_rate: Option<f64>,
+    in_flight_seconds: f64,
     /// The cost that may start now. It is negative after a start that exceeded it.
     credit: f64,
     last_refill: Duration,
@@ -86,6 +91,8 @@ pub struct Scheduler {
     deadline: Option<Duration>,
     last_sample: Option<Duration>,
     earliest_scrub_time: Duration,
+    /// When the rate last delayed a resync that restores redundancy, or an export.
+    last_delay_time: Option<Duration>,
 }
 
 /// The rate only delays work, so an exhaustive search need not tell rates apart.
@@ -106,12 +113,17 @@ impl Scheduler {
         Self {
             feedback: Feedback::new(latency_target, config.unix_time_origin),
             fixed_rate,
+            in_flight_seconds: match fixed_rate {
+                Some(_) => FIXED_IN_FLIGHT_SECONDS,
+                None => latency_target.as_secs_f64() * IN_FLIGHT_SHARE,
+            },
             credit: 0.0,
             last_refill: Duration::ZERO,
             in_flight: [0; 2],
             deadline: None,
             last_sample: None,
             earliest_scrub_time: Duration::ZERO,
+            last_delay_time: None,
         }
     }
 
@@ -140,24 +152,11 @@ impl Scheduler {
         }
     }
 
-    pub fn record_foreground_request(&mut self, data_bytes: u64) {
-        self.feedback.record_foreground_cost(OPERATION_COST + data_bytes);
-    }
-
-    /// Adds to the background work that must start whatever the foreground latency.
-    pub fn require_cost(&mut self, cost: u64) {
-        self.feedback.require_cost(cost);
-    }
-
-    /// Returns the priority with which a source must serve a resync that has `priority` here.
-    ///
-    /// A source serves several targets, so it paces too, unless this node is near its minimum rate.
-    pub fn choose_request_priority(&self, priority: Priority) -> Priority {
-        if priority == Priority::Normal && self.feedback.is_overdue() {
-            Priority::Paced
-        } else {
-            priority
-        }
+    /// Returns whether the foreground latency holds a resync or an export near the minimum rate.
+    pub fn is_throttled(&self, now: Duration) -> bool {
+        self.fixed_rate.is_none()
+            && self.feedback.is_throttled()
+            && self.last_delay_time.is_some_and(|time| now < time + IDLE_TIMEOUT)
     }
 
     /// Makes a node that has just started wait for foreground requests before it counts as idle.
@@ -214,37 +213,27 @@ impl Scheduler {
         if priority == Priority::Urgent {
             self.credit = self.credit.max(-rate * MAX_URGENT_DELAY_SECONDS);
         }
-        if priority == Priority::Urgent || self.is_paced_by_target(priority) || !has_room {
+        if priority == Priority::Urgent || !has_room {
             return has_room;
-        }
-        if let Some(end) = self.feedback.find_pause_end(now).filter(|_| self.fixed_rate.is_none()) {
-            self.deadline = Some(end);
-            return false;
         }
         if self.credit < 0.0 {
             let delay = Duration::from_secs_f64(-self.credit / rate);
             self.deadline = Some(now + delay + Duration::from_micros(1));
         }
-        let is_overdue = matches!(direction, Direction::Incoming)
-            && self.fixed_rate.is_none()
-            && self.choose_request_priority(priority) == Priority::Paced;
-        let seconds = if is_overdue { OVERDUE_IN_FLIGHT_SECONDS } else { IN_FLIGHT_SECONDS };
-        let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * seconds;
+        let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * self.in_flight_seconds;
         self.feedback.record_demand(!can_start, now);
+        if !can_start && priority == Priority::Normal {
+            self.last_delay_time = Some(now);
+        }
         can_start
     }
 
-    /// A fixed rate limits a link, so it applies to every request.
-    fn is_paced_by_target(&self, priority: Priority) -> bool {
-        priority == Priority::Paced && self.fixed_rate.is_none()
-    }
-
-    /// Takes the permit for a read that another process has requested.
-    pub fn take_read_permit(&mut self, priority: Priority, cost: u64) -> Permit {
-        if self.is_paced_by_target(priority) {
-            self.credit += cost as f64;
-        }
-        self.take_permit(Direction::Outgoing, cost)
+    /// Takes the permit for a read that another process has requested. A fixed rate limits a link, so
+    /// every read counts in full against it.
+    pub fn take_read_permit(&mut self, cost: u64, is_for_resync: bool) -> Permit {
+        let is_discounted = is_for_resync && self.fixed_rate.is_none();
+        let divisor = if is_discounted { SOURCE_COST_DIVISOR } else { 1 };
+        self.take_permit(Direction::Outgoing, cost / divisor)
     }
 
     pub fn take_permit(&mut self, direction: Direction, cost: u64) -> Permit {
@@ -277,85 +266,5 @@ impl Scheduler {
     /// Returns when work that `can_start` refused for its rate may start.
     pub fn take_deadline(&mut self) -> Option<Duration> {
         self.deadline.take()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn source_neither_delays_nor_charges_a_request_that_its_target_paces() {
-        let (mut scheduler, now) = (Scheduler::new(&NodeConfig::default()), Duration::ZERO);
-        scheduler.expect_foreground_load(now);
-        for priority in [Priority::Paced, Priority::Paced, Priority::Normal] {
-            assert!(scheduler.can_start(Direction::Outgoing, priority, now), "{priority:?}");
-            let permit = scheduler.take_read_permit(priority, 256 << 10);
-            scheduler.return_permit(permit);
-        }
-        assert!(!scheduler.can_start(Direction::Outgoing, Priority::Normal, now));
-        assert!(scheduler.can_start(Direction::Outgoing, Priority::Paced, now));
-    }
-
-    /// Returns the cost per second that a target without latency pulls from a source that misses its
-    /// latency target, and is faster during its pauses.
-    fn measure_rate_from_slow_source(required_rate: u64) -> u64 {
-        const COST: u64 = 64 << 10;
-        const SECOND_COUNT: u64 = 20;
-        let [mut target, mut source] = [(); 2].map(|()| Scheduler::new(&NodeConfig::default()));
-        let (mut requests, mut total_cost, mut last_read_millis) = (Vec::new(), 0, 0);
-        for millis in 0..SECOND_COUNT * 1000 {
-            let now = Duration::from_millis(millis);
-            let source_latency_millis = if millis < last_read_millis + 30 { 30 } else { 2 };
-            for (scheduler, latency_millis) in
-                [(&mut target, 1), (&mut source, source_latency_millis)]
-            {
-                scheduler.update_rate(now);
-                scheduler.record_latency(Duration::from_millis(latency_millis), now);
-            }
-            target.require_cost(required_rate / 1000);
-            while target.can_start(Direction::Incoming, Priority::Normal, now) {
-                let priority = target.choose_request_priority(Priority::Normal);
-                requests.push((priority, target.take_permit(Direction::Incoming, COST)));
-            }
-            requests.sort_by_key(|request| request.0);
-            while requests
-                .first()
-                .is_some_and(|it| source.can_start(Direction::Outgoing, it.0, now))
-            {
-                let (priority, target_permit) = requests.remove(0);
-                let source_permit = source.take_read_permit(priority, COST);
-                source.return_permit(source_permit);
-                target.return_permit(target_permit);
-                (total_cost, last_read_millis) = (total_cost + COST, millis);
-            }
-        }
-        total_cost / SECOND_COUNT
-    }
-
-    #[test]
-    fn slow_source_limits_a_resync_to_no_less_than_its_minimum_rate() {
-        for required_rate in [16 << 20, 64 << 20, 256 << 20] {
-            let rate = measure_rate_from_slow_source(required_rate);
-            assert!(
-                (required_rate * 95 / 100..2 * required_rate).contains(&rate),
-                "rate={rate}, required_rate={required_rate}"
-            );
-        }
-    }
-
-    #[test]
-    fn finished_urgent_work_delays_other_work_only_briefly() {
-        let pacing = Pacing::FixedRate { bytes_per_second: 8 << 20 };
-        let mut scheduler = Scheduler::new(&NodeConfig { pacing, ..NodeConfig::default() });
-        for _ in 0..64 {
-            assert!(scheduler.can_start(Direction::Outgoing, Priority::Urgent, Duration::ZERO));
-            let permit = scheduler.take_permit(Direction::Outgoing, 256 << 10);
-            scheduler.return_permit(permit);
-        }
-        assert!(!scheduler.can_start(Direction::Outgoing, Priority::Normal, Duration::ZERO));
-        let now = Duration::from_millis(150);
-        scheduler.update_rate(now);
-        assert!(scheduler.can_start(Direction::Outgoing, Priority::Normal, now));
     }
 }

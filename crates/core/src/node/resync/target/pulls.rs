@@ -177,17 +177,13 @@ impl Pulls {
     }
 
     /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
-    /// Returns the cost of copying all of `blocks`.
-    pub fn queue_missed_blocks(&mut self, blocks: &BlockSet) -> u64 {
+    pub fn queue_missed_blocks(&mut self, blocks: &BlockSet) {
         self.queue_blocks(blocks);
-        let mut cost = 0;
         for run in blocks.iterate_ranges(0..u64::MAX).map(Extent::from_range) {
-            cost += compute_cost(&[run], false);
             if run.block_count >= MIN_COMPARED_RUN_BLOCKS {
                 self.unrequested_blocks.remove_range(run.to_range());
             }
         }
-        cost
     }
 
     pub fn start_pull(

@@ -124,7 +124,7 @@ impl Sources {
         source.requests.insert(id, request);
         // The source's answer must cover every write that the stream does not deliver.
         let (volume, min_sequence) = (self.volume, self.stream_start);
-        let priority = context.scheduler.choose_request_priority(self.priority);
+        let priority = self.priority;
         let ResyncSource { node, session } = source.address.clone();
         context.send_request(
             node,

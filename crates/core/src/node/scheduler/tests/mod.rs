@@ -1,0 +1,133 @@
+mod model;
+
+use self::model::{Conditions, MIB, Measurement, Model};
+use super::*;
+
+const TARGET_COUNT: usize = 10;
+const SEEDS: [u64; 2] = [0, 1];
+
+/// Returns the p99 without a resync, and the measurement of a resync of 25 s that follows.
+fn measure_resync(conditions: Conditions, seed: u64) -> (f64, Measurement) {
+    let mut model = Model::new(TARGET_COUNT, seed);
+    let healthy_p99_ms = model.run_load(5.0, conditions, false).p99_ms;
+    (healthy_p99_ms, model.run_load(25.0, conditions, true))
+}
+
+#[test]
+fn rate_is_found_within_a_second() {
+    for writes_per_second in [170.0, 2000.0] {
+        let conditions = Conditions { writes_per_second, ..Conditions::FAST_DISK };
+        let conditions = Conditions { foreground_rate: writes_per_second * 150e3, ..conditions };
+        let mut model = Model::new(TARGET_COUNT, 0);
+        let first = model.run_load(1.0, conditions, true);
+        let second = model.run_load(0.5, conditions, true);
+        assert!(first.p99_ms < 10.0 && second.p99_ms < 10.0, "{first:?}, {second:?}");
+        assert!(second.total_mib_per_second > 1300.0, "{second:?}");
+    }
+}
+
+#[test]
+fn targets_share_the_spare_rate_of_a_throttled_disk_within_the_latency_target() {
+    for seed in SEEDS {
+        let (_, resync) = measure_resync(Conditions::THROTTLED_DISK, seed);
+        assert!(resync.p99_ms < 10.0 && resync.total_mib_per_second > 50.0, "{resync:?}");
+        assert!(resync.min_mib_per_second > 3.0, "{resync:?}");
+    }
+}
+
+/// Such a throttle adds no latency below its rate, so only an excess shows that rate.
+#[test]
+fn throttle_with_time_slices_keeps_the_p99_near_the_target() {
+    for (seed, slice_seconds) in SEEDS.into_iter().zip([0.02, 0.1]) {
+        let conditions =
+            Conditions { slice_seconds: Some(slice_seconds), ..Conditions::THROTTLED_DISK };
+        let (_, resync) = measure_resync(conditions, seed);
+        assert!(resync.p99_ms < 12.0 && resync.total_mib_per_second > 50.0, "{resync:?}");
+    }
+}
+
+#[test]
+fn resync_on_a_nearly_saturated_disk_continues_at_its_minimum_and_reports_that() {
+    for seed in SEEDS {
+        let conditions = Conditions { foreground_rate: 370.0 * MIB, ..Conditions::THROTTLED_DISK };
+        let (healthy_p99_ms, resync) = measure_resync(conditions, seed);
+        assert!(resync.p99_ms < 2.0 * healthy_p99_ms, "{resync:?} after {healthy_p99_ms} ms");
+        assert!(resync.min_mib_per_second > 0.9 && resync.throttled_share > 0.5, "{resync:?}");
+    }
+}
+
+#[test]
+fn rate_follows_a_disk_that_is_throttled_during_the_resync() {
+    let mut model = Model::new(TARGET_COUNT, 0);
+    assert_eq!(model.run_load(5.0, Conditions::FAST_DISK, true).throttled_share, 0.0);
+    let transition = model.run_load(2.0, Conditions::THROTTLED_DISK, true);
+    assert!(transition.p99_ms < 100.0, "{transition:?}");
+    let throttled = model.run_load(15.0, Conditions::THROTTLED_DISK, true);
+    assert!(throttled.p99_ms < 10.0, "{throttled:?}");
+    model.run_load(4.0, Conditions::FAST_DISK, true);
+    let recovered = model.run_load(2.0, Conditions::FAST_DISK, true);
+    assert!(recovered.total_mib_per_second > 1000.0, "{recovered:?}");
+}
+
+#[test]
+fn work_continues_if_the_foreground_alone_misses_the_target() {
+    let slow_disk = Conditions { base_p99_ms: 25.0, ..Conditions::FAST_DISK };
+    let stalling_disk = Conditions { stalls_per_second: 3.0, ..Conditions::FAST_DISK };
+    let throttled_disk = Conditions { base_p99_ms: 25.0, ..Conditions::THROTTLED_DISK };
+    for (conditions, min_rate) in
+        [(slow_disk, 800.0), (stalling_disk, 200.0), (throttled_disk, 50.0)]
+    {
+        let (healthy_p99_ms, resync) = measure_resync(conditions, 0);
+        assert!(resync.p99_ms < 1.25 * healthy_p99_ms, "{resync:?} after {healthy_p99_ms} ms");
+        assert!(resync.total_mib_per_second > min_rate, "{resync:?}");
+    }
+}
+
+#[test]
+fn stalls_that_the_resync_causes_lower_its_rate() {
+    let conditions = Conditions { stalls_per_gib: 2.0, ..Conditions::FAST_DISK };
+    let (_, resync) = measure_resync(conditions, 0);
+    assert!(resync.total_mib_per_second < 400.0, "{resync:?}");
+}
+
+/// The nodes measure their baselines during the overload, which must not outlive it.
+#[test]
+fn overload_at_the_start_of_a_resync_neither_raises_its_p99_nor_lowers_its_rate() {
+    for (conditions, min_rate) in
+        [(Conditions::FAST_DISK, 1300.0), (Conditions::THROTTLED_DISK, 40.0)]
+    {
+        let mut model = Model::new(TARGET_COUNT, 0);
+        model.run_load(1.0, Conditions { base_p99_ms: 40.0, ..conditions }, true);
+        model.run_load(0.2, conditions, true);
+        let resync = model.run_load(20.0, conditions, true);
+        assert!(resync.p99_ms < 10.0 && resync.total_mib_per_second > min_rate, "{resync:?}");
+    }
+}
+
+#[test]
+fn urgent_work_starts_whatever_the_latency() {
+    let mut scheduler = Scheduler::new(&NodeConfig::default());
+    for millis in 0..2000 {
+        let now = Duration::from_millis(millis);
+        scheduler.record_latency(Duration::from_secs(1), now);
+        scheduler.update_rate(now);
+        assert!(scheduler.can_start(Direction::Incoming, Priority::Urgent, now), "now={now:?}");
+        let permit = scheduler.take_permit(Direction::Incoming, 1 << 20);
+        scheduler.return_permit(permit);
+    }
+}
+
+#[test]
+fn finished_urgent_work_delays_other_work_only_briefly() {
+    let pacing = Pacing::FixedRate { bytes_per_second: 8 << 20 };
+    let mut scheduler = Scheduler::new(&NodeConfig { pacing, ..NodeConfig::default() });
+    for _ in 0..64 {
+        assert!(scheduler.can_start(Direction::Outgoing, Priority::Urgent, Duration::ZERO));
+        let permit = scheduler.take_permit(Direction::Outgoing, 256 << 10);
+        scheduler.return_permit(permit);
+    }
+    assert!(!scheduler.can_start(Direction::Outgoing, Priority::Normal, Duration::ZERO));
+    let now = Duration::from_millis(150);
+    scheduler.update_rate(now);
+    assert!(scheduler.can_start(Direction::Outgoing, Priority::Normal, now));
+}
