@@ -32,6 +32,7 @@ pub mod slowness;
 pub mod space;
 #[cfg(test)]
 mod space_tests;
+mod stalled_resyncs;
 pub mod status;
 pub mod summary;
 mod verification;

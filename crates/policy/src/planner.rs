@@ -24,6 +24,7 @@ use super::{
     repair::{Outage, Reassignment, plan_repair},
     slowness::SlowReplicas,
     space::lacks_space,
+    stalled_resyncs::StalledResyncs,
 };
 use crate::{
     settings::Policy,
@@ -38,6 +39,9 @@ const URGENT_DELAY: Duration = Duration::from_secs(3);
 const STARTUP_DELAY: Duration = Duration::from_secs(120);
 /// A replica on a full node gets this long for a resync that needs no new blocks.
 const FULL_NODE_DELAY: Duration = Duration::from_secs(10);
+/// If replacements stall too, the cause is not in their nodes. The remaining assignments are kept for
+/// other repairs.
+const MAX_STALLED_ASSIGNMENTS: usize = 6;
 const NODES_PER_MOVE: usize = 10;
 const NODES_PER_SCRUB: usize = 30;
 
@@ -108,6 +112,7 @@ pub struct Planner {
     /// Since when each replica has been unable to take writes.
     unusable_since: HashMap<(VolumeId, Name), Duration>,
     slow_replicas: SlowReplicas,
+    stalled_resyncs: StalledResyncs,
     unreachable_replicas: UnreachableReplicas,
     /// When each rack last had most of its nodes down.
     rack_outage_times: HashMap<Name, Duration>,
@@ -120,6 +125,7 @@ impl Planner {
     /// The first call of `plan_updates` has the same `now`.
     pub fn new(policy: Policy, seed: u64, now: Duration) -> Self {
         Self {
+            stalled_resyncs: StalledResyncs::new(policy.node_replacement_delay, now),
             policy,
             start_time: now,
             unusable_since: HashMap::new(),
@@ -192,6 +198,7 @@ impl Planner {
             busy_nodes.extend(
                 self.slow_replicas.iter_avoided_nodes(self.policy.node_replacement_delay).cloned(),
             );
+            busy_nodes.extend(self.stalled_resyncs.iter_avoided_nodes().cloned());
             moves.extend(plan_moves(view, &idle_volumes, busy_nodes, move_count, &mut placer));
             remove_moved_volumes(&mut idle_volumes, &moves);
         }
@@ -262,6 +269,7 @@ impl Planner {
         }
         self.unusable_since = unusable_since;
         self.slow_replicas.update_periods(view, now);
+        self.stalled_resyncs.update_observations(view, assessments, now);
 
         let mut down_excess: HashMap<&Name, isize> = HashMap::new();
         for node in view.nodes.values().filter(|node| !node.is_removed) {
@@ -295,6 +303,22 @@ impl Planner {
         {
             return Outage::Expired;
         }
+        let outage = self.get_unusable_outage(view, assessment, node, now);
+        let is_stalled = outage < Outage::Expired
+            && assessment.record.assignments.len() < MAX_STALLED_ASSIGNMENTS
+            && !view.nodes[node].is_in_maintenance
+            && self.stalled_resyncs.is_stalled(key.0, node);
+        if is_stalled { Outage::Stalled } else { outage }
+    }
+
+    fn get_unusable_outage(
+        &self,
+        view: &View,
+        assessment: &Assessment,
+        node: &Name,
+        now: Duration,
+    ) -> Outage {
+        let key = (assessment.record.volume.id, node.clone());
         let Some(&since) = self.unusable_since.get(&key) else { return Outage::None };
         // A full node does not recover by waiting, unlike one that is down.
         let is_full = view.get_disk_state(node) == Some(DiskState::Full)

@@ -343,6 +343,53 @@ fn replica_that_stays_slow_is_replaced_unless_many_nodes_are_slow() {
     }
 }
 
+/// Reports the first replica of each volume as resyncing with `finished_bytes`, or else as offline.
+fn report_resyncs(scenario: &mut Scenario, finished_bytes: &[Option<u64>]) {
+    for (stored, finished_bytes) in scenario.fleet.view.volumes.values_mut().zip(finished_bytes) {
+        let reports = &mut Arc::make_mut(stored).record.report.replicas;
+        let report = reports.iter_mut().find(|it| it.node.as_str() == scenario.nodes[0]).unwrap();
+        report.state = finished_bytes
+            .map_or(record::ReplicaState::Offline, |_| record::ReplicaState::Resyncing);
+        report.progress = finished_bytes.map(|finished_bytes| record::ResyncProgress {
+            total_bytes: 1 << 30,
+            finished_bytes,
+            copied_bytes: finished_bytes,
+        });
+    }
+}
+
+#[test]
+fn replica_whose_resyncs_keep_failing_is_replaced() {
+    for attempt in [[Some(0), Some(4096), None], [Some(0); 3]] {
+        let mut scenario = Scenario::new(3, 2, 1);
+        scenario.fleet.attach_gateway();
+        let mut reasons = Vec::new();
+        for (minute, finished_bytes) in (0..34).zip(attempt.into_iter().cycle()) {
+            report_resyncs(&mut scenario, &[finished_bytes]);
+            reasons.extend(scenario.fleet.run_planner(&mut scenario.planner, MINUTE));
+            assert!(minute > 30 || reasons.is_empty(), "{reasons:?} in minute {minute}");
+        }
+        let [reason] = &reasons[..] else { panic!("reasons={reasons:?}, attempt={attempt:?}") };
+        assert!(reason.ends_with("a replica whose resyncs make no progress"), "{reason}");
+    }
+}
+
+#[test]
+fn slow_resync_and_the_one_queued_behind_it_are_not_replaced() {
+    let mut scenario = Scenario::new(3, 1, 2);
+    scenario.fleet.add_node(3, 0);
+    scenario.fleet.attach_gateway();
+    let owner = scenario.fleet.get_record().owner.clone();
+    for stored in scenario.fleet.view.volumes.values_mut() {
+        Arc::make_mut(stored).record.owner = owner.clone();
+    }
+    for minute in 0..120 {
+        report_resyncs(&mut scenario, &[Some(minute * 4096), Some(0)]);
+        assert_eq!(scenario.advance_time(MINUTE), 0, "minute={minute}");
+    }
+    assert_eq!(scenario.advance_time(HOUR), 2);
+}
+
 #[test]
 fn majority_ends_when_a_node_moves_into_the_rack_of_another_replica() {
     let mut fleet = Fleet::with_one_volume(3, 1);

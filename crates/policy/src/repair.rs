@@ -33,6 +33,8 @@ pub enum Outage {
     Awaited,
     /// Its replacement delay has passed.
     Expired,
+    /// Its node runs, but its resyncs have made no progress for that delay.
+    Stalled,
 }
 
 /// New assignments for a volume, with the reason for each difference.
@@ -259,12 +261,12 @@ fn add_replicas(
     }
     let is_expected =
         |entry: &Assignment| is_staying(view, entry) && get_outage(&entry.node) < Outage::Expired;
-    if fill_racks(
-        placer,
-        REPLICA_COUNT,
-        "it replaces a lost, draining or missing replica",
-        &is_expected,
-    ) {
+    let mut staying = record.assignments.iter().filter(|entry| is_staying(view, entry));
+    let reason = match staying.any(|entry| get_outage(&entry.node) == Outage::Stalled) {
+        true => "it replaces a replica whose resyncs make no progress",
+        false => "it replaces a lost, draining or missing replica",
+    };
+    if fill_racks(placer, REPLICA_COUNT, reason, &is_expected) {
         for entry in record.assignments.iter().filter(|entry| is_draining(view, &entry.node)) {
             plan.retire_node(&entry.node, "its node is draining");
         }

@@ -12,7 +12,7 @@ use crate::view::View;
 /// A node that is fast for less than this between two slow periods has stayed slow.
 const MAX_RECOVERY_GAP: Duration = Duration::from_mins(1);
 /// A node without replicas is not measured, so rebalancing avoids it for this long.
-const AVOIDANCE_TIME: Duration = Duration::from_hours(24);
+pub const AVOIDANCE_TIME: Duration = Duration::from_hours(24);
 /// If more than one node in this many is slow, they share a cause, to which copying would add load.
 const NODES_PER_REPLACED_NODE: usize = 100;
 

@@ -10,7 +10,7 @@ use crate::{
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
 
-const MAX_WRITE_COUNT: usize = 2 * MAX_WINDOW_WRITES;
+pub const MAX_WRITE_COUNT: usize = 2 * MAX_WINDOW_WRITES;
 const MAX_DATA_BYTES: usize = 4 * MAX_WINDOW_BYTES;
 
 #[derive(Clone, Default, Hash)]

@@ -26,6 +26,9 @@ pub struct CoordinatorConfig {
     /// How long a takeover waits for silent nodes before it continues without them.
     pub takeover_timeout: Duration,
     pub acked_position_interval: Duration,
+    /// A resync's attempt ends once its target lacks this many acknowledged writes. Only the simulator
+    /// sets a value below the size of the backlog.
+    pub max_target_lag_count: u64,
     /// The file in which this process saves its acked positions.
     pub acked_position_file_id: Option<AckedPositionFileId>,
 }
@@ -37,6 +40,7 @@ impl Default for CoordinatorConfig {
             eject_timeout: Duration::from_millis(20),
             takeover_timeout: Duration::from_millis(500),
             acked_position_interval: Duration::from_secs(10),
+            max_target_lag_count: super::backlog::MAX_WRITE_COUNT as u64,
             acked_position_file_id: None,
         }
     }

@@ -73,6 +73,8 @@ pub struct Membership {
     shrink_time: Option<Duration>,
     /// The sessions with an unanswered `FinishResync`, and its deadline.
     finishing_sessions: Vec<(SessionId, Duration)>,
+    /// The acked sequence that the resynced replicas must store by a deadline, before they are added.
+    lag_check: Option<(Sequence, Duration)>,
     pub abandonments: Abandonments,
 }
 
@@ -285,16 +287,37 @@ impl Membership {
 
     /// Returns whether a working head keeps a change with the sessions at `indexes` waiting. Writes
     /// behind the entry would otherwise wait for a new member's backlog and for its `FinishResync`.
-    fn await_finished_resyncs(&self, volume: &mut OwnedVolume, indexes: &[usize]) -> bool {
+    fn await_finished_resyncs(&mut self, volume: &mut OwnedVolume, indexes: &[usize]) -> bool {
         let is_delaying_writes = |session: &ReplicaSession| {
             volume.is_head_member(session) && session.get_latency_state() != LatencyState::Normal
         };
+        if !volume.can_acknowledge() || volume.sessions.iter().any(is_delaying_writes) {
+            return false;
+        }
         let is_selected = |id| volume.find_session(id).is_some_and(|it| indexes.contains(&it));
         let deadlines = self.finishing_sessions.iter().filter(|it| is_selected(it.0));
-        let Some(deadline) = deadlines.map(|it| it.1).max() else { return false };
-        volume.can_acknowledge()
-            && !volume.sessions.iter().any(is_delaying_writes)
-            && !volume.context.poll_deadline(deadline)
+        deadlines.map(|it| it.1).max().is_some_and(|it| !volume.context.poll_deadline(it))
+            || !self.poll_lag_check(volume, indexes)
+    }
+
+    /// Returns whether the resynced replicas at `indexes` lag by less than would eject a member.
+    fn poll_lag_check(&mut self, volume: &mut OwnedVolume, indexes: &[usize]) -> bool {
+        let (now, acked_sequence) = (volume.context.get_time(), volume.window.get_acked_sequence());
+        let resynced = indexes.iter().map(|&index| &volume.sessions[index]).filter_map(|session| {
+            let open = session.get_open().filter(|open| open.was_resynced())?;
+            Some((open.durable_sequence, session.health.base_timeout))
+        });
+        let Some((durable_sequence, timeout)) = resynced.min() else { return true };
+        // A control pass can be late, but a check from an earlier change proves nothing.
+        let check = self.lag_check.take().filter(|&(_, deadline)| now < deadline + timeout);
+        if durable_sequence >= check.map_or(acked_sequence, |(sequence, _)| sequence) {
+            return true;
+        }
+        let check = check.filter(|&(_, deadline)| now < deadline);
+        let (_, deadline) =
+            *self.lag_check.insert(check.unwrap_or((acked_sequence, now + timeout)));
+        volume.context.schedule_control(deadline);
+        false
     }
 
     /// Starts the forced generation, whose parent is the last one of the replica on `node`.

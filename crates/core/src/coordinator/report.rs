@@ -1,6 +1,7 @@
 //! The owner's view of the volume, as it is published in the record.
 
 use super::{
+    interface::SessionFailure,
     io::Io,
     membership::Membership,
     replica::{RemoteReplica, Role},
@@ -333,7 +334,13 @@ impl Reporter<'_> {
                 (ReplicaState::Behind, reason.unwrap_or_else(|| verdict.to_string()))
             }
         };
-        (state, Some(reason))
+        // It is kept until the replica follows the writes, so it shows why resyncs keep failing.
+        match session.failure.as_ref().filter(|it| **it != SessionFailure::LinkFailed) {
+            Some(failure) if matches!(state, ReplicaState::Behind | ReplicaState::Resyncing) => {
+                (state, Some(format!("{reason}; its previous session ended: {failure}")))
+            }
+            _ => (state, Some(reason)),
+        }
     }
 
     /// Returns whether a majority has acknowledged writes that this member is not about to store.

@@ -6,7 +6,7 @@ use super::{
     context::Context,
     interface::{Event, SessionFailure},
     replica::{RemoteReplica, Role},
-    session::ReplicaSession,
+    session::{ReplicaSession, SessionState},
     stream::Stream,
     volume::OwnedVolume,
 };
@@ -26,6 +26,8 @@ const UNIQUE_WRITES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A read-only volume stops relying on a resync that has not advanced for this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// An attempt that has lasted this long has made progress, so the next one starts without a backoff.
+const MIN_USEFUL_ATTEMPT_TIME: Duration = Duration::from_secs(1);
 /// A source that comes last gets no batch that could show its recovery, so its timeout expires.
 const SOURCE_DEMOTION_PERIOD: Duration = Duration::from_secs(300);
 
@@ -93,6 +95,44 @@ pub fn drive_resyncs(volume: &mut OwnedVolume, conflicts: &UnmarkedConflicts) {
         }
     }
     send_priority(volume);
+}
+
+/// Returns whether the replica has received its writes through a resync, and acknowledgements do not
+/// depend on it yet.
+fn is_optional_target(volume: &OwnedVolume, session: &ReplicaSession) -> bool {
+    let is_voter =
+        volume.is_head_member(session) && !volume.record.get_stored().has_majority_head();
+    let is_target = |open: &RemoteReplica| {
+        matches!(open.get_role(), Role::Resyncing(_)) || (open.was_resynced() && !is_voter)
+    };
+    session.get_open().is_some_and(is_target) && volume.can_acknowledge()
+}
+
+/// Ends the attempts whose targets would make the next write wait.
+///
+/// A stream never omits a write: the target keeps a prefix, which remains valid evidence for a takeover.
+/// The next attempt has a new stream, and its comparison finds the blocks that were written in between.
+pub fn end_lagging_resyncs(volume: &mut OwnedVolume) {
+    for index in 0..volume.sessions.len() {
+        let (session, now) = (&volume.sessions[index], volume.context.get_time());
+        let is_lagging = session.get_open().is_some_and(|open| {
+            let lag_count =
+                volume.window.get_acked_sequence().count_writes_since(open.durable_sequence);
+            open.backlog.is_full() || lag_count >= volume.context.config.max_target_lag_count
+        });
+        if !is_lagging || !is_optional_target(volume, session) {
+            continue;
+        }
+        let was_useful = matches!(session.get_role(), Some(Role::Resyncing(stream))
+            if now >= stream.start_time + MIN_USEFUL_ATTEMPT_TIME);
+        volume.fail_session(index, SessionFailure::BacklogFull);
+        if was_useful {
+            // Each write before the next attempt adds to its copy.
+            let session = &mut volume.sessions[index];
+            session.state = SessionState::Closed { reopen_time: now };
+            (session.failure_count, session.rejoin.not_before) = (0, now);
+        }
+    }
 }
 
 /// Returns whether writes wait for a copy whose plan lacks a replica that has become a source since.

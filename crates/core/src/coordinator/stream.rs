@@ -18,6 +18,7 @@ pub struct Stream {
     /// What the target was last told.
     pub priority: Priority,
     pub progress: Option<ResyncProgress>,
+    pub start_time: Duration,
     pub last_report: Duration,
     /// When the resync started, or `progress` last changed.
     pub last_advance: Duration,
@@ -31,6 +32,7 @@ impl Stream {
             generation: plan.generation,
             priority: plan.priority,
             progress: None,
+            start_time: now,
             last_report: now,
             last_advance: now,
             is_copied: false,

@@ -166,6 +166,7 @@ impl VolumeAccess<'_> {
 
     /// Returns whether new writes must wait for a replica's backlog.
     pub fn poll_full_backlogs(&mut self) -> bool {
+        resync::end_lagging_resyncs(self.volume);
         self.volume.poll_full_backlogs()
     }
 

@@ -92,7 +92,7 @@ impl State {
                 eject_timeout: timeout,
                 takeover_timeout: timeout,
                 acked_position_interval: Duration::from_secs(3600),
-                acked_position_file_id: None,
+                ..CoordinatorConfig::default()
             },
             node: NodeConfig {
                 pacing: Pacing::FixedRate { bytes_per_second: u64::MAX },

@@ -28,11 +28,17 @@ pub struct NodeDelay {
     pub disk: Duration,
     /// Added to each request that the node receives.
     pub link: Duration,
+    /// The least time between two requests of one connection, which limits its throughput.
+    pub message_interval: Duration,
 }
 
 impl NodeDelay {
     pub fn from_disk(disk: Duration) -> Self {
         Self { disk, ..Self::default() }
+    }
+
+    pub fn from_message_interval(message_interval: Duration) -> Self {
+        Self { message_interval, ..Self::default() }
     }
 
     pub fn from_link(link: Duration) -> Self {

@@ -339,10 +339,12 @@ impl Simulation {
             let time = match channel {
                 Channel::Requests(_) | Channel::Replies(_) => {
                     let mut time = now + self.timing.network.sample_delay(&mut self.rng);
-                    if let Channel::Requests(connection) = channel {
-                        time += self.machines[connection.node].delay.link;
-                    }
                     let last_time = self.last_delivery_times.entry(channel).or_default();
+                    if let Channel::Requests(connection) = channel {
+                        let NodeDelay { link, message_interval, .. } =
+                            self.machines[connection.node].delay;
+                        time = (time + link).max(*last_time + message_interval);
+                    }
                     *last_time = time.max(*last_time);
                     *last_time
                 }

@@ -31,6 +31,8 @@ pub enum Focus {
     Witnesses,
     /// Faults that destroy no data, and then a power cut after which one node stays down.
     PowerCut,
+    /// Resyncs whose targets fall behind their streams, with takeovers and old disks.
+    SlowTargets,
 }
 
 impl Focus {
@@ -55,6 +57,10 @@ impl Focus {
             Self::StaleMetadata => (
                 &[DeposeMetadataLeader, DropWatchEvents],
                 &[KillNode, Takeover, DrainNode, Resize, Scrub, DeleteVolume],
+            ),
+            Self::SlowTargets => (
+                &[SlowNode, KillNode],
+                &[StallLink, WipeDisk, DrainNode, CrashOwner, RollBackMembers, CutPowerEverywhere],
             ),
             Self::Witnesses => (
                 &[RestoreMetadata, DrainNode, RestoreDisk],
@@ -84,6 +90,9 @@ impl Focus {
         profile.disruptions.extend(focused.repeat(weight));
         if self == Self::Witnesses {
             config.node_count = rng.usize(7..=9);
+        }
+        if self == Self::SlowTargets {
+            config.coordinator.max_target_lag_count = rng.u64(1..=8);
         }
         if self == Self::Majority {
             for (record, _) in &mut config.volumes {

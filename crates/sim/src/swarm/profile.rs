@@ -161,7 +161,7 @@ pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
             eject_timeout: choose_millis(rng, &[3, 20, 150]),
             takeover_timeout: choose_millis(rng, &[20, 100, 500]),
             acked_position_interval: choose_millis(rng, &[100, 10_000]),
-            acked_position_file_id: None,
+            ..CoordinatorConfig::default()
         },
         node: NodeConfig {
             // A low rate stretches a resync over many writes and faults.

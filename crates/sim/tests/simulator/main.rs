@@ -44,6 +44,7 @@ mod scrub_scenarios;
 mod seeded_runs;
 mod silent_member_scenarios;
 mod slow_node_scenarios;
+mod slow_target_scenarios;
 mod snapshot_loss_scenarios;
 mod snapshot_read_error_scenarios;
 mod snapshot_reader_scenarios;
