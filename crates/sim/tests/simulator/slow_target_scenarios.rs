@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{counter::Sequence, record::ReplicaState};
+use mirrorvol_core::{
+    counter::Sequence,
+    message::{OwnerRequest, Priority},
+    record::ReplicaState,
+};
 use mirrorvol_sim::{
     content::BLOCK_SECTORS,
     oracle::{Operation, OperationKind::Write},
@@ -11,7 +15,7 @@ use mirrorvol_sim::{
 
 use crate::{
     open_loop::MILLISECOND,
-    script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script},
+    script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request},
 };
 
 /// The guest sends a write of 520 KiB in each such interval.
@@ -99,4 +103,17 @@ fn slow_target_becomes_a_member_if_the_write_quorum_needs_it() {
     script.wait_until_in_sync(&[B, C]);
     run_bulk_writer(&mut script, SECOND);
     assert_eq!(script.list_nodes(ReplicaState::InSync), [B, C]);
+}
+
+#[test]
+fn resync_from_the_last_current_replica_is_unpaced_although_writes_continue() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[B, C]);
+    script.write_block(BLOCKS[1]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[C]),
+            Some(OwnerRequest::BeginResync(plan)) if plan.priority != Priority::Urgent)
+    });
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, C]);
 }

@@ -1,9 +1,9 @@
 //! Chooses the rate of background I/O from the latency of foreground requests.
 //!
-//! One integrator keeps the estimated p99 below the latency target. If that takes the rate below
-//! `PROBE_RATE`, a probe holds `MIN_RATE` to find the cause. If the p99 still exceeds the
-//! target, background I/O is not the cause, and the integrator instead keeps the mean latency near the
-//! one that the probe has measured. Rates are costs per second.
+//! One integrator keeps the estimated p99 below the latency target. If that takes the rate too low, a
+//! probe holds `MIN_RATE` to find the cause. If the p99 is still near the target or above it,
+//! background I/O is not the cause, and the integrator instead keeps the mean latency near the one that
+//! the probe has measured. Rates are costs per second.
 
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ const GAIN: f64 = 0.5;
 /// Added to the gain of an increase, in full while the recent tail load is 0.
 const SEARCH_GAIN: f64 = 7.0;
 /// The recent tail load at which `SEARCH_GAIN` no longer applies, and the time that it covers.
-const SEARCH_END_LOAD: f64 = 0.6;
+const SEARCH_END_LOAD: f64 = 0.4;
 const RECENT_SECONDS: f64 = 2.0;
 const MAX_RECENT_LOAD: f64 = 4.0;
 /// Bounds the change of the rate's logarithm in one interval.
@@ -48,23 +48,28 @@ const MAX_PENDING_DECREASE: f64 = 1.5;
 
 /// A decrease below this rate starts a probe.
 const PROBE_RATE: f64 = 2.0 * MIB;
-/// While there is a baseline, probes start at multiples of this in Unix time. Nodes that share a
-/// bottleneck then probe together, and none takes the load of another for its baseline.
-const PROBE_PERIOD: Duration = Duration::from_secs(5);
+/// A node with a baseline, or whose tail load holds it below this rate, probes at each multiple of
+/// `PROBE_PERIOD` in Unix time. Nodes that share a bottleneck then probe together, and none takes the
+/// load of another for its baseline.
+const PERIODIC_PROBE_RATE: f64 = 16.0 * MIB;
+const PROBE_PERIOD: Duration = Duration::from_secs(4);
 /// Requests that complete in this first part of a probe have met the earlier work.
 const DRAIN_DURATION: Duration = Duration::from_millis(200);
 const PROBE_DURATION: Duration = Duration::from_millis(600);
 /// A probe continues until it has this many requests.
 const MIN_PROBE_REQUEST_COUNT: f64 = 16.0;
-/// A mean latency of this many requests can lower the baseline.
+/// A probe with a higher tail load, a p99 of 85% of the target, leaves no room for background I/O.
+const MAX_PROBE_LOAD: f64 = 0.7;
+/// The baseline is at most this multiple, which covers the noise, of any later mean of this many requests.
+const BASELINE_NOISE_MULTIPLE: f64 = 1.15;
 const BASELINE_REQUEST_COUNT: f64 = 64.0;
 /// The mean latency may exceed the baseline by this share of it, or by that share of the target.
 const BASELINE_MARGIN: f64 = 0.3;
 const MIN_MARGIN_SHARE: f64 = 0.1;
 /// The baseline is dropped after this many consecutive probes within the threshold, or once the recent
-/// tail load has been below `MAX_CLEAN_LOAD`, a p99 near the target, for `MAX_CLEAN_TIME`.
+/// tail load has been below `MAX_CLEAN_LOAD` for `MAX_CLEAN_TIME`.
 const MAX_CLEAN_PROBE_COUNT: u32 = 2;
-const MAX_CLEAN_LOAD: f64 = 1.5;
+const MAX_CLEAN_LOAD: f64 = 1.0;
 const MAX_CLEAN_TIME: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Default)]
@@ -113,13 +118,12 @@ struct Probe {
     latencies: LatencySums,
 }
 
-/// The latency of a foreground load that misses the target by itself.
+/// The latency of a foreground load that leaves no room below the target.
 #[derive(Clone)]
 struct Baseline {
     mean_seconds: f64,
     /// The requests since `mean_seconds` was last compared with the present mean.
     latencies: LatencySums,
-    next_probe_time: Duration,
     clean_probe_count: u32,
     last_excess_time: Duration,
 }
@@ -213,11 +217,18 @@ impl Feedback {
         self.update_baseline(interval.latencies, now);
         if self.probe.is_some() {
             self.continue_probe(&interval, now);
-        } else if self.baseline.as_ref().is_some_and(|it| now >= it.next_probe_time) {
+        } else if self.is_periodic_probe_due(interval.start, now) {
             self.start_probe(now);
         } else if self.last_demand.is_some_and(|time| interval.start < time + MAX_INTERVAL) {
             self.apply_step(&interval, seconds, now);
         }
+    }
+
+    fn is_periodic_probe_due(&self, interval_start: Duration, now: Duration) -> bool {
+        let count_periods =
+            |time: Duration| (self.unix_time_origin + time).as_nanos() / PROBE_PERIOD.as_nanos();
+        let is_held = self.rate < PERIODIC_PROBE_RATE && self.recent_tail_load > MAX_PROBE_LOAD;
+        (is_held || self.baseline.is_some()) && count_periods(now) > count_periods(interval_start)
     }
 
     fn update_baseline(&mut self, latencies: LatencySums, now: Duration) {
@@ -225,7 +236,8 @@ impl Feedback {
         baseline.latencies.add_sums(latencies);
         if baseline.latencies.count >= BASELINE_REQUEST_COUNT {
             let mean_seconds = std::mem::take(&mut baseline.latencies).get_mean_seconds();
-            baseline.mean_seconds = baseline.mean_seconds.min(mean_seconds);
+            baseline.mean_seconds =
+                baseline.mean_seconds.min(mean_seconds * BASELINE_NOISE_MULTIPLE);
         }
         if self.recent_tail_load > MAX_CLEAN_LOAD {
             baseline.last_excess_time = now;
@@ -267,6 +279,7 @@ impl Feedback {
 
     fn start_probe(&mut self, now: Duration) {
         self.probe = Some(Probe { start: now, latencies: LatencySums::default() });
+        self.threshold_seconds = self.target_seconds * THRESHOLD_SHARE;
         self.pending_decrease = 0.0;
     }
 
@@ -280,16 +293,15 @@ impl Feedback {
             return;
         }
         let earlier = self.baseline.take();
-        let clean_probe_count = match latencies.get_mean_tail_load() > 1.0 {
+        let clean_probe_count = match latencies.get_mean_tail_load() > MAX_PROBE_LOAD {
             true => 0,
             false => earlier.map_or(MAX_CLEAN_PROBE_COUNT, |it| it.clean_probe_count + 1),
         };
-        let phase_nanos = (self.unix_time_origin + now).as_nanos() % PROBE_PERIOD.as_nanos();
         self.probe = None;
+        self.set_rate(self.rate);
         self.baseline = (clean_probe_count < MAX_CLEAN_PROBE_COUNT).then(|| Baseline {
             mean_seconds: latencies.get_mean_seconds(),
             latencies: LatencySums::default(),
-            next_probe_time: now + PROBE_PERIOD - Duration::from_nanos(phase_nanos as u64),
             clean_probe_count,
             last_excess_time: now,
         });

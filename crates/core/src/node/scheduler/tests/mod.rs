@@ -84,6 +84,12 @@ fn work_continues_if_the_foreground_alone_misses_the_target() {
 }
 
 #[test]
+fn work_continues_if_the_foreground_alone_nearly_reaches_the_target() {
+    let (_, resync) = measure_resync(Conditions { base_p99_ms: 9.0, ..Conditions::FAST_DISK }, 0);
+    assert!(resync.p99_ms < 10.0 && resync.total_mib_per_second > 250.0, "{resync:?}");
+}
+
+#[test]
 fn stalls_that_the_resync_causes_lower_its_rate() {
     let conditions = Conditions { stalls_per_gib: 2.0, ..Conditions::FAST_DISK };
     let (_, resync) = measure_resync(conditions, 0);
