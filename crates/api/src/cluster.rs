@@ -4,7 +4,7 @@ use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::AwaitedMachine;
+use crate::{AwaitedMachine, UpgradeStatus, VersionStatus};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
@@ -30,20 +30,12 @@ pub struct ClusterStatus {
     pub latency_target_micros: Option<u64>,
     /// The builds that the live daemons run, oldest first.
     pub versions: Vec<VersionStatus>,
+    pub upgrade: UpgradeStatus,
     /// The machines that unavailable volumes wait for, those with the most volumes first.
     #[serde(default)]
     pub awaited: Vec<AwaitedMachine>,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct VersionStatus {
-    pub release: String,
-    pub etcd_format: u8,
-    pub wire_version: u8,
-    /// Each is `ROLE/NAME`.
-    pub daemons: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -16,9 +16,10 @@ mod node;
 mod recovery;
 pub mod routes;
 mod snapshot;
+mod upgrade;
 mod volume;
 
 pub use self::{
     access::*, attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*,
-    recovery::*, snapshot::*, volume::*,
+    recovery::*, snapshot::*, upgrade::*, volume::*,
 };

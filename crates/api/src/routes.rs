@@ -10,6 +10,8 @@ use crate::*;
 
 /// Every response has this header, whose value is the controller's release.
 pub const VERSION_HEADER: &str = "mirrorvol-version";
+/// Every response has this header, whose value is the newest format that the controller supports.
+pub const MAX_FORMAT_HEADER: &str = "mirrorvol-max-format";
 /// In a response about one volume, its id. A request with that id in `If-Match` fails on any other.
 pub const VOLUME_ID_HEADER: &str = "mirrorvol-volume-id";
 /// The largest request body.
@@ -128,6 +130,8 @@ define_routes! {
     /// Returns when each volume that waited for the named machines is served or refused.
     RECOVER_CLUSTER = Post "/v1/cluster/recovery", RecoverCluster => RecoveryReport;
     REBUILD_CLUSTER = Post "/v1/cluster/rebuild", RebuildCluster => RebuildReport;
+    GET_UPGRADE = Get "/v1/cluster/upgrade", Empty => UpgradeStatus;
+    FINALIZE_UPGRADE = Post "/v1/cluster/upgrade", FinalizeUpgrade => UpgradeStatus;
 }
 
 #[cfg(test)]

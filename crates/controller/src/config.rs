@@ -20,6 +20,9 @@ pub struct Config {
     pub etcd_endpoints: Vec<String>,
     /// The directory with this controller's certificate, key and API token.
     pub credentials_dir: PathBuf,
+    /// Where the controller keeps the cluster's format. Defaults to systemd's $STATE_DIRECTORY, or
+    /// else to CREDENTIALS_DIR/state.
+    pub state_dir: Option<PathBuf>,
     /// Serves HTTP on a loopback address, and HTTPS on any other.
     #[serde(default = "get_default_listen_address")]
     pub listen_address: SocketAddr,

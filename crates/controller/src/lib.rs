@@ -1,6 +1,6 @@
 //! The controller: the HTTP API, and the placement, repair and deletion of replicas.
 //!
-//! It keeps no state of its own. Every controller serves the API, and the elected one also does the
+//! It stores only the cluster's format. Every controller serves the API, and the elected one also does the
 //! background work. Election only avoids duplicate work: each change is a compare-and-swap, so a
 //! paused former leader can do no harm. `policy` makes the decisions; the rest performs the I/O.
 
@@ -23,7 +23,7 @@ mod watcher;
 mod web;
 mod witness_rounds;
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{fs, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 pub use config::Config;
 use mirrorvol_core::{coordinator::CoordinatorConfig, id::Incarnation, record::OwnerKind};
@@ -34,6 +34,7 @@ use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role,
     credentials::{TokenVerifier, generate_random_bytes},
+    durable_file::resolve_state_dir,
 };
 use prometheus_client::registry::Registry;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -55,6 +56,10 @@ pub enum Error {
     Metrics(#[from] EndpointError),
     #[error("cannot serve on listen_address {address} ({cause}): choose a free local address")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error(
+        "cannot create state_dir {path:?} ({cause}): set it to a persistent, writable directory"
+    )]
+    StateDirectory { path: PathBuf, cause: io::Error },
 }
 
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
@@ -73,6 +78,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let mut registry = Registry::default();
     let metadata = Client::new(&etcd_endpoints, &credentials)?;
+    let path = resolve_state_dir(config.state_dir, &credentials_dir);
+    fs::create_dir_all(&path)
+        .map_err(|cause| Error::StateDirectory { path: path.clone(), cause })?;
+    metadata.load_format(path)?;
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
     let coordinator_config = CoordinatorConfig::default();
@@ -118,7 +127,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(member_lag::recheck_unconfirmed_members(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
-    tasks.spawn(context.metadata.clone().maintain_format());
     tasks.spawn(context.metadata.clone().follow_member_processes());
     let changes = http::RunningChanges::default();
     tasks.spawn(server.serve(context.clone(), verifier, changes.clone()));

@@ -3,7 +3,7 @@
 import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
 import { trackDataAge } from "./data-age.js";
 import { createElement, createNotice, getElement, updateContent } from "./dom.js";
-import { renderAwaitedMachines, renderOverview } from "./overview.js";
+import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
 import { loadVolumeEvents, loadVolumeLineage, loadVolumeStatus } from "./volume-detail.js";
@@ -59,7 +59,9 @@ function setErrorMessage(message) {
 function showDashboard([cluster, nodes, volumes]) {
   const node = getSelected("node");
   const clearLink = createElement("a", { href: buildFragment("node", "") }, "show all");
-  updateContent("controller", [`elected controller: ${cluster.elected_controller ?? "none"}`]);
+  updateContent("controller", [
+    `elected controller: ${cluster.elected_controller ?? "none"}, ${describeFormat(cluster.upgrade)}`,
+  ]);
   updateContent("warnings", cluster.warnings.map(createNotice));
   updateContent("awaited", renderAwaitedMachines(cluster.awaited));
   updateContent("overview", renderOverview(cluster));

@@ -209,3 +209,12 @@ function createChart(state, getValue, formatValue, target = null) {
     ),
   ];
 }
+
+/** @param {ClusterStatus["upgrade"]} upgrade */
+export function describeFormat(upgrade) {
+  const { active_format: active, max_format: max, daemon_count: daemonCount } = upgrade;
+  if (active >= max) return `format ${active}`;
+  const upgradedCount = formatNumber(daemonCount - upgrade.outdated_daemons.length);
+  const daemons = formatCount(daemonCount, "daemon");
+  return `format ${active}; upgrade to ${max} installed on ${upgradedCount} of ${daemons}, not finalized`;
+}

@@ -39,6 +39,12 @@ interface ClusterStatus {
   used_bytes: number;
   free_bytes: number;
   latency_target_micros: number | null;
+  upgrade: {
+    active_format: number;
+    max_format: number;
+    daemon_count: number;
+    outdated_daemons: string[];
+  };
   awaited: { name: string; kind: string; rack: string | null; volume_count: number }[];
   warnings: string[];
 }

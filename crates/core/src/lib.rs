@@ -14,6 +14,7 @@ pub mod deferred_requests;
 pub mod digest;
 pub mod discarded_writes;
 pub mod ended_owner;
+pub mod format;
 pub mod health;
 pub mod id;
 pub mod index_set;

@@ -108,9 +108,10 @@ fn get_default_max_connections() -> usize {
 
 impl Config {
     pub(crate) fn resolve_state_dir(&self) -> PathBuf {
-        let from_systemd = || std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?).next();
-        (self.state_dir.clone().or_else(from_systemd))
-            .unwrap_or_else(|| self.credentials_dir.join("state"))
+        mirrorvol_wire::durable_file::resolve_state_dir(
+            self.state_dir.clone(),
+            &self.credentials_dir,
+        )
     }
 
     /// Returns what is wrong with the configuration, if anything.

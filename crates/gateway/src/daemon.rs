@@ -225,6 +225,7 @@ impl Gateway {
             .map_err(Error::SavedAckedPositions)?,
         );
         let metadata = Client::new(&config.etcd_endpoints, credentials)?;
+        metadata.load_format(config.resolve_state_dir())?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let acked_position_file_id = Some(saved_acked_positions.get_file_id());

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use crate::{
     Entry, Error, Event, Stored,
     cluster::ClusterMonitor,
-    cluster_format::establish_format,
+    cluster_format::{LocalFormat, establish_format},
     entry::{
         HEADER_BYTES, KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix,
         format_key,
@@ -50,6 +50,7 @@ pub struct Client {
     pub(crate) watch_stream: Arc<WatchStream>,
     pub(crate) cluster_monitor: Arc<ClusterMonitor>,
     pub(crate) credentials: Credentials,
+    pub(crate) local_format: Arc<LocalFormat>,
     /// The lease of this process's registration.
     pub(crate) lease: watch::Sender<LeaseState>,
     pub(crate) events: mpsc::Sender<Event>,
@@ -76,6 +77,7 @@ impl Client {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
             cluster_monitor: Arc::new(ClusterMonitor::new(transport.clone())),
             credentials: credentials.clone(),
+            local_format: Arc::default(),
             lease: watch::Sender::default(),
             events: start_event_writer(Batcher::start(transport.clone(), Priority::Background)),
             commit_guard_revision: Arc::default(),
@@ -116,9 +118,10 @@ impl Client {
         Self { is_idempotent: true, ..self.clone() }
     }
 
-    /// Adds counters whose names start with `etcd_`, and the certificate's expiry.
+    /// Adds counters whose names start with `etcd_`, the certificate's expiry and the formats.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.transport.metrics.register(registry);
+        self.local_format.register_metrics(registry);
     }
 
     pub fn get_credentials(&self) -> &Credentials {

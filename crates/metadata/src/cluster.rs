@@ -13,6 +13,7 @@ mod witness_round;
 
 use mirrorvol_core::{
     continuity::{Continuity, Term, TermRange},
+    format::Format,
     record::VolumeRecord,
 };
 
@@ -41,8 +42,11 @@ pub(crate) fn require_trusted(
 }
 
 impl Client {
-    /// Creates the record of a new cluster. Returns false if there is one already.
-    pub async fn initialize_cluster(&self) -> Result<bool, Error> {
+    /// Creates the record of a new cluster of `format`. Returns false if there is one already.
+    pub async fn initialize_cluster(&self, format: Format) -> Result<bool, Error> {
+        if self.read_key(CLUSTER_KEY).await?.0.is_none() {
+            self.raise_format(format).await?;
+        }
         let outcome = self.swap_value(CLUSTER_KEY, 0, &self.build_trusted_record(0).await?).await?;
         Ok(matches!(outcome, WriteOutcome::Written { .. }))
     }

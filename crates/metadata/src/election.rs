@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{format::Format, id::Name};
 use tokio::sync::watch;
 
 use crate::{Client, ControllerRegistration, Registration};
@@ -57,7 +57,9 @@ async fn follow_election(client: &Client, leader: &watch::Sender<Option<Controll
         update.apply_to_versions(&mut versions);
         // A controller of an older format can register while the format is raised, but cannot work.
         let is_eligible = |name| {
-            versions.get(&format!("controller/{name}")).is_some_and(|it| !it.has_older_format())
+            versions
+                .get(&format!("controller/{name}"))
+                .is_some_and(|it| it.max_format >= Format::OLDEST)
         };
         let eligible = candidates.values().filter(|stored| is_eligible(&stored.value.name));
         let oldest = eligible.min_by_key(|stored| stored.revision);

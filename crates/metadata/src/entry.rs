@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use mirrorvol_core::{
     block::{BlockHasher, ChecksumKey},
+    format::Format,
     id::Name,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -17,7 +18,6 @@ use crate::{Error, etcd::messages::KeyValue};
 
 pub const KEY_ROOT: &str = "/mirrorvol/";
 pub const ENTRY_ROOT: &str = "/mirrorvol/entries/";
-pub const ETCD_FORMAT: u8 = 5;
 /// The version byte and the hash. Format 1 has no hash.
 pub const HEADER_BYTES: usize = 17;
 
@@ -68,22 +68,26 @@ pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, E
     Ok(Stored { revision: pair.mod_revision, value })
 }
 
-/// Returns the value of `pair` with the same fields and the header of `ETCD_FORMAT`.
+/// Returns the value of `pair` with the same fields and the header of `Format::OLDEST`.
 pub fn convert_value(pair: &KeyValue) -> Result<Bytes, Error> {
     strip_header(pair).map(add_header)
 }
 
 fn add_header(payload: &[u8]) -> Bytes {
     static HASHER: LazyLock<BlockHasher> = LazyLock::new(|| BlockHasher::new(ChecksumKey(0)));
-    [&[ETCD_FORMAT], &HASHER.compute_digest(payload).to_le_bytes()[..], payload].concat().into()
+    [&[Format::OLDEST.0], &HASHER.compute_digest(payload).to_le_bytes()[..], payload]
+        .concat()
+        .into()
 }
 
 fn strip_header(pair: &KeyValue) -> Result<&[u8], Error> {
     let reason = match pair.value.first() {
         Some(1) => return Ok(&pair.value[1..]),
-        Some(2..=ETCD_FORMAT) => return Ok(pair.value.get(HEADER_BYTES..).unwrap_or_default()),
+        Some(version) if (2..=Format::NEWEST.0).contains(version) => {
+            return Ok(pair.value.get(HEADER_BYTES..).unwrap_or_default());
+        }
         Some(version) => {
-            format!("its format version is {version}, and this build reads 1 to {ETCD_FORMAT}")
+            format!("its format version is {version}, and this build reads 1 to {}", Format::NEWEST)
         }
         None => "it is empty".into(),
     };

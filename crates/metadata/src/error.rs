@@ -2,9 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use mirrorvol_core::id::Name;
-
-use crate::ETCD_FORMAT;
+use mirrorvol_core::{format::Format, id::Name};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -30,15 +28,22 @@ pub enum Error {
     DuplicateName(Name),
     #[error(
         "waiting for the daemons of an older release to stop: {0}. This build changes nothing \
-         until then, because they cannot read format {ETCD_FORMAT}. Stop them, or run their \
-         release here (CHANGELOG.md: \"Upgrade procedure\")"
+         until then, because they cannot read format {oldest}. Stop them, or run their release here \
+         (docs/upgrades.md: \"From format 4 or earlier\")",
+        oldest = Format::OLDEST
     )]
     OlderDaemons(String),
     #[error(
-        "the cluster has format {0}, and this build supports formats up to {ETCD_FORMAT}; install \
-         the release that the other machines run"
+        "the cluster has format {0}, and this build supports formats up to {newest}; install the \
+         release that the other machines run",
+        newest = Format::NEWEST
     )]
-    LaterFormat(u8),
+    LaterFormat(Format),
+    #[error(
+        "format {format} needs a later release on {}; upgrade or stop these daemons first",
+        if daemons.is_empty() { "this machine".into() } else { daemons.join(", ") }
+    )]
+    UnsupportedFormat { format: Format, daemons: Vec<String> },
     /// The write has not happened, and never will.
     #[error("a later request has checked the overcommit limit before this one ended; try again")]
     AllocationSuperseded,

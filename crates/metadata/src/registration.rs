@@ -60,7 +60,8 @@ impl<T: Registered> Registration<T> {
         let _ = self.client.lease.subscribe().wait_for(|state| state.is_registered).await;
     }
 
-    /// Waits for `shutdown`. If another running process had the name first, it cancels that and fails.
+    /// Waits for `shutdown`. If another running process had the name first, or the cluster's format
+    /// is too new for this build, it cancels that and fails.
     pub async fn wait_for_shutdown(&self, shutdown: &CancellationToken) -> Result<(), Error> {
         let refusal = shutdown.run_until_cancelled(self.refusal.wait()).await;
         shutdown.cancel();
@@ -137,15 +138,18 @@ impl Client {
         let task = tokio::spawn(async move {
             let error = tokio::select! {
                 error = registrar.run_until_refused() => error,
+                error = client.follow_format() => error,
                 () = keep_lease_alive(&client.transport, &client.lease) => unreachable!("it never returns"),
                 () = client.follow_revocations() => unreachable!("it never returns"),
                 () = client.reload_certificates() => unreachable!("it never returns"),
                 () = client.transport.maintain_connections() => unreachable!("it never returns"),
                 () = client.report_observations() => unreachable!("it never returns"),
             };
-            let message =
-                format!("refused a second process named {name}; check for a cloned machine");
-            let _ = client.store_event(&Event::new(EventLevel::Error, name, message)).await;
+            if let Error::DuplicateName(_) = error {
+                let message =
+                    format!("refused a second process named {name}; check for a cloned machine");
+                let _ = client.store_event(&Event::new(EventLevel::Error, name, message)).await;
+            }
             let _ = task_refusal.set(error);
         });
         Registration { client: self.clone(), value, refusal, task: AbortOnDropHandle::new(task) }

@@ -2,30 +2,34 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use mirrorvol_wire::WIRE_VERSION;
+use mirrorvol_core::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Error, StoreUpdate,
-    entry::{ETCD_FORMAT, decode_value},
-    etcd::messages::KeyValue,
-};
+use crate::{Error, StoreUpdate, entry::decode_value, etcd::messages::KeyValue};
 
 /// The keys of all registrations continue with `ROLEs/NAME`.
 pub(crate) const REGISTRATION_PREFIX: &str = "/mirrorvol/entries/live-";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
-    /// The newest one that the build supports.
-    pub etcd_format: u8,
-    pub wire_version: u8,
+    #[serde(rename = "etcd_format")]
+    pub max_format: Format,
+    /// The builds before format 5 register none, and write only their `max_format`.
+    pub min_format: Option<Format>,
     pub release: String,
+    /// The format that the daemon has stored and writes. `None` before format 5.
+    pub active_format: Option<Format>,
 }
 
 impl Version {
+    /// Returns the version of this build, without an `active_format`.
     pub fn get_current() -> Self {
-        let release = env!("CARGO_PKG_VERSION").into();
-        Self { etcd_format: ETCD_FORMAT, wire_version: WIRE_VERSION, release }
+        Self {
+            max_format: Format::NEWEST,
+            min_format: Some(Format::OLDEST),
+            release: env!("CARGO_PKG_VERSION").into(),
+            active_format: None,
+        }
     }
 
     pub(crate) fn from_registration(pair: &KeyValue) -> Result<Self, Error> {
@@ -36,22 +40,23 @@ impl Version {
 
         // The builds of formats 1 and 2 register no version, and both call themselves 0.1.0.
         Ok(decode_value::<Registration>(pair)?.value.version.unwrap_or_else(|| Self {
-            etcd_format: pair.value[0],
-            wire_version: pair.value[0],
+            max_format: Format(pair.value[0]),
+            min_format: None,
             release: "0.1.0".into(),
+            active_format: None,
         }))
     }
 
-    /// Returns whether such a daemon cannot read what this build writes to etcd.
-    pub fn has_older_format(&self) -> bool {
-        self.etcd_format < ETCD_FORMAT
+    pub fn get_min_format(&self) -> Format {
+        self.min_format.unwrap_or(self.max_format)
     }
 }
 
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { release, etcd_format, wire_version } = self;
-        write!(formatter, "{release} (etcd format {etcd_format}, wire version {wire_version})")
+        let (release, min_format, max_format) =
+            (&self.release, self.get_min_format(), self.max_format);
+        write!(formatter, "{release} (formats {min_format} to {max_format})")
     }
 }
 

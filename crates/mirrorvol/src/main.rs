@@ -18,19 +18,12 @@ use std::{
 
 use clap::{Parser, Subcommand};
 use mirrorvol_metadata::Version;
-use mirrorvol_node::DISK_FORMAT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The exit status of a process that SIGPIPE ended.
 const BROKEN_PIPE_STATUS: u8 = 141;
 
-static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let Version { release, etcd_format, wire_version } = Version::get_current();
-    format!(
-        "{release} (etcd format {etcd_format}, wire version {wire_version}, disk format \
-         {DISK_FORMAT})"
-    )
-});
+static VERSION: LazyLock<String> = LazyLock::new(|| Version::get_current().to_string());
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -29,17 +29,10 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Config, ConfigError,
-    cluster_format::{record_cluster_format, wait_for_cluster_format},
-    driver::Driver,
-    file_size_limit::measure_max_file_bytes,
-    handover::NodeCell,
-    known_nodes::start_known_nodes,
-    metrics::build_registry,
-    requests::RequestSource,
-    revocation_file::start_revocation_file,
-    shared_node::SharedNode,
-    status::Status,
+    Config, ConfigError, cluster_format::wait_for_cluster_format, driver::Driver,
+    file_size_limit::measure_max_file_bytes, handover::NodeCell, known_nodes::start_known_nodes,
+    metrics::build_registry, requests::RequestSource, revocation_file::start_revocation_file,
+    shared_node::SharedNode, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -92,12 +85,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 
     let is_empty = disk.list_files().is_ok_and(|files| files.is_empty());
-    let upgrade = wait_for_cluster_format(&client, &status, data_dir.as_ref(), is_empty);
-    if shutdown.run_until_cancelled(upgrade).await.is_none() {
+    let upgrade = wait_for_cluster_format(&client, &status, data_dir.clone(), is_empty);
+    if shutdown.run_until_cancelled(upgrade).await.transpose()?.is_none() {
         return Ok(());
     }
     let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
-    record_cluster_format(data_dir.as_ref());
     let _revocation_file = start_revocation_file(&credentials, data_dir.clone());
     let (known_nodes, _known_nodes_task) =
         start_known_nodes(&client, data_dir.clone(), engine.get_disk_id());

@@ -17,5 +17,5 @@ mod status;
 
 pub use config::{Config, ConfigError};
 pub use daemon::{Error, run};
-pub use mirrorvol_storage::{Backend, DISK_FORMAT};
+pub use mirrorvol_storage::Backend;
 pub use status::RECOVERY_REASON;

@@ -185,6 +185,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         elected_controller: None,
         latency_target_micros: None,
         versions: Vec::new(),
+        upgrade: Default::default(),
         capacity_bytes: racks.iter().fold(0, |sum, rack| sum.saturating_add(rack.capacity_bytes)),
         used_bytes,
         free_bytes,

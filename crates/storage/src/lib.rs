@@ -29,7 +29,7 @@ pub use backend::{Backend, DirectoryError, FileDisk, PinnedDirectory, get_image_
 pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};
 pub use disk::{Completion, Disk, DiskBatch, DiskError, FileId, Operation, OperationId, Segment};
 pub use engine::{Engine, ShutdownError, StorageStatistics};
-pub use format::{NodeIdentity, frame::FORMAT_VERSION as DISK_FORMAT};
+pub use format::NodeIdentity;
 pub use recovery::{Fault, OpenError, RecoveryReport};
 #[cfg(feature = "simulation")]
 pub use simulated::SimulatedDisk;

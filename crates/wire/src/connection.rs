@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{format::Format, id::Name};
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -27,9 +27,12 @@ use crate::{
     queue::{QueueReceiver, QueuedMessage},
 };
 
-/// The ALPN protocol name, which carries the version of the frames and messages.
-pub const PROTOCOL_NAME: &str = "mirrorvol/5";
-pub const WIRE_VERSION: u8 = PROTOCOL_NAME.as_bytes()[PROTOCOL_NAME.len() - 1] - b'0';
+/// Returns the ALPN names of the formats that this build supports, newest first. Two daemons
+/// connect if they share one.
+pub fn list_protocol_names() -> Vec<Vec<u8>> {
+    let formats = (Format::OLDEST.0..=Format::NEWEST.0).rev();
+    formats.map(|format| format!("mirrorvol/{format}").into()).collect()
+}
 
 const RECEIVE_BATCH_BYTES: usize = 256 << 10;
 /// A batch ends with the message that reaches this size.
@@ -55,7 +58,10 @@ pub enum LinkError {
     #[error("the TLS handshake failed: {0}")]
     Handshake(io::Error),
     #[error(
-        "the peer does not use protocol {PROTOCOL_NAME}: run the same mirrorvol release on all machines"
+        "the peer supports none of the formats {} to {}: run the same or an adjacent mirrorvol \
+         release on all machines",
+        Format::OLDEST,
+        Format::NEWEST
     )]
     WrongProtocol,
     #[error("the peer's certificate has no mirrorvol identity")]
@@ -117,7 +123,8 @@ impl Connection {
         socket: TcpStream,
         mut tls: rustls::Connection,
     ) -> Result<(Self, Identity), LinkError> {
-        if tls.alpn_protocol() != Some(PROTOCOL_NAME.as_bytes()) {
+        // TLS refuses a name that this side has not listed, but accepts a peer without ALPN.
+        if tls.alpn_protocol().is_none() {
             return Err(LinkError::WrongProtocol);
         }
         let peer = Identity::from_peer(&tls).ok_or(LinkError::MissingIdentity)?;

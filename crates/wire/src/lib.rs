@@ -12,7 +12,7 @@ mod pool;
 mod queue;
 mod shard;
 
-pub use connection::{LinkError, PROTOCOL_NAME, WIRE_VERSION};
+pub use connection::{LinkError, list_protocol_names};
 pub use connection_table::{ConnectionSlot, ConnectionSource, ConnectionTable, EvictionGuard};
 pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};

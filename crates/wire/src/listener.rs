@@ -25,12 +25,13 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::PollSender;
 
 use crate::{
-    ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError,
-    PROTOCOL_NAME, Role, Shard, ShardSet,
+    ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError, Role,
+    Shard, ShardSet,
     connection::{Connection, configure_socket},
     credentials::Revocations,
     frame::Batch,
     link::limit_duration,
+    list_protocol_names,
     queue::{QueueReceiver, QueueSender, create_queue},
     shard::run_on_worker,
 };
@@ -98,7 +99,7 @@ impl Listener {
     /// Must be called within a tokio runtime.
     pub fn bind(address: SocketAddr, credentials: &Credentials) -> Result<Self, ListenerError> {
         let mut config = credentials.build_server_config();
-        config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+        config.alpn_protocols = list_protocol_names();
         let bind_socket = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;

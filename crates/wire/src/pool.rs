@@ -29,9 +29,10 @@ use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Credentials, LinkError, PROTOCOL_NAME,
+    Credentials, LinkError,
     credentials::Revocations,
     link::Link,
+    list_protocol_names,
     queue::{QueueSender, create_queue},
 };
 
@@ -122,7 +123,7 @@ impl LinkPool {
         handle_event: impl Fn(&Name, LinkEvent) + Send + Sync + 'static,
     ) -> Self {
         let mut tls_config = credentials.build_client_config();
-        tls_config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+        tls_config.alpn_protocols = list_protocol_names();
         let context = LinkContext {
             config,
             connector: Arc::new(tls_config).into(),

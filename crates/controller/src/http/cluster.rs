@@ -8,7 +8,7 @@ use std::{
 use axum::{Json, extract::State};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mirrorvol_api::{
-    ClusterStatus, ErrorCode, RebuildCluster, RebuildOutcome, RebuildReport, VersionStatus,
+    ClusterStatus, ErrorCode, RebuildCluster, RebuildOutcome, RebuildReport,
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
 };
 use mirrorvol_core::{
@@ -17,7 +17,7 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::{Client, Error, NodeRecord, Version, WriteOutcome};
+use mirrorvol_metadata::{Client, Error, NodeRecord, WriteOutcome};
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
     lineage::Answer,
@@ -26,7 +26,9 @@ use mirrorvol_policy::{
 };
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, snapshot_attachments::remove_attachments};
+use super::{
+    ApiRouter, Reply, snapshot_attachments::remove_attachments, upgrade::describe_versions,
+};
 use crate::{
     context::Context,
     failure::Failure,
@@ -53,20 +55,7 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     status.warnings.splice(..0, state.etcd_health.list_warnings());
     status.warnings.extend(state.certificate_warning.clone());
     let latency_target_micros = state.find_latency_target_micros();
-    let mut daemons_by_version: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (daemon, version) in &state.daemon_versions {
-        daemons_by_version.entry(version.clone()).or_default().push(daemon.clone());
-    }
-    for (version, daemons) in daemons_by_version {
-        if version.has_older_format() {
-            status.warnings.push(format!(
-                "Version {version} cannot work in this cluster. Upgrade {}.",
-                daemons.join(", ")
-            ));
-        }
-        let Version { release, etcd_format, wire_version } = version;
-        status.versions.push(VersionStatus { release, etcd_format, wire_version, daemons });
-    }
+    describe_versions(&context, &state, &mut status);
     Json(ClusterStatus { elected_controller, latency_target_micros, ..status })
 }
 

@@ -18,6 +18,7 @@ mod recovery;
 mod snapshot_attachments;
 mod snapshot_requests;
 mod snapshots;
+mod upgrade;
 pub mod volume_pin;
 mod volumes;
 
@@ -34,8 +35,9 @@ use axum::{
 };
 use mirrorvol_api::{
     ErrorCode,
-    routes::{MAX_BODY_BYTES, VERSION_HEADER},
+    routes::{MAX_BODY_BYTES, MAX_FORMAT_HEADER, VERSION_HEADER},
 };
+use mirrorvol_core::format::Format;
 use mirrorvol_telemetry::serve_http;
 use mirrorvol_wire::{Credentials, credentials::TokenVerifier};
 use tokio::net::TcpListener;
@@ -103,6 +105,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(certificates::build_routes())
         .merge(cluster::build_routes())
         .merge(recovery::build_routes())
+        .merge(upgrade::build_routes())
         .split_for_parts();
     complete_description(&mut description);
     (router, description)
@@ -136,6 +139,7 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
 async fn add_version_header(mut response: Response) -> Response {
     let release = HeaderValue::from_static(env!("CARGO_PKG_VERSION"));
     response.headers_mut().insert(VERSION_HEADER, release);
+    response.headers_mut().insert(MAX_FORMAT_HEADER, u16::from(Format::NEWEST.0).into());
     response
 }
 

@@ -109,9 +109,9 @@ fn later_format_and_truncated_value_are_refused() {
     for length in 0..value.len() {
         assert!(rewrite_value("cluster", &value[..length]).is_err(), "length={length}");
     }
-    value[0] = 6;
+    value[0] = Format::NEWEST.0 + 1;
     let message = rewrite_value("cluster", &value).unwrap_err().to_string();
-    assert!(message.contains("format version is 6"), "{message}");
+    assert!(message.contains(&format!("format version is {}", value[0])), "{message}");
 }
 
 #[test]

@@ -170,16 +170,15 @@ impl Compare {
         Self { range_end: get_prefix_end(prefix), ..Self::for_unmodified_key(prefix, revision) }
     }
 
+    /// Requires that `key` exists, and has `value`.
+    pub fn for_value(key: &str, value: Vec<u8>) -> Self {
+        const TARGET_VALUE: i32 = 3;
+        Self { target: TARGET_VALUE, key: key.into(), value: Some(value), ..Self::default() }
+    }
+
     /// Requires that the value of `key` starts with `prefix`, and continues with a byte below 255.
     pub fn for_value_prefix(key: &str, prefix: &[u8]) -> Vec<Self> {
-        const TARGET_VALUE: i32 = 3;
-        let build_bound = |result, value| Self {
-            result,
-            target: TARGET_VALUE,
-            key: key.into(),
-            value: Some(value),
-            ..Self::default()
-        };
+        let build_bound = |result, value| Self { result, ..Self::for_value(key, value) };
         vec![
             build_bound(Self::GREATER, prefix.into()),
             build_bound(Self::LESS, [prefix, &[u8::MAX]].concat()),

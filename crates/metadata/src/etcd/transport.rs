@@ -26,7 +26,7 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use hyper_util::rt::TokioIo;
-use mirrorvol_core::metadata_trust::DECISION_READ_PATH;
+use mirrorvol_core::{format::ActiveFormat, metadata_trust::DECISION_READ_PATH};
 use mirrorvol_wire::credentials::Credentials;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -147,6 +147,8 @@ pub struct Transport {
     start_check: StartCheck,
     pub membership: Arc<Membership>,
     pub precondition: Precondition,
+    /// The highest format that this process has seen.
+    pub cluster_format: ActiveFormat,
     pub regressions: RegressionDetector,
     pub terms: Arc<TermTracker>,
     pub metrics: Metrics,
@@ -175,6 +177,7 @@ impl Transport {
             mean_latency_micros: 0.into(),
             start_check,
             precondition: Precondition::default(),
+            cluster_format: ActiveFormat::default(),
             regressions: RegressionDetector::default(),
             terms,
             metrics: Metrics::default(),

@@ -99,14 +99,17 @@ where
         let lock_id = self.name_lock.as_ref().map(|lock| lock.id.clone());
         if self.registered_lease.is_none() {
             self.client.synchronize_revocations().await?;
+            self.client.store_format().await;
         }
+        let mut format_changes = self.client.local_format.changes.subscribe();
+        let active_format = Some(self.client.get_active_format().get_format());
         let mut reload = pin!(self.client.credentials.subscribe_to_reloads());
         let mut entry = ProcessEntry {
             value: self.value.borrow_and_update().clone(),
             lock_id,
             certificate: Some(self.client.credentials.get_certificate()),
             trusted_authorities: self.client.credentials.list_trusted_authorities(),
-            version: Some(Version::get_current()),
+            version: Some(Version { active_format, ..Version::get_current() }),
         };
         let key = format_entry_key::<T>(entry.value.get_name());
         let (current, read_revision) = self.client.read_key(&key).await?;
@@ -138,13 +141,24 @@ where
         let mut changes =
             stream.subscribe_to_keys(keys, pairs, read_revision, Priority::Background);
         let mut states = self.client.lease.subscribe();
+        // Each later write replaces this process's own entry, which a raise of the format has seen.
+        let mut guard = needs_write.then(|| self.client.build_registration_guard());
         loop {
             if std::mem::take(&mut needs_write) {
                 (self.prepare_write)(self.client.clone(), entry.value.clone()).await?;
-                let conditions = vec![Compare::new(&key, revision)];
-                match self.client.put_value(&key, &entry, lease, conditions).await? {
+                let (condition, operation) = guard.take().unzip();
+                let conditions =
+                    Vec::from_iter(condition.into_iter().chain([Compare::new(&key, revision)]));
+                let operations = Vec::from_iter(operation);
+                match self
+                    .client
+                    .put_with_operations(&key, &entry, lease, conditions, operations)
+                    .await?
+                {
                     WriteOutcome::Written { revision: written } => revision = written,
-                    WriteOutcome::Conflict(_) => return Ok(()),
+                    WriteOutcome::Conflict(_) => {
+                        return self.client.synchronize_format().await.map(drop);
+                    }
                 }
                 self.set_registered(lease, true);
             }
@@ -161,6 +175,7 @@ where
             tokio::select! {
                 () = wait_for_change => return Ok(()),
                 () = &mut reload => return Ok(()),
+                _ = format_changes.changed() => return Ok(()),
                 _ = states.wait_for(|state| state.id != Some(lease)) => return Ok(()),
                 Ok(()) = self.value.changed() => {}
             }

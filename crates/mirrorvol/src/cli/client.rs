@@ -16,9 +16,9 @@ use anyhow::{Context as _, Result, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
     ApiError, Empty, ErrorCode,
-    routes::{self, Method, Route, VERSION_HEADER, VOLUME_ID_HEADER},
+    routes::{self, MAX_FORMAT_HEADER, Method, Route, VERSION_HEADER, VOLUME_ID_HEADER},
 };
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{format::Format, id::Name};
 use mirrorvol_wire::{Credentials, credentials::ApiToken};
 use reqwest::{RequestBuilder, Response, Url, header::IF_MATCH, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
@@ -38,8 +38,7 @@ const OWN_RELEASE: &str = env!("CARGO_PKG_VERSION");
 #[derive(Debug, thiserror::Error)]
 #[error(
     "this command is mirrorvol {OWN_RELEASE}, and the controller at {origin} is {controller}. \
-     Use the binary of the cluster's release, or upgrade the cluster (CHANGELOG.md: \"Upgrade \
-     procedure\")"
+     Use the binary of the cluster's release, or upgrade the cluster (docs/upgrades.md)"
 )]
 struct VersionMismatch {
     origin: String,
@@ -239,7 +238,11 @@ pub fn is_transient(error: &anyhow::Error) -> bool {
 /// Releases with the same major and minor version have the same API.
 fn check_version(response: &Response) -> Result<(), VersionMismatch> {
     let release = response.headers().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
+    // During a rolling upgrade, the command and the controller may be of adjacent releases.
+    let max_format = response.headers().get(MAX_FORMAT_HEADER);
+    let max_format = max_format.and_then(|value| value.to_str().ok()?.parse::<u8>().ok());
     let controller = match release {
+        _ if max_format.is_some_and(|it| it.abs_diff(Format::NEWEST.0) <= 1) => return Ok(()),
         Some(release) if release.split('.').take(2).eq(OWN_RELEASE.split('.').take(2)) => {
             return Ok(());
         }

@@ -19,6 +19,7 @@ use super::{
         format_seconds, format_time, print_line, render_table,
     },
     recovery::{RecoverOptions, recover_cluster, render_awaited_machines},
+    upgrade::{self, UpgradeCommand, describe_format},
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +41,9 @@ pub enum ClusterCommand {
     },
     /// Show what the unavailable volumes wait for, or proceed without those machines
     Recover(RecoverOptions),
+    /// Show the progress of a rolling upgrade, or finalize it
+    #[command(subcommand)]
+    Upgrade(UpgradeCommand),
     /// Rebuild the volume records from the replicas, after etcd was lost or restored from a backup
     Rebuild {
         /// Write the records. Without it, the command only shows what it would write
@@ -72,6 +76,7 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
             context.print_result(&events, |events| render_events(events))
         }
         ClusterCommand::Recover(options) => recover_cluster(context, options).await,
+        ClusterCommand::Upgrade(command) => upgrade::run_command(context, command).await,
         ClusterCommand::Rebuild { yes, restored, lost_nodes, kept_generations } => {
             let request = RebuildCluster {
                 is_dry_run: !yes,
@@ -134,15 +139,16 @@ fn render_status(status: &ClusterStatus) -> String {
         build_row!["Nodes:", format!("{up_node_count} of {node_count} up")],
         build_row!["Gateways:", format!("{} up, {attached} attached", status.gateways.len())],
         build_row!["Controllers:", format_list(controllers)],
+        build_row!["Format:", describe_format(&status.upgrade)],
         build_row![
             "Space:",
             format!("{used} used, {free} free; {allocated} allocated, {capacity} capacity")
         ],
     ];
     fields.extend(status.versions.iter().map(|version| {
-        let VersionStatus { release, etcd_format, wire_version, daemons } = version;
+        let VersionStatus { release, min_format, max_format, daemons } = version;
         let count = format_count(daemons.len(), "daemon");
-        let formats = format!("etcd format {etcd_format}, wire version {wire_version}");
+        let formats = format!("formats {min_format} to {max_format}");
         build_row!["Version:", format!("{release} ({formats}) on {count}")]
     }));
     fields.extend(status.warnings.iter().map(|warning| build_row!["Warning:", warning]));

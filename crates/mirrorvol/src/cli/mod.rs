@@ -27,6 +27,7 @@ mod snapshot;
 mod top;
 mod transfer;
 mod transfer_connection;
+mod upgrade;
 mod volume;
 mod volume_view;
 
@@ -70,7 +71,7 @@ pub enum Command {
     /// End a gateway's attachments
     #[command(subcommand)]
     Gateway(gateway::GatewayCommand),
-    /// Show the cluster's status, recover from a power cut, or rebuild its metadata
+    /// Show the cluster's status, upgrade it, recover from a power cut, or rebuild its metadata
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
 }

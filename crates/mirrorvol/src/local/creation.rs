@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use mirrorvol_core::format::Format;
 use mirrorvol_wire::{
     Role,
     credentials::{CredentialsTree, DEFAULT_VALIDITY},
@@ -24,6 +25,7 @@ use super::{
 };
 use crate::{
     credentials::{self, DEFAULT_OPERATOR, Subject},
+    init::parse_format,
     serve,
 };
 
@@ -53,6 +55,9 @@ pub struct Options {
     /// The number of etcd members [default: 3]
     #[arg(long, value_parser = value_parser!(u16).range(1..=9))]
     etcd_members: Option<u16>,
+    /// A new cluster's format, from which `cluster upgrade finalize` raises it [default: the newest]
+    #[arg(long, value_name = "N", value_parser = parse_format)]
+    cluster_format: Option<Format>,
     /// Change a setting in a new cluster's configuration files, such as gateway.io_timeout=5s
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE", value_parser = parse_override)]
     overrides: Vec<Override>,
@@ -102,6 +107,11 @@ pub fn open_or_create_cluster(directory: &Path, options: &Options) -> Result<Man
             options.overrides.is_empty(),
             "--set applies only to a new cluster: edit the files in {:?}",
             directory.join("config")
+        );
+        ensure!(
+            options.cluster_format.is_none(),
+            "--cluster-format applies only to a new cluster: omit it, and see `mirrorvol cluster \
+             upgrade status`"
         );
         return Ok(manifest);
     }
@@ -159,7 +169,7 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
         (process.role, Subject { name: process.name.clone(), hosts })
     });
     credentials::create_tree(&directory.join("credentials"), subjects.collect(), DEFAULT_VALIDITY)?;
-    etcd::request_initialization(directory)?;
+    etcd::request_initialization(directory, options.cluster_format.unwrap_or(Format::NEWEST))?;
     manifest.save()?;
     Ok(manifest)
 }

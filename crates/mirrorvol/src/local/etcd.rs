@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use mirrorvol_core::format::Format;
 use mirrorvol_metadata::{Client, Error};
 use mirrorvol_wire::{
     Credentials, Role,
@@ -18,6 +19,7 @@ use mirrorvol_wire::{
 };
 
 use super::manifest::{Manifest, Process};
+use crate::init::parse_format;
 
 const EXECUTABLE_VARIABLE: &str = "MIRRORVOL_ETCD";
 /// Exists from a cluster's creation to its initialization. An etcd that is empty at any later time
@@ -103,8 +105,8 @@ pub fn build_command(manifest: &Manifest, member: &Process) -> Result<Command> {
     Ok(command)
 }
 
-pub fn request_initialization(directory: &Path) -> Result<()> {
-    Ok(fs::write(directory.join(INITIALIZATION_REQUEST_FILE), "")?)
+pub fn request_initialization(directory: &Path, format: Format) -> Result<()> {
+    Ok(fs::write(directory.join(INITIALIZATION_REQUEST_FILE), format.to_string())?)
 }
 
 /// Returns once etcd answers, and initializes it if the cluster is new.
@@ -114,8 +116,9 @@ pub async fn wait_for_quorum(manifest: &Manifest) -> Result<()> {
     let request_file = manifest.directory.join(INITIALIZATION_REQUEST_FILE);
     let deadline = Instant::now() + QUORUM_TIMEOUT;
     loop {
-        let result = if request_file.exists() {
-            client.initialize_cluster().await.map(|_| drop(fs::remove_file(&request_file)))
+        let result = if let Ok(text) = fs::read_to_string(&request_file) {
+            let format = parse_format(&text).unwrap_or(Format::NEWEST);
+            client.initialize_cluster(format).await.map(|_| drop(fs::remove_file(&request_file)))
         } else {
             client.get_revision().await.map(drop)
         };

@@ -12,7 +12,7 @@ use std::{
 
 use mirrorvol_bench::client::Client;
 use mirrorvol_core::record::VolumeRecord;
-use mirrorvol_wire::{Credentials, PROTOCOL_NAME, Role};
+use mirrorvol_wire::{Credentials, Role, list_protocol_names};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, pem::PemObject},
@@ -89,7 +89,7 @@ pub fn exchange_bytes(
     let Some(mut config) = config else { return exchange_on_stream(socket, request) };
     let role: Role = cluster.get_process(process).role.parse().unwrap();
     if role == Role::Node {
-        config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+        config.alpn_protocols = list_protocol_names();
     }
     let connection = ClientConnection::new(Arc::new(config), role.get_server_name()).unwrap();
     exchange_on_stream(StreamOwned::new(connection, socket), request)

@@ -10,8 +10,8 @@ use std::{
 use futures_util::future::join_all;
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::{
-    Client, ETCD_FORMAT, Entry, Error, Event, EventLevel, GatewayRegistration,
-    MAX_EVENTS_PER_SUBJECT, Stored, Witness, WriteOutcome,
+    Client, Entry, Error, Event, EventLevel, GatewayRegistration, MAX_EVENTS_PER_SUBJECT, Stored,
+    Witness, WriteOutcome,
 };
 use serde::{Deserialize, Serialize};
 
@@ -311,7 +311,11 @@ fn format_is_stored_again_after_a_loss_of_etcd() {
     wait_until("etcd holds the format", || {
         let text =
             cluster.run_etcdctl("etcd-0", &["get", "/mirrorvol/format", "--print-value-only"]);
-        if text.trim() == ETCD_FORMAT.to_string() { Ok(()) } else { Err(text) }
+        if text.trim() == mirrorvol_core::format::Format::NEWEST.to_string() {
+            Ok(())
+        } else {
+            Err(text)
+        }
     });
 }
 

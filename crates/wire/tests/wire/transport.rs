@@ -13,7 +13,8 @@ use mirrorvol_core::{
     replica::{VolumeDescriptor, VolumeLabel},
 };
 use mirrorvol_wire::{
-    AdminError, Authority, LinkConfig, LinkError, LinkEvent, ListenerEvent, PROTOCOL_NAME, Role,
+    AdminError, Authority, LinkConfig, LinkError, LinkEvent, ListenerEvent, Role,
+    list_protocol_names,
 };
 use tokio::{
     io::AsyncWriteExt,
@@ -119,7 +120,7 @@ async fn server_refuses_client_of_another_cluster() {
     let mut config = cluster.issue_credentials(Role::Gateway, "a").build_client_config();
     let foreign = TestCluster::new().issue_credentials(Role::Gateway, "a").build_client_config();
     config.client_auth_cert_resolver = foreign.client_auth_cert_resolver;
-    config.alpn_protocols = vec![PROTOCOL_NAME.into()];
+    config.alpn_protocols = list_protocol_names();
     let socket = TcpStream::connect(server.address).await.unwrap();
     let connector = TlsConnector::from(Arc::new(config));
     let mut stream = connector.connect(Role::Node.get_server_name(), socket).await.unwrap();
@@ -190,7 +191,7 @@ async fn malformed_message_closes_only_its_connection() {
     server.expect_opened().await;
     server.expect_requests(1).await;
     for malformed_frame in [&b"\x03\0\0\0abc"[..], b"\xff\xff\xff\xff"] {
-        let mut stream = connect_raw(&cluster, server.address, PROTOCOL_NAME).await.unwrap();
+        let mut stream = connect_raw(&cluster, server.address, "mirrorvol/5").await.unwrap();
         stream.write_all(malformed_frame).await.unwrap();
         let (connection, _) = server.expect_opened().await;
         assert_eq!(server.expect_closed().await, connection);
@@ -249,7 +250,7 @@ async fn link_fails_when_server_does_not_read() {
 #[tokio::test]
 async fn connection_closes_when_client_does_not_read() {
     let (cluster, mut server, _) = start_pair(Role::Gateway, LinkConfig::default());
-    let _stream = connect_raw(&cluster, server.address, PROTOCOL_NAME).await.unwrap();
+    let _stream = connect_raw(&cluster, server.address, "mirrorvol/5").await.unwrap();
     let (connection, replies) = server.expect_opened().await;
     let reply = build_read_reply(1);
     (0..2000).for_each(|_| replies.send(reply.clone()));

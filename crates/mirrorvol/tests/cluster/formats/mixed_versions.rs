@@ -84,7 +84,7 @@ fn no_format_changes_while_an_older_daemon_is_registered() {
         (daemon_counts == [5]).then_some(status).ok_or(daemon_counts)
     });
     assert_eq!(status.versions[0].release, env!("CARGO_PKG_VERSION"));
-    let version = concat!(env!("CARGO_PKG_VERSION"), " (etcd format 5, wire version 5");
+    let version = concat!(env!("CARGO_PKG_VERSION"), " (formats 5 to ");
     assert_contains(&cluster.run(&["cluster", "status"]), version);
     assert_contains(&run_program(BINARY, &["--version"]), version);
 
@@ -175,16 +175,16 @@ fn older_controller_that_registers_after_the_raise_is_reported_and_not_elected()
     cluster.wait_for_metric("controller-0", "mirrorvol_controller_elected", 1);
     assert_contains(
         &cluster.run(&["cluster", "status"]),
-        "0.1.0 (etcd format 2, wire version 2) cannot work in this cluster. Upgrade controller/c1.",
+        "0.1.0 (formats 2 to 2) cannot work in this cluster. Upgrade controller/c1.",
     );
 }
 
 #[test]
 fn cluster_of_a_later_format_is_refused() {
     let cluster = TestCluster::start(Topology::default());
-    store_value(&cluster, FORMAT_KEY, b"6");
+    store_value(&cluster, FORMAT_KEY, b"7");
     let error = Disk::block_on(cluster.connect_etcd().get_revision()).unwrap_err();
-    assert_contains(&error.to_string(), "the cluster has format 6");
+    assert_contains(&error.to_string(), "the cluster has format 7");
 }
 
 #[test]

@@ -1,0 +1,132 @@
+//! Format versions, and the features that need each. `docs/formats.md` describes how to add one.
+//!
+//! Invariant: a daemon reads every format up to `Format::NEWEST`, and writes none above its
+//! `ActiveFormat`. A format only adds to its predecessor, so a value that uses no addition has the
+//! same bytes in both.
+
+use std::{
+    fmt,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering},
+    },
+};
+
+use serde::{Deserialize, Serialize};
+
+/// One version of everything that outlives or leaves a process: etcd values, wire messages, files
+/// and the inputs of generation ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Format(pub u8);
+
+impl Format {
+    /// The oldest format that this build writes.
+    pub const OLDEST: Self = Self(5);
+    /// The newest format that this build reads and writes, and that of a new cluster.
+    pub const NEWEST: Self = Self(5);
+    pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+macro_rules! define_features {
+    ($($(#[$doc:meta])* $name:ident = $format:literal, $description:literal;)*) => {
+        /// A behavior that writes something which the former format lacks.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Feature {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Feature {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+
+            pub const fn get_format(self) -> Format {
+                match self {
+                    $(Self::$name => Format($format),)*
+                }
+            }
+
+            pub const fn get_description(self) -> &'static str {
+                match self {
+                    $(Self::$name => $description,)*
+                }
+            }
+        }
+    };
+}
+
+define_features! {
+    /// A resync target writes copied blocks to its image only, and not to its log first.
+    UnloggedInstalls = 6, "unlogged installs";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the feature \"{}\" needs format {}, and the active format is {active_format}: upgrade every \
+     daemon, then run `mirrorvol cluster upgrade finalize`",
+    feature.get_description(),
+    feature.get_format()
+)]
+pub struct FeatureDisabled {
+    pub feature: Feature,
+    pub active_format: Format,
+}
+
+/// The format that a daemon writes. Clones share it. It can rise at any moment, and never falls.
+#[derive(Clone, Debug)]
+pub struct ActiveFormat(Arc<AtomicU8>);
+
+impl Default for ActiveFormat {
+    fn default() -> Self {
+        Self::new(Format::OLDEST)
+    }
+}
+
+impl ActiveFormat {
+    pub fn new(format: Format) -> Self {
+        Self(Arc::new(format.0.into()))
+    }
+
+    pub fn get_format(&self) -> Format {
+        Format(self.0.load(Ordering::Acquire))
+    }
+
+    /// Has no effect unless `format` is higher. Returns whether it is.
+    pub fn raise(&self, format: Format) -> bool {
+        self.0.fetch_max(format.0, Ordering::AcqRel) < format.0
+    }
+
+    pub fn is_enabled(&self, feature: Feature) -> bool {
+        self.require_feature(feature).is_ok()
+    }
+
+    /// For a request that has no equivalent in the former format.
+    pub fn require_feature(&self, feature: Feature) -> Result<(), FeatureDisabled> {
+        let active_format = self.get_format();
+        (feature.get_format() <= active_format)
+            .then_some(())
+            .ok_or(FeatureDisabled { feature, active_format })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn raise_enables_a_feature_in_every_clone_and_is_never_reverted() {
+        let active = ActiveFormat::new(Format(5));
+        let clone = active.clone();
+        let message = clone.require_feature(Feature::UnloggedInstalls).unwrap_err().to_string();
+        assert!(message.contains("needs format 6, and the active format is 5"), "{message}");
+        assert!(active.raise(Format(6)));
+        assert!(!active.raise(Format(5)));
+        assert!(clone.is_enabled(Feature::UnloggedInstalls));
+    }
+}
