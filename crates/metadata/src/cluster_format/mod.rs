@@ -74,7 +74,11 @@ impl LocalFormat {
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.activate_format(Format::OLDEST);
-        registry.register("active_format", "The format that this daemon writes", self.gauge.clone());
+        registry.register(
+            "active_format",
+            "The format that this daemon writes",
+            self.gauge.clone(),
+        );
         let max_format = Gauge::<i64>::default();
         max_format.set(Format::NEWEST.0.into());
         registry.register("max_format", "The newest format that this daemon supports", max_format);
@@ -196,7 +200,8 @@ impl Client {
             if !daemons.is_empty() || format > Format::NEWEST {
                 return Err(Error::UnsupportedFormat { format, daemons });
             }
-            let condition = Compare::for_value(FORMAT_KEY, encode_format(self.get_cluster_format()));
+            let condition =
+                Compare::for_value(FORMAT_KEY, encode_format(self.get_cluster_format()));
             let raise = TxnRequest {
                 compare: vec![
                     condition,
@@ -226,7 +231,8 @@ pub(crate) async fn establish_format(transport: &Transport) -> Result<(), Error>
             return Ok(());
         }
         let format = transport.cluster_format.get_format();
-        let mut compare = vec![Compare::new(FORMAT_KEY, stored.as_ref().map_or(0, |it| it.mod_revision))];
+        let mut compare =
+            vec![Compare::new(FORMAT_KEY, stored.as_ref().map_or(0, |it| it.mod_revision))];
         // A higher format was finalized, so it applies whichever daemons are registered.
         if format == Format::OLDEST {
             let revision = check_registrations(transport).await?;

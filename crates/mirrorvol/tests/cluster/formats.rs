@@ -3,6 +3,7 @@
 //! `scripts/create-format-fixture` wrote the fixtures, and describes their content.
 
 mod mixed_versions;
+mod negotiation;
 
 use std::{
     fs::{self, File},

@@ -26,7 +26,7 @@ use crate::{
     inspection::list_tree,
 };
 
-const FORMAT_KEY: &str = "/mirrorvol/format";
+pub const FORMAT_KEY: &str = "/mirrorvol/format";
 const OLD_KEY: &str = "/mirrorvol/entries/live-controllers/c1";
 /// The registration of the controller `c1`, without a header.
 const OLD_FIELDS: &[u8] = b"\x83\xa4name\xa2c1\xabincarnation\x0f\xa3url\xa0";
@@ -37,7 +37,7 @@ fn register_old_controller(cluster: &TestCluster, format: u8) {
 }
 
 /// Returns the output of `etcdctl get --write-out json`.
-fn read_key(cluster: &TestCluster, key: &str) -> serde_json::Value {
+pub fn read_key(cluster: &TestCluster, key: &str) -> serde_json::Value {
     serde_json::from_str(&cluster.run_etcdctl("etcd-0", &["get", "-w", "json", key])).unwrap()
 }
 
@@ -48,7 +48,7 @@ fn read_node_files(cluster: &TestCluster) -> Vec<(PathBuf, Vec<u8>)> {
     paths.filter(is_readable).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
 }
 
-fn wait_for_log(cluster: &TestCluster, process: &str, expected: &str) {
+pub fn wait_for_log(cluster: &TestCluster, process: &str, expected: &str) {
     wait_until(&format!("{process} logs {expected:?}"), || {
         let log = fs::read_to_string(&cluster.get_process(process).log_file).unwrap();
         log.contains(expected).then_some(()).ok_or(log)
