@@ -138,3 +138,15 @@ pub async fn release_unused_locks(context: Arc<Context>) {
     // The watch ends only when the runtime stops.
     std::future::pending().await
 }
+
+#[cfg(test)]
+mod fixture_tests {
+    use mirrorvol_fixtures::{Encoding, check_fixtures};
+
+    use super::*;
+
+    #[test]
+    fn etcd_value_matches_its_format_fixtures() {
+        check_fixtures::<AllocationLock>("etcd-allocation-lock", Encoding::Named);
+    }
+}

@@ -10,6 +10,10 @@ use std::collections::BTreeSet;
 use mirrorvol_core::{
     continuity::{Continuity, Term},
     counter::Epoch,
+    format::{
+        conversion::{StoredForm, build_default, define_stored_struct, serialize_as},
+        etcd::StoredTerm,
+    },
     id::{DiskId, Name, VolumeId},
     lineage::GenerationId,
     message::ReplicaDetails,
@@ -17,25 +21,21 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{Entry, TOMBSTONE_TABLE, get_unix_time_ms};
 use mirrorvol_policy::{assessment::is_marked_outdated, lineage::Answer};
-use serde::{Deserialize, Serialize};
 
 use crate::{context::Context, failure::Failure, replicas::query_replicas};
 
 /// Written in the transaction that deletes a volume's record. Formats 1 to 3 have the first two fields.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Tombstone {
     /// The volume's id, in hexadecimal.
     pub key: Name,
     /// Determines only the retention.
     pub deleted_at_ms: u64,
     /// etcd's term before the deletion.
-    #[serde(default)]
     term: Term,
     /// The highest epoch that was known at the deletion.
-    #[serde(default)]
     epoch: Epoch,
     /// The generations in which a replica was known to end at the deletion.
-    #[serde(default)]
     generations: BTreeSet<GenerationId>,
 }
 
@@ -134,6 +134,19 @@ impl Tombstone {
         id.to_string().parse().expect("hexadecimal digits are a valid name")
     }
 }
+
+define_stored_struct!(StoredTombstone for Tombstone {
+    key: Name,
+    deleted_at_ms: u64,
+    #[serde(default = "build_default::<Term, _>")]
+    term: StoredTerm,
+    #[serde(default)]
+    epoch: u64,
+    #[serde(default)]
+    generations: Vec<u128>,
+});
+
+serialize_as!(Tombstone => StoredTombstone,);
 
 impl Entry for Tombstone {
     const TABLE: &str = TOMBSTONE_TABLE;
@@ -265,5 +278,17 @@ mod tests {
             let is_covered = tombstone.covers_replica(&details, Some(continuity));
             assert_eq!(is_covered, expected, "first={first:?}, last={last:?}");
         }
+    }
+}
+
+#[cfg(test)]
+mod fixture_tests {
+    use mirrorvol_fixtures::{Encoding, check_fixtures};
+
+    use super::*;
+
+    #[test]
+    fn etcd_value_matches_its_format_fixtures() {
+        check_fixtures::<Tombstone>("etcd-tombstone", Encoding::Named);
     }
 }

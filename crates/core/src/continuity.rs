@@ -43,10 +43,10 @@ pub struct TermRange {
 
 /// Disjoint ranges, oldest first. The earlier ones are kept because the process that can show that
 /// an election was no etcd restart may report after one that cannot.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct TermHistory {
-    earlier: Vec<TermRange>,
-    latest: TermRange,
+    pub(crate) earlier: Vec<TermRange>,
+    pub(crate) latest: TermRange,
 }
 
 impl TermHistory {

@@ -4,8 +4,6 @@
 //! `GROUP_REGIONS` regions. The digest of all-zero content is zero, so no digest depends on the
 //! volume's size. The lowest bit of a digest is set if it covers a `Checksum::LOST`.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     bitmap::REGION_BLOCKS,
     block::{BlockHasher, CHECKSUM_BYTES, Checksum, ZERO_BLOCK},
@@ -18,7 +16,7 @@ pub const MAX_DIGEST_COUNT: u64 = 256;
 /// The children of one node of the tree.
 pub const PAGE_ENTRIES: usize = REGION_BLOCKS as usize;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum DigestLevel {
     Region,
     Group,

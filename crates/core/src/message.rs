@@ -1,11 +1,11 @@
 //! The messages that nodes receive, and their replies.
 //!
+//! `format::wire` defines their encoding.
 //! A link delivers messages in order, or fails. A node handles the requests of a session in order.
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     bitmap::{BitmapSummary, BlockSet, Changes},
@@ -36,14 +36,14 @@ pub const MAX_RESERVED_BLOCKS: u64 = 1 << 18;
 pub const MAX_INTACT_READ_BLOCKS: u64 = 384;
 
 /// One owner's conversation with one replica, on one connection. A later number ends the earlier.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SessionId {
     pub owner_id: OwnerId,
     pub number: u64,
 }
 
 /// The classes of background I/O, in the order in which a node serves them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
     /// A resync that the volume's writes wait for, or of its last current replica. No rate limits it.
     Urgent,
@@ -55,7 +55,7 @@ pub enum Priority {
     Scrub,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Request {
     /// From a gateway or a controller.
     Owner { volume: VolumeId, session: SessionId, body: OwnerRequest },
@@ -73,7 +73,7 @@ pub enum Request {
     Admin { id: u64, body: AdminRequest },
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Reply {
     Owner {
         volume: VolumeId,
@@ -93,7 +93,7 @@ pub enum Reply {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum OwnerRequest {
     /// Fences the replica and starts the session. A missing replica is created blank.
     Open {
@@ -187,13 +187,13 @@ pub enum OwnerRequest {
     Close,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct ResyncSource {
     pub node: Name,
     pub session: SessionId,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct ResyncPlan {
     /// Every current replica.
     pub sources: Vec<ResyncSource>,
@@ -210,7 +210,7 @@ pub struct ResyncPlan {
     pub conflicts: UnmarkedConflicts,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum OwnerReply {
     /// The fence is durable. A replica that `is_full` serves reads but takes no writes.
     Opened {
@@ -296,7 +296,7 @@ pub enum OwnerReply {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum PeerRequest {
     /// The target is on `node`, and needs the changes after `common_sequence`.
     ReadBitmap {
@@ -319,7 +319,7 @@ pub enum PeerRequest {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum PeerReply {
     Bitmap {
         changes: Changes,
@@ -339,7 +339,7 @@ pub enum PeerReply {
     Refused(NodeError),
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct RegionChecksums {
     /// The region's index within the request.
     pub index: usize,
@@ -349,7 +349,7 @@ pub struct RegionChecksums {
     pub checksums: Checksums,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum AdminRequest {
     ListReplicas,
     /// Lists the files that `SaveRetainedWrites` has created, also those of deleted replicas.
@@ -403,7 +403,7 @@ pub enum AdminRequest {
     ListKnownNodes,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum AdminReply {
     Replicas(Vec<(VolumeId, InstanceId)>),
     Replica(Box<ReplicaDetails>),
@@ -438,7 +438,7 @@ pub enum AdminReply {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct ReplicaDetails {
     pub member: Member,
     pub volume: VolumeDescriptor,
@@ -447,7 +447,7 @@ pub struct ReplicaDetails {
     pub summary: ReplicaSummary,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum NodeError {
     #[error("the replica is fenced at epoch {epoch}")]
     Fenced { epoch: Epoch },

@@ -13,8 +13,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     counter::Epoch,
     id::{Name, VolumeId},
@@ -25,9 +23,7 @@ use crate::{
 const SHARED_NODE_COUNT: usize = 2;
 
 /// How far the nodes' checks since the last etcd restart exclude the loss of a witnessed decision.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum WitnessCheck {
     Pending,
     /// Every quorum has a checked node. That suffices for an owner that has kept its members.
@@ -57,8 +53,8 @@ impl NodeChecks {
 }
 
 /// The nodes that count toward a quorum, each with its rack.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct WitnessSet(BTreeMap<Name, Name>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct WitnessSet(pub(crate) BTreeMap<Name, Name>);
 
 impl FromIterator<(Name, Name)> for WitnessSet {
     fn from_iter<T: IntoIterator<Item = (Name, Name)>>(nodes: T) -> Self {
@@ -128,7 +124,7 @@ impl WitnessSet {
 }
 
 /// The stored set of witnesses, and its change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Witnesses {
     /// A round needs a quorum of this set.
     pub current: WitnessSet,

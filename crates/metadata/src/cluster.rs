@@ -7,9 +7,9 @@
 
 mod member_processes;
 mod monitor;
-mod record;
+pub(crate) mod record;
 mod witness_check;
-mod witness_round;
+pub(crate) mod witness_round;
 
 use mirrorvol_core::{
     continuity::{Continuity, Term, TermRange},

@@ -61,3 +61,15 @@ impl Client {
         Ok(self.get_entry::<Deletion>(&key).await?.map(|stored| stored.value.epoch))
     }
 }
+
+#[cfg(test)]
+mod fixture_tests {
+    use mirrorvol_fixtures::{Encoding, check_fixtures};
+
+    use super::*;
+
+    #[test]
+    fn etcd_value_matches_its_format_fixtures() {
+        check_fixtures::<Deletion>("etcd-deletion", Encoding::Named);
+    }
+}

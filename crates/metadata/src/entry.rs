@@ -1,15 +1,15 @@
 //! The mapping of typed entries to etcd keys and values.
 //!
-//! A value is a version byte, a hash of the rest, and MessagePack with named fields. A reader drops the
-//! fields that it does not know when it writes the value back, so a release that adds a field raises
-//! the version. Each added field has a default, which is its value in the older formats.
+//! A value is a format byte, a hash of the rest, and MessagePack with named fields. A reader drops the
+//! fields that it does not know when it writes the value back. So the byte is the lowest format that
+//! has all of the value's fields, and a daemon that lacks this format refuses the value.
 
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use mirrorvol_core::{
     block::{BlockHasher, ChecksumKey},
-    format::Format,
+    format::{Format, measure_format},
     id::Name,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -58,7 +58,8 @@ pub fn format_key(table: &str, name: impl std::fmt::Display) -> String {
 }
 
 pub fn encode_value(value: &impl Serialize) -> Bytes {
-    add_header(&rmp_serde::to_vec_named(value).expect("entries are serializable"))
+    let (payload, format) = measure_format(|| rmp_serde::to_vec_named(value));
+    add_header(format, &payload.expect("entries are serializable"))
 }
 
 pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, Error> {
@@ -68,16 +69,14 @@ pub fn decode_value<T: DeserializeOwned>(pair: &KeyValue) -> Result<Stored<T>, E
     Ok(Stored { revision: pair.mod_revision, value })
 }
 
-/// Returns the value of `pair` with the same fields and the header of `Format::OLDEST`.
+/// Returns the value of `pair` with the same fields, and a header of at least `Format::OLDEST`.
 pub fn convert_value(pair: &KeyValue) -> Result<Bytes, Error> {
-    strip_header(pair).map(add_header)
+    strip_header(pair).map(|payload| add_header(Format::OLDEST.max(Format(pair.value[0])), payload))
 }
 
-fn add_header(payload: &[u8]) -> Bytes {
+fn add_header(format: Format, payload: &[u8]) -> Bytes {
     static HASHER: LazyLock<BlockHasher> = LazyLock::new(|| BlockHasher::new(ChecksumKey(0)));
-    [&[Format::OLDEST.0], &HASHER.compute_digest(payload).to_le_bytes()[..], payload]
-        .concat()
-        .into()
+    [&[format.0], &HASHER.compute_digest(payload).to_le_bytes()[..], payload].concat().into()
 }
 
 fn strip_header(pair: &KeyValue) -> Result<&[u8], Error> {

@@ -43,7 +43,7 @@ pub enum EventLevel {
     Error,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Event {
     /// Unix time, by the clock of `source`.
     pub time_ms: u64,
@@ -54,7 +54,6 @@ pub struct Event {
     pub node: Option<Name>,
     pub message: String,
     /// The holder of the API token whose request caused the event.
-    #[serde(default)]
     pub actor: Option<Name>,
 }
 

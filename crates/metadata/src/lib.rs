@@ -25,6 +25,7 @@ mod registration;
 mod revocation_parts;
 mod schema;
 mod snapshot_attachments;
+mod stored;
 mod version;
 mod volumes;
 mod watch;

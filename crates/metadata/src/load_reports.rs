@@ -5,14 +5,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mirrorvol_core::id::Name;
-use serde::{Serialize, de::DeserializeOwned};
+use mirrorvol_api::VolumeLoad;
+use mirrorvol_core::{format::conversion::StoredForm, id::Name};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Error,
     entry::{decode_value, encode_value, format_key, format_prefix},
     etcd::messages::{KeyValue, RequestOp},
+    stored::StoredVolumeLoad,
 };
 
 const REQUEST_TABLE: &str = "load-requests";
@@ -25,10 +26,10 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Answers each request with the result of `build_report`. It never returns.
-    pub async fn answer_load_requests<T: Serialize>(
+    pub async fn answer_load_requests(
         &self,
         gateway: &Name,
-        build_report: impl Fn() -> T,
+        build_report: impl Fn() -> Vec<VolumeLoad>,
     ) {
         let client = self.create_background_client();
         let mut requests = client.watch_value::<()>(format_key(REQUEST_TABLE, REQUEST_NAME));
@@ -39,7 +40,10 @@ impl Client {
                 continue;
             }
             answered_request = request;
-            let (key, value) = (format_key(REPORT_TABLE, gateway), encode_value(&build_report()));
+            let (key, value) = (
+                format_key(REPORT_TABLE, gateway),
+                encode_value(&Vec::<StoredVolumeLoad>::from_domain(&build_report())),
+            );
             if let Err(error) =
                 client.write_unconditionally(RequestOp::new_put(&key, value, 0)).await
             {
@@ -51,10 +55,10 @@ impl Client {
 
     /// Returns new reports, and removes each gateway that answered from `gateways`. It deletes the
     /// old reports of gateways that did not.
-    pub async fn collect_load_reports<T: DeserializeOwned>(
+    pub async fn collect_load_reports(
         &self,
         gateways: &mut BTreeSet<Name>,
-    ) -> Result<Vec<T>, Error> {
+    ) -> Result<Vec<Vec<VolumeLoad>>, Error> {
         let (prefix, revision) = (format_prefix(REPORT_TABLE), self.get_revision().await?);
         let is_new = |pair: &&KeyValue| pair.mod_revision > revision;
         let key = format_key(REQUEST_TABLE, REQUEST_NAME);
@@ -72,7 +76,7 @@ impl Client {
         for pair in &self.list_prefix(&prefix, false).await?.0 {
             if is_new(&pair) {
                 gateways.retain(|gateway| *gateway.as_str() != pair.key[prefix.len()..]);
-                reports.push(decode_value(pair)?.value);
+                reports.push(decode_value::<Vec<StoredVolumeLoad>>(pair)?.value.into_domain());
             } else {
                 self.write_unconditionally(RequestOp::new_delete(&pair.key)).await?;
             }

@@ -4,17 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::id::Name;
-use serde::{Deserialize, Serialize};
 
 use crate::{Client, Entry, Error};
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq)]
 pub struct MaintenanceQueue {
-    name: Name,
+    pub(crate) name: Name,
     pub nodes: Vec<Name>,
     /// The nodes of each open request, by its target. Formats before 4 stored only `nodes`.
-    #[serde(default)]
-    requests: BTreeMap<Name, BTreeSet<Name>>,
+    pub(crate) requests: BTreeMap<Name, BTreeSet<Name>>,
 }
 
 impl Default for MaintenanceQueue {

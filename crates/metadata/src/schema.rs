@@ -11,12 +11,11 @@ use mirrorvol_core::{
     store::space::SpaceReport,
 };
 use mirrorvol_wire::credentials::Serial;
-use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Registered};
 
 /// Present while the node process is running.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct NodeRegistration {
     pub name: Name,
     pub incarnation: Incarnation,
@@ -32,19 +31,16 @@ pub struct NodeRegistration {
     /// The node has used up its reserved space. It serves reads, but takes no writes.
     pub is_disk_full: bool,
     /// Empty in the node records of format 1.
-    #[serde(default)]
     pub space: SpaceReport,
     /// The largest image that the file system allows. `None` in the node records of format 1.
-    #[serde(default)]
     pub max_file_bytes: Option<u64>,
     /// `None` if the node resyncs at a fixed rate.
-    #[serde(default)]
     pub latency_target_micros: Option<u64>,
 }
 
 /// A node that has registered at some time. The node updates `last_registration` when it
 /// registers, and the controller changes the other fields.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct NodeRecord {
     pub last_registration: NodeRegistration,
     pub is_draining: bool,
@@ -60,33 +56,28 @@ impl NodeRecord {
 }
 
 /// A gateway's recent foreground requests. The write figures leave out failed writes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct GatewayLoad {
     pub write_p99_us: u64,
     pub writes_per_second: u64,
-    #[serde(default)]
     pub failed_requests_per_second: u64,
     /// Volumes with a request that has been unanswered for a second.
-    #[serde(default)]
     pub stalled_volume_count: u64,
 }
 
 /// Present while the gateway process is running.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct GatewayRegistration {
     pub name: Name,
     pub incarnation: Incarnation,
     pub load: GatewayLoad,
     /// The certificates of open NBD connections, each with its `ROLE/NAME`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub client_certificates: Vec<(Serial, String)>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(rename = "floor_file_id")]
     pub acked_position_file_id: Option<AckedPositionFileId>,
 }
 
 /// Present while the controller process is running.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ControllerRegistration {
     pub name: Name,
     pub incarnation: Incarnation,

@@ -8,7 +8,6 @@ use mirrorvol_core::{
     block::{BlockHasher, ChecksumKey},
     id::{Name, SnapshotId},
 };
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -18,7 +17,7 @@ use crate::{
     etcd::messages::Compare,
 };
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SnapshotAttachment {
     pub volume: Name,
     pub snapshot: Name,
@@ -27,10 +26,10 @@ pub struct SnapshotAttachment {
     pub attachment: Attachment,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SnapshotSocket {
     /// A hash of the gateway's name, and the attachment's id.
-    key: Name,
+    pub(crate) key: Name,
     pub target: SnapshotAttachment,
 }
 
@@ -70,10 +69,10 @@ impl Entry for SnapshotSocket {
 }
 
 /// Formats 2 and 3 keep all of a gateway's attachments in one entry.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct SnapshotAttachments {
-    gateway: Name,
-    entries: Vec<SnapshotAttachment>,
+#[derive(Clone, Debug, PartialEq)]
+pub struct SnapshotAttachments {
+    pub(crate) gateway: Name,
+    pub(crate) entries: Vec<SnapshotAttachment>,
 }
 
 impl Entry for SnapshotAttachments {

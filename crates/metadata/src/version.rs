@@ -3,16 +3,15 @@
 use std::{collections::BTreeMap, fmt};
 
 use mirrorvol_core::format::Format;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{Error, StoreUpdate, entry::decode_value, etcd::messages::KeyValue};
 
 /// The keys of all registrations continue with `ROLEs/NAME`.
 pub(crate) const REGISTRATION_PREFIX: &str = "/mirrorvol/entries/live-";
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Version {
-    #[serde(rename = "etcd_format")]
     pub max_format: Format,
     /// The builds before format 5 register none, and write only their `max_format`.
     pub min_format: Option<Format>,

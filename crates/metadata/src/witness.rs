@@ -54,11 +54,10 @@ struct WitnessFile {
 }
 
 /// The value of a node's key.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct WitnessCounter {
-    counter: u64,
+    pub(crate) counter: u64,
     /// The last etcd restart, when the node found etcd as recent as its file.
-    #[serde(rename = "checked_gap_id")]
     pub checked_etcd_restart_id: Option<u64>,
     /// The file was missing or old at that check, so the check proves nothing.
     pub is_blank: bool,

@@ -6,7 +6,7 @@ use axum::{
     Extension, Json,
     extract::{Query, State},
 };
-use mirrorvol_api::{ClusterLoad, LoadQuery, VolumeLoad, routes::GET_LOAD};
+use mirrorvol_api::{ClusterLoad, LoadQuery, routes::GET_LOAD};
 use tokio::{sync::Mutex, time::Instant};
 use utoipa_axum::routes;
 
@@ -42,7 +42,7 @@ async fn collect_load(context: &Context, cache: &Cache) -> Result<ClusterLoad, F
         return Ok(load.clone());
     }
     let mut gateways = context.watcher.read_state().view.gateways.keys().cloned().collect();
-    let reports = context.metadata.collect_load_reports::<Vec<VolumeLoad>>(&mut gateways).await?;
+    let reports = context.metadata.collect_load_reports(&mut gateways).await?;
     let load = ClusterLoad { volumes: reports.concat(), silent_gateways: Vec::from_iter(gateways) };
     Ok(cache.insert((Instant::now(), load)).1.clone())
 }

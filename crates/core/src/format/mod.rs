@@ -4,6 +4,12 @@
 //! `ActiveFormat`. A format only adds to its predecessor, so a value that uses no addition has the
 //! same bytes in both.
 
+pub mod conversion;
+pub mod etcd;
+mod gate;
+pub mod stored;
+mod wire;
+
 use std::{
     fmt,
     ops::RangeInclusive,
@@ -14,6 +20,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+
+pub use self::gate::{Gated, measure_format};
 
 /// One version of everything that outlives or leaves a process: etcd values, wire messages, files
 /// and the inputs of generation ids.

@@ -3,8 +3,6 @@
 //! Under format 2, only the record showed whether a promotion had damaged the earlier snapshots.
 //! Without `ReplicaSummary::intact_snapshot_epoch`, a rebuild must assume that it had.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     counter::Epoch,
     lineage::{Generation, GenerationId},
@@ -13,10 +11,10 @@ use crate::{
 };
 
 /// In the history up to `head_id`, format 2 has damaged no snapshot of `min_epoch` or later.
-#[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct IntactSnapshots {
-    head_id: GenerationId,
-    min_epoch: Epoch,
+    pub(crate) head_id: GenerationId,
+    pub(crate) min_epoch: Epoch,
 }
 
 impl IntactSnapshots {

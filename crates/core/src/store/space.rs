@@ -2,8 +2,6 @@
 //!
 //! Every threshold is a multiple of the node's margin, which is 5% of its file system by default.
 
-use serde::{Deserialize, Serialize};
-
 use crate::id::VolumeId;
 
 /// A node with less than this above its margin refuses some writes of the largest size.
@@ -53,7 +51,7 @@ impl SpaceThreshold {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ReplicaUsage {
     pub volume: VolumeId,
     /// The space that the replica's files occupy.
@@ -63,7 +61,7 @@ pub struct ReplicaUsage {
 }
 
 /// A node's newest measurement. It does not include writes that are only in the log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SpaceReport {
     /// Equal for the nodes of one machine that share a file system.
     pub file_system_id: u64,

@@ -7,64 +7,52 @@ use mirrorvol_core::{
     id::Name,
     witness::WitnessCheck,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::etcd::{survey::MemberAnswer, terms::find_continuous_terms};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterRecord {
     /// The Unix time of the last rebuild, or 0. It increases with each rebuild.
     pub rebuilt_at_ms: u64,
     pub rollback: Option<Rollback>,
     /// `None` in format 1.
-    #[serde(default)]
     pub history: Option<EtcdHistory>,
 }
 
 /// The first evidence that etcd lost committed writes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Rollback {
     pub evidence: String,
 }
 
 /// etcd's history since the cluster's initialization or last rebuild.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct EtcdHistory {
-    start: LogPosition,
-    terms: TermHistory,
+    pub(crate) start: LogPosition,
+    pub(crate) terms: TermHistory,
     /// A random number, which changes with the start of the latest range in `terms`.
-    #[serde(default)]
-    #[serde(rename = "gap_id")]
-    etcd_restart_id: u64,
+    pub(crate) etcd_restart_id: u64,
     /// The members of every quorum that has answered on connections from after the last etcd
     /// restart. Any other may have been partitioned from a restored quorum, so it cannot close that
     /// etcd restart alone.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(rename = "gap_member_ids")]
-    etcd_restart_member_ids: Option<BTreeSet<u64>>,
+    pub(crate) etcd_restart_member_ids: Option<BTreeSet<u64>>,
     /// It and `waived_nodes` apply to the last etcd restart.
-    #[serde(default)]
-    witness_check: WitnessCheck,
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) witness_check: WitnessCheck,
     pub waived_nodes: BTreeSet<Name>,
     /// Format 4 had this in place of `WitnessCheck::Pending`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(rename = "unchecked_gap_revision")]
-    unchecked_etcd_restart_revision: Option<i64>,
-    #[serde(default)]
-    attestation: Attestation,
+    pub(crate) unchecked_etcd_restart_revision: Option<i64>,
+    pub(crate) attestation: Attestation,
 }
 
 /// Unused. A daemon of format 2 requires the field, and reads this record during an upgrade.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Attestation {
-    #[serde(rename = "gap_revision")]
-    etcd_restart_revision: i64,
-    racks: BTreeSet<Name>,
-    has_all_nodes: bool,
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Attestation {
+    pub(crate) etcd_restart_revision: i64,
+    pub(crate) racks: BTreeSet<Name>,
+    pub(crate) has_all_nodes: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LogPosition {
     pub raft_index: i64,
     pub revision: i64,

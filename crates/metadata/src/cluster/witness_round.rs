@@ -8,18 +8,17 @@ use mirrorvol_core::{
     id::Name,
     witness::{PendingDecisions, WitnessCheck, WitnessSet, Witnesses},
 };
-use serde::{Deserialize, Serialize};
 
 use super::{CLUSTER_KEY, ClusterRecord, require_trusted};
 use crate::{Client, Error, Stored, WriteOutcome, etcd::messages::Compare, witness::ROUND_KEY};
 
 const WITNESSES_KEY: &str = "/mirrorvol/witness-set";
 
-#[derive(Clone, Serialize, Deserialize)]
-struct WitnessRecord {
+#[derive(Clone)]
+pub struct WitnessRecord {
     /// From the cluster record. A rebuild discards the set, which may have come from a backup.
-    rebuilt_at_ms: u64,
-    witnesses: Witnesses,
+    pub(crate) rebuilt_at_ms: u64,
+    pub(crate) witnesses: Witnesses,
 }
 
 pub struct WitnessRound {

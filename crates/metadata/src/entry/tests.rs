@@ -136,3 +136,11 @@ fn snapshot_that_format_2_marks_as_damaged_stays_damaged() {
     assert_eq!(Vec::from_iter(list.published.iter().map(|it| list.is_damaged(it))), [true, false]);
     assert!(list.has_work(), "an owner must move the damage to the directory");
 }
+
+#[test]
+fn header_has_the_newest_format_only_if_the_value_needs_it() {
+    use mirrorvol_core::format::{ActiveFormat, Feature};
+
+    let gated = ActiveFormat::new(Format(6)).gate_value(Feature::UnloggedInstalls, 1).unwrap();
+    assert_eq!([Some(gated), None].map(|field| encode_value(&field)[0]), [6, 5]);
+}

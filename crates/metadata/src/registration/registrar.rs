@@ -210,3 +210,31 @@ where
         }
     }
 }
+
+#[cfg(test)]
+mod fixture_tests {
+    use mirrorvol_fixtures::{Encoding, check_samples};
+
+    use super::*;
+
+    #[test]
+    fn etcd_value_matches_its_format_fixtures() {
+        fn check_registration<T: Registered>(name: &str) {
+            check_samples(name, Encoding::Named, |sampler| {
+                let (value, lock_id, certificate, trusted_authorities, version) =
+                    sampler.build_value()?;
+                Some(ProcessEntry::<T> {
+                    value,
+                    lock_id,
+                    certificate,
+                    trusted_authorities,
+                    version,
+                })
+            });
+        }
+
+        check_registration::<crate::NodeRegistration>("etcd-live-node");
+        check_registration::<crate::GatewayRegistration>("etcd-live-gateway");
+        check_registration::<crate::ControllerRegistration>("etcd-live-controller");
+    }
+}

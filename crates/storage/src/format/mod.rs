@@ -5,7 +5,6 @@
 
 pub mod batch;
 pub mod checkpoint;
-mod conversion;
 pub mod frame;
 pub mod stamp;
 mod stored;
@@ -16,6 +15,7 @@ mod version1_tests;
 
 use mirrorvol_core::{
     block::ChecksumKey,
+    format::conversion,
     id::{ClusterId, DiskId, Name},
 };
 use serde::{Deserialize, Serialize};

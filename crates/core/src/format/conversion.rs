@@ -1,13 +1,21 @@
-//! Conversions between the stored types of `stored.rs` and the domain types of `mirrorvol-core`.
+//! Conversions between the domain types and the stored types, which alone define each encoding.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use mirrorvol_core::{
+
+use super::Format;
+use crate::{
     block::{ChecksumKey, Checksums},
     counter::{Epoch, Sequence},
     id::{
-        AckedPositionFileId, AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId, VolumeId,
+        AckedPositionFileId, AttachmentId, DiskId, Incarnation, InstanceId, Name, OwnerId,
+        SnapshotId, VolumeId,
     },
     index_set::IndexSet,
     lineage::GenerationId,
@@ -21,9 +29,10 @@ pub trait StoredForm<Domain> {
 }
 
 /// Implements `StoredForm` from two expressions.
+#[macro_export]
 macro_rules! define_conversion {
     ($stored:ty, $domain:ty, |$value:ident| $encode:expr, |$this:ident| $decode:expr) => {
-        impl StoredForm<$domain> for $stored {
+        impl $crate::format::conversion::StoredForm<$domain> for $stored {
             fn from_domain($value: &$domain) -> Self {
                 $encode
             }
@@ -38,6 +47,7 @@ macro_rules! define_conversion {
 
 /// Defines a stored struct that has the fields of a domain struct. A change of the domain struct
 /// does not compile until the stored struct handles it.
+#[macro_export]
 macro_rules! define_stored_struct {
     ($name:ident for $domain:ident {
         $($(#[$attribute:meta])* $field:ident: $type:ty,)*
@@ -47,7 +57,7 @@ macro_rules! define_stored_struct {
             $($(#[$attribute])* $field: $type,)*
         }
 
-        define_conversion!(
+        $crate::define_conversion!(
             $name,
             $domain,
             |value| Self { $($field: StoredForm::from_domain(&value.$field),)* },
@@ -57,6 +67,7 @@ macro_rules! define_stored_struct {
 }
 
 /// Like `define_stored_struct`, for an enum. The fields of a tuple variant need names.
+#[macro_export]
 macro_rules! define_stored_enum {
     ($(#[$enum_attribute:meta])* $name:ident for $domain:ident {$(
         $variant:ident
@@ -69,7 +80,7 @@ macro_rules! define_stored_enum {
             $($variant $(($($inner_type),*))? $({ $($(#[$attribute])* $field: $type,)* })?,)*
         }
 
-        define_conversion!(
+        $crate::define_conversion!(
             $name,
             $domain,
             |value| match value {$(
@@ -86,7 +97,25 @@ macro_rules! define_stored_enum {
     };
 }
 
-pub(super) use {define_conversion, define_stored_enum, define_stored_struct};
+/// Gives each domain type the encoding of its stored type. For whole messages and etcd values.
+#[macro_export]
+macro_rules! serialize_as {
+    ($($domain:ty => $stored:ty,)*) => {$(
+        impl serde::Serialize for $domain {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                <$stored as StoredForm<Self>>::from_domain(self).serialize(serializer)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $domain {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <$stored>::deserialize(deserializer).map(StoredForm::into_domain)
+            }
+        }
+    )*};
+}
+
+pub use crate::{define_conversion, define_stored_enum, define_stored_struct, serialize_as};
 
 macro_rules! define_identities {
     ($($type:ty),*) => {$(
@@ -100,8 +129,23 @@ macro_rules! define_newtypes {
     )*};
 }
 
-define_identities!(bool, i32, u16, u32, u64, usize, Bytes, Name, IndexSet);
-define_newtypes!(u64: AttachmentId, DiskId, Epoch, AckedPositionFileId, Incarnation, InstanceId, OwnerId, Sequence, VolumeId);
+define_identities!(
+    bool,
+    i32,
+    i64,
+    u16,
+    u32,
+    u64,
+    usize,
+    Range<u64>,
+    String,
+    PathBuf,
+    Bytes,
+    Name,
+    IndexSet
+);
+define_newtypes!(u8: Format);
+define_newtypes!(u64: AttachmentId, DiskId, Epoch, AckedPositionFileId, Incarnation, InstanceId, OwnerId, Sequence, SnapshotId, VolumeId);
 define_newtypes!(u128: ChecksumKey, GenerationId);
 define_newtypes!(Bytes: Checksums);
 
@@ -116,8 +160,8 @@ impl<Domain, Stored: StoredForm<Domain>> StoredForm<Option<Domain>> for Option<S
 }
 
 macro_rules! define_sequences {
-    ($($container:ident),*) => {$(
-        impl<Domain, Stored: StoredForm<Domain>> StoredForm<$container<Domain>> for Vec<Stored> {
+    ($($container:ident $(: $bound:ident)?),*) => {$(
+        impl<Domain $(: $bound)?, Stored: StoredForm<Domain>> StoredForm<$container<Domain>> for Vec<Stored> {
             fn from_domain(values: &$container<Domain>) -> Self {
                 values.iter().map(Stored::from_domain).collect()
             }
@@ -129,7 +173,58 @@ macro_rules! define_sequences {
     )*};
 }
 
-define_sequences!(Vec, VecDeque);
+define_sequences!(Vec, VecDeque, BTreeSet: Ord);
+
+impl<Domain, Stored: StoredForm<Domain>> StoredForm<BTreeMap<Name, Domain>>
+    for BTreeMap<Name, Stored>
+{
+    fn from_domain(values: &BTreeMap<Name, Domain>) -> Self {
+        values.iter().map(|(name, value)| (name.clone(), Stored::from_domain(value))).collect()
+    }
+
+    fn into_domain(self) -> BTreeMap<Name, Domain> {
+        self.into_iter().map(|(name, value)| (name, value.into_domain())).collect()
+    }
+}
+
+impl<A, B, StoredA: StoredForm<A>, StoredB: StoredForm<B>> StoredForm<(A, B)>
+    for (StoredA, StoredB)
+{
+    fn from_domain((a, b): &(A, B)) -> Self {
+        (StoredA::from_domain(a), StoredB::from_domain(b))
+    }
+
+    fn into_domain(self) -> (A, B) {
+        (self.0.into_domain(), self.1.into_domain())
+    }
+}
+
+impl<T, E, StoredT: StoredForm<T>, StoredE: StoredForm<E>> StoredForm<Result<T, E>>
+    for Result<StoredT, StoredE>
+{
+    fn from_domain(value: &Result<T, E>) -> Self {
+        value.as_ref().map(StoredT::from_domain).map_err(StoredE::from_domain)
+    }
+
+    fn into_domain(self) -> Result<T, E> {
+        self.map(StoredT::into_domain).map_err(StoredE::into_domain)
+    }
+}
+
+/// The stored form of a type that defines its own encoding.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(transparent)]
+pub struct Verbatim<T>(T);
+
+impl<T: Clone> StoredForm<T> for Verbatim<T> {
+    fn from_domain(value: &T) -> Self {
+        Self(value.clone())
+    }
+
+    fn into_domain(self) -> T {
+        self.0
+    }
+}
 
 /// The stored form of a value behind an `Arc`. It has the encoding of `Stored`.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -154,4 +249,9 @@ impl<Domain, Stored: StoredForm<Domain>> StoredForm<Box<Domain>> for Box<Stored>
     fn into_domain(self) -> Box<Domain> {
         Box::new((*self).into_domain())
     }
+}
+
+/// For `#[serde(default = "...")]`: the stored form of the domain type's default.
+pub fn build_default<Domain: Default, Stored: StoredForm<Domain>>() -> Stored {
+    Stored::from_domain(&Domain::default())
 }
