@@ -115,7 +115,7 @@ impl Config {
     }
 
     /// Returns what is wrong with the configuration, if anything.
-    pub(crate) fn find_problem(&self) -> Option<&'static str> {
+    pub fn find_problem(&self) -> Option<&'static str> {
         let valid_timeouts = Duration::from_millis(10)..=Duration::from_secs(7 * 24 * 3600);
         if self.nbd_socket.is_none() && self.nbd_address.is_none() {
             Some("set nbd_socket, nbd_address or both")

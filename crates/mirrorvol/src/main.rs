@@ -1,7 +1,9 @@
 //! The one binary: the daemons, the operator's commands, the local cluster and the load generator.
 
 mod bench;
+mod checklist;
 mod cli;
+mod config_check;
 mod credentials;
 mod init;
 mod local;

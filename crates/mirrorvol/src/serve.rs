@@ -12,7 +12,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use toml::Table;
 
-use crate::settings::{ConfigOptions, Settings};
+use crate::{
+    config_check::{CheckedConfig, check_config},
+    settings::{ConfigOptions, Settings},
+};
 
 pub const ROLES: [Role; 3] = [Role::Node, Role::Gateway, Role::Controller];
 const MAX_WORKER_THREADS: usize = 256;
@@ -34,6 +37,9 @@ pub struct Options<T: DaemonConfig> {
     /// Print the effective configuration and exit
     #[arg(long)]
     print_config: bool,
+    /// Check the configuration, the credentials and the access to etcd, change nothing, and exit
+    #[arg(long, conflicts_with = "print_config")]
+    check: bool,
     /// A level such as "debug", or a list such as "info,mirrorvol_wire=debug"
     #[arg(long, env = "MIRRORVOL_LOG", default_value = "info", value_name = "FILTER")]
     log_level: String,
@@ -42,7 +48,7 @@ pub struct Options<T: DaemonConfig> {
     log_format: LogFormat,
 }
 
-pub trait DaemonConfig: JsonSchema + Serialize + DeserializeOwned {
+pub trait DaemonConfig: CheckedConfig + JsonSchema + Serialize + DeserializeOwned {
     /// Applies if the setting `worker_threads` is absent and the machine has that many cores.
     const DEFAULT_WORKER_THREADS: usize;
 
@@ -82,6 +88,9 @@ pub fn run_command(command: Command) -> Result<()> {
 }
 
 fn serve_daemon<T: DaemonConfig>(options: Options<T>) -> Result<()> {
+    if options.check {
+        return crate::run_future(check_config(options.config.load_config()));
+    }
     let config = options.config.load_config()?;
     if options.print_config {
         return Ok(write!(std::io::stdout(), "{}", toml::to_string(&config)?)?);

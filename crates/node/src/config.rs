@@ -98,7 +98,7 @@ fn get_default_listen_address() -> SocketAddr {
 }
 
 impl Config {
-    pub(crate) fn validate_values(&self) -> Result<(), ConfigError> {
+    pub fn validate_values(&self) -> Result<(), ConfigError> {
         for (key, size_bytes, minimum_bytes) in [
             ("log_bytes", self.log_bytes, MIN_LOG_BYTES),
             ("memory_bytes", self.memory_bytes, MIN_OVERLAY_BYTES),

@@ -138,6 +138,12 @@ impl Client {
         self.transport.check_precondition().await
     }
 
+    /// Succeeds if etcd answers, and its format is not too new. It writes nothing.
+    pub async fn probe_format(&self) -> Result<(), Error> {
+        let stored = read_key(&self.transport, FORMAT_KEY).await?;
+        stored.map_or(Ok(()), |pair| adopt_format(&self.transport, &pair).map(drop))
+    }
+
     /// Returns the cluster's present format, after restoring it in an etcd that has lost it.
     pub async fn synchronize_format(&self) -> Result<Format, Error> {
         self.read_current_format().await.map(|_| self.get_cluster_format())

@@ -109,6 +109,20 @@ impl ApiClient {
         self.call_route(route, names, &Empty {}).await
     }
 
+    /// Sends a query to a controller of any release. `T` must tolerate their differences.
+    pub async fn fetch_from_any_release<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let mut failures = Vec::new();
+        for url in &self.controller_urls {
+            let request = self.http.get(url.join(path)?).bearer_auth(self.token.as_str());
+            let response = request.timeout(QUERY_TIMEOUT).send().await;
+            match response.and_then(Response::error_for_status) {
+                Ok(response) => return Ok(response.json().await?),
+                Err(error) => failures.push((url, error.into())),
+            }
+        }
+        Err(describe_outage(&failures))
+    }
+
     /// For commands that wait: retries for `POLL_OUTAGE_TIMEOUT` while no controller answers.
     pub async fn poll_value<T: DeserializeOwned>(
         &self,

@@ -84,6 +84,16 @@ pub fn format_list(values: impl IntoIterator<Item: ToString>) -> String {
     values.into_iter().map(|value| value.to_string()).collect::<Vec<_>>().join(", ")
 }
 
+/// Like `format_list`, for a list that may have hundreds of entries.
+pub fn format_names(names: &[String]) -> String {
+    const MAX_LISTED_NAMES: usize = 20;
+    let text = format_list(names.iter().take(MAX_LISTED_NAMES));
+    match names.len().saturating_sub(MAX_LISTED_NAMES) {
+        0 => text,
+        omitted_count => format!("{text} and {omitted_count} more"),
+    }
+}
+
 /// The bar is drawn on standard error, if that is a terminal.
 pub fn start_progress_bar(length: u64, detail_template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(&format!("{{wide_bar}} {detail_template}"));

@@ -28,6 +28,7 @@ mod top;
 mod transfer;
 mod transfer_connection;
 mod upgrade;
+mod upgrade_check;
 mod volume;
 mod volume_view;
 

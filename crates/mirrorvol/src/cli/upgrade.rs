@@ -6,14 +6,13 @@ use mirrorvol_api::{FinalizeUpgrade, UpgradeStatus, routes};
 
 use super::{
     Context,
-    format::{build_row, format_count, format_list, render_table},
+    format::{build_row, format_count, format_list, format_names, render_table},
 };
-
-/// The JSON output has all of them.
-const MAX_LISTED_DAEMONS: usize = 20;
 
 #[derive(Subcommand)]
 pub enum UpgradeCommand {
+    /// Check that the cluster, which may run any earlier release, is ready for an upgrade to this one
+    Check,
     /// Show the active format, and the daemons that still run the former release
     Status,
     /// Activate the newest format. No daemon can return to the former release afterwards
@@ -25,10 +24,17 @@ pub enum UpgradeCommand {
 }
 
 pub async fn run_command(context: &Context, command: UpgradeCommand) -> Result<()> {
-    let status = context.api.fetch_value(routes::GET_UPGRADE, &[]).await?;
-    let UpgradeCommand::Finalize { yes } = command else {
-        return context.print_result(&status, render_status);
-    };
+    let fetch_status = || context.api.fetch_value(routes::GET_UPGRADE, &[]);
+    match command {
+        UpgradeCommand::Check => super::upgrade_check::check_upgrade(context).await,
+        UpgradeCommand::Status => context.print_result(&fetch_status().await?, render_status),
+        UpgradeCommand::Finalize { yes } => {
+            finalize_upgrade(context, fetch_status().await?, yes).await
+        }
+    }
+}
+
+async fn finalize_upgrade(context: &Context, status: UpgradeStatus, yes: bool) -> Result<()> {
     let format = status.max_format;
     if !yes {
         context.print_result(&status, render_status)?;
@@ -37,7 +43,7 @@ pub async fn run_command(context: &Context, command: UpgradeCommand) -> Result<(
         status.outdated_daemons.is_empty(),
         "nothing was changed: format {format} needs a later release on {}; upgrade or stop these \
          daemons first",
-        list_daemons(&status.outdated_daemons)
+        format_names(&status.outdated_daemons)
     );
     ensure!(yes, "nothing was changed: add --yes to activate format {format} for good");
     let request = FinalizeUpgrade { format };
@@ -47,7 +53,7 @@ pub async fn run_command(context: &Context, command: UpgradeCommand) -> Result<(
         status.pending_daemons.is_empty(),
         "format {format} is active, but not stored yet by {}; their logs give the cause, and they \
          keep working in the former format until then",
-        list_daemons(&status.pending_daemons)
+        format_names(&status.pending_daemons)
     );
     Ok(())
 }
@@ -65,14 +71,6 @@ pub fn describe_format(status: &UpgradeStatus) -> String {
     }
 }
 
-fn list_daemons(daemons: &[String]) -> String {
-    let names = format_list(daemons.iter().take(MAX_LISTED_DAEMONS));
-    match daemons.len().saturating_sub(MAX_LISTED_DAEMONS) {
-        0 => names,
-        omitted_count => format!("{names} and {omitted_count} more"),
-    }
-}
-
 fn render_status(status: &UpgradeStatus) -> String {
     let mut rows = vec![build_row!["Format:", describe_format(status)]];
     for (label, daemons) in [
@@ -80,7 +78,7 @@ fn render_status(status: &UpgradeStatus) -> String {
         ("Not stored yet by:", &status.pending_daemons),
         ("Absent:", &status.absent_daemons),
     ] {
-        rows.extend((!daemons.is_empty()).then(|| build_row![label, list_daemons(daemons)]));
+        rows.extend((!daemons.is_empty()).then(|| build_row![label, format_names(daemons)]));
     }
     if !status.disabled_features.is_empty() {
         rows.push(build_row!["Finalizing enables:", format_list(&status.disabled_features)]);

@@ -230,3 +230,43 @@ fn daemons_stop_at_a_format_that_is_too_new_and_refuse_it_in_their_file() {
     let error = cluster.control_processes("start", &[NODES[0]]).unwrap_err();
     assert_contains(&error.to_string(), expected);
 }
+
+#[test]
+fn checks_name_each_failed_precondition_and_do_not_raise_the_format() {
+    let cluster = start_at_format_5();
+    cluster.create_volume("vm", MIB);
+    let run_check = |arguments: &[&str]| {
+        let output = cluster.build_command(arguments).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    };
+    let check_daemon = |role: &str, name: &str, options: &[&str]| {
+        let file = cluster.read_manifest_field(name, "config_file");
+        run_check(&[&["serve", role, "--check", "--config", &file], options].concat())
+    };
+    wait_until("the cluster is ready", || cluster.run_command(&["cluster", "upgrade", "check"]));
+    cluster.stop(&[NODES[0]]);
+    let (is_ready, report) = run_check(&["cluster", "upgrade", "check"]);
+    assert!(!is_ready);
+    assert_contains(&report, "FAILED  every volume is healthy: vm.");
+    assert_contains(&report, "FAILED  every node is up: node-0-0.");
+
+    cluster.stop(&["gateway", "controller", "node"]);
+    store_value(&cluster, FORMAT_KEY, b"4");
+    for (role, name) in
+        [("node", NODES[0]), ("gateway", "gateway-0"), ("controller", "controller-0")]
+    {
+        let (is_ready, report) = check_daemon(role, name, &[]);
+        assert!(is_ready, "{report}");
+    }
+    assert_eq!(read_stored_format(&cluster), "4");
+    store_value(&cluster, FORMAT_KEY, b"7");
+    let file = cluster.read_manifest_field("gateway-0", "config_file");
+    let options = ["--state-dir", &format!("{file}/state"), "--tcp-timeout", "1s"];
+    let (is_ready, report) = check_daemon("gateway", "gateway-0", &options);
+    assert!(!is_ready);
+    for expected in
+        ["FAILED  state_dir is writable", "tcp_timeout must", "the cluster has format 7"]
+    {
+        assert_contains(&report, expected);
+    }
+}
