@@ -14,6 +14,7 @@ mod revocation_file;
 mod shared_node;
 mod space_reports;
 mod status;
+mod write_stages;
 
 pub use config::{Config, ConfigError};
 pub use daemon::{Error, run};

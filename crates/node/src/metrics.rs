@@ -3,6 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use mirrorvol_metadata::Client;
+use mirrorvol_telemetry::encode_write_stages;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
@@ -13,7 +14,10 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::status::{Snapshot, Status};
+use crate::{
+    status::{Snapshot, Status},
+    write_stages::WriteStages,
+};
 
 pub(crate) fn build_registry(
     status: &Arc<Status>,
@@ -84,10 +88,13 @@ fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
 
 impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let snapshot = self.status.get_snapshot();
+        let WriteStages { node_queue, commit, device } = snapshot.write_stages;
+        let stages = [("node_queue", node_queue), ("commit", commit), ("device", device)];
+        encode_write_stages(&mut encoder, &stages)?;
         let mut encode_metric = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
         };
-        let snapshot = self.status.get_snapshot();
         for (name, help, value) in list_counters(&snapshot) {
             encode_metric(name, help, &ConstCounter::new(value))?;
         }

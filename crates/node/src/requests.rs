@@ -7,6 +7,7 @@ use std::{
     collections::BTreeSet,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Instant,
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
@@ -36,6 +37,8 @@ pub(crate) enum Input {
     /// The reply to a request that must not reach the node.
     Reply(ConnectionId, Box<Reply>),
     Closed(ConnectionId),
+    /// Ends a batch with this many writes, and has the time of its decoding.
+    BatchEnd(u64, Instant),
 }
 
 pub(crate) struct RequestSource {
@@ -51,6 +54,7 @@ pub(crate) struct RequestSource {
     /// The results of the requests that wait for etcd or for the file system.
     pending_inputs: FuturesOrdered<BoxFuture<'static, Input>>,
     resync_received_bytes: Counter,
+    batch_write_count: u64,
 }
 
 impl RequestSource {
@@ -76,6 +80,7 @@ impl RequestSource {
             data_dir,
             pending_inputs,
             resync_received_bytes,
+            batch_write_count: 0,
         }
     }
 
@@ -85,6 +90,10 @@ impl RequestSource {
         let mut inputs = Vec::new();
         if self.poll_inputs(context, &mut inputs).is_ready() {
             context.waker().wake_by_ref();
+        }
+        if self.batch_write_count > 0 {
+            inputs
+                .push(Input::BatchEnd(std::mem::take(&mut self.batch_write_count), Instant::now()));
         }
         if inputs.is_empty() {
             self.batches.abort_send();
@@ -96,6 +105,8 @@ impl RequestSource {
     /// Does all work on a small write's bytes, so that the thread which runs the node reads none.
     fn prepare_request(&mut self, connection: ConnectionId, mut request: Request) -> Input {
         let mut staged = None;
+        self.batch_write_count +=
+            u64::from(matches!(request, Request::Owner { body: OwnerRequest::Write { .. }, .. }));
         if let Request::Owner { body: OwnerRequest::Write { write, .. }, .. } = &mut request
             && let Some(Write { content: Content::Data(blocks), .. }) = Arc::get_mut(write)
         {

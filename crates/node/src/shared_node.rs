@@ -15,7 +15,7 @@ use mirrorvol_core::{
     id::Name,
     message::Reply,
     node::{ConnectionId, DiscardedWrites, Node, NodeAction},
-    store::Store,
+    store::{Store, StoreHealth},
 };
 use mirrorvol_metadata::Witness;
 use mirrorvol_storage::{DiskBatch, Engine, PinnedDirectory};
@@ -26,6 +26,7 @@ use crate::{
     discarded_writes::save_writes,
     requests::Input,
     status::{Snapshot, Status},
+    write_stages::WriteStageTimer,
 };
 
 /// Bounds how long a stream of requests can delay the next commit, and the replies to earlier ones.
@@ -67,6 +68,7 @@ pub(crate) struct SharedNode {
     batches: mpsc::Receiver<Vec<Input>>,
     current_batch: std::vec::IntoIter<Input>,
     polling_policy: PollingPolicy,
+    stage_timer: WriteStageTimer,
     /// The origin of the times that the node and the engine see.
     origin: Instant,
     /// When some shard's timer fires.
@@ -95,6 +97,7 @@ impl SharedNode {
             batches,
             current_batch: Default::default(),
             polling_policy: PollingPolicy::default(),
+            stage_timer: WriteStageTimer::default(),
             origin: Instant::now(),
             timer_deadline: Duration::ZERO,
             next_publish_time: Duration::ZERO,
@@ -127,6 +130,7 @@ impl SharedNode {
             self.next_probe_time = now + PROBE_INTERVAL;
             self.node.get_store_mut().request_probe();
         }
+        self.stage_timer.record_completions(&step.disk.completions, now);
         let mut remaining_input_count = MAX_INPUTS_PER_STEP;
         loop {
             while remaining_input_count > 0
@@ -144,6 +148,8 @@ impl SharedNode {
                 break;
             }
         }
+        self.stage_timer.record_submissions(&step.disk.operations, now);
+        self.stage_timer.record_durable_index(self.node.get_store().get_durable_index(), now);
         step.has_more_inputs = remaining_input_count == 0;
         // This includes the operations of `step`, since a hung file system can block their submission.
         let start_time = self.node.get_store().get_oldest_operation_time();
@@ -169,6 +175,18 @@ impl SharedNode {
                 self.node.handle_request(connection, request, now);
             }
             Input::Reply(connection, reply) => wakers.extend(self.send_reply(connection, *reply)),
+            Input::BatchEnd(write_count, time) => {
+                let store = self.node.get_store();
+                // A failed store would keep the batch for ever.
+                if !matches!(store.get_health(), StoreHealth::Failed(_)) {
+                    self.stage_timer.record_accepted_batch(
+                        write_count,
+                        time - self.origin,
+                        store.get_appended_index(),
+                        now,
+                    );
+                }
+            }
             Input::Closed(connection) => {
                 self.clients.remove(&connection);
                 self.node.handle_connection_closed(connection);
@@ -240,6 +258,7 @@ impl SharedNode {
             space: engine.build_space_report(),
             replica_count,
             connection_count: self.clients.len(),
+            write_stages: self.stage_timer.stages,
         });
         if previous.health.is_some() && replica_count > previous.replica_count {
             self.witness.request_advance();

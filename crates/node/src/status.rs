@@ -17,7 +17,10 @@ use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::space_reports::{have_same_replicas, is_report_due};
+use crate::{
+    space_reports::{have_same_replicas, is_report_due},
+    write_stages::WriteStages,
+};
 
 /// A disk with an operation that has been running for this long is reported as hung.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,6 +39,7 @@ pub(crate) struct Snapshot {
     pub space: SpaceReport,
     pub replica_count: usize,
     pub connection_count: usize,
+    pub write_stages: WriteStages,
 }
 
 impl Snapshot {

@@ -79,7 +79,8 @@ impl VolumeClients {
         let timeout = self.pool.process.config.io_timeout;
         self.edit_requests(|requests, _, now| {
             let expired = requests.expire_requests(timeout, now).into_iter();
-            let mut samples = expired.map(|request| RequestSample::new(request, now)).collect();
+            let mut samples =
+                expired.map(|request| RequestSample::new(request, None, now)).collect();
             self.pool.meter.record_requests(&mut samples);
             requests
                 .find_first_waiting_time()

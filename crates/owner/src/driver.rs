@@ -165,11 +165,11 @@ impl Driver {
         while let Some(action) = state.coordinator.poll_action() {
             match action {
                 Action::Send { node, request } => self.pool.links.send(&node, request),
-                Action::Complete { id, result } => {
+                Action::Complete { id, result, issue_time } => {
                     acked_positions
                         .inspect(|acked_positions| state.save_acked_position(acked_positions));
                     let finished = state.requests.complete_request(id, result);
-                    state.samples.push(RequestSample::new(finished, now));
+                    state.samples.push(RequestSample::new(finished, issue_time, now));
                 }
                 Action::SwapRecord { expected_revision, record } => {
                     let known = StoredRecord {

@@ -14,6 +14,7 @@ use mirrorvol_core::{
     coordinator::{IoError, IoRequest},
 };
 use mirrorvol_metadata::GatewayLoad;
+use mirrorvol_telemetry::{LatencyHistogram, encode_write_stages};
 use parking_lot::Mutex;
 use prometheus_client::{
     collector::Collector,
@@ -22,24 +23,6 @@ use prometheus_client::{
     registry::Registry,
 };
 
-const LATENCY_BOUNDS_SECONDS: [f64; 16] = [
-    1e-4,
-    25e-5,
-    5e-4,
-    1e-3,
-    2e-3,
-    5e-3,
-    0.01,
-    0.025,
-    0.05,
-    0.1,
-    0.3,
-    1.0,
-    3.0,
-    10.0,
-    30.0,
-    f64::MAX,
-];
 const MAX_RECORDED_MICROS: u64 = 3_600_000_000;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,28 +52,42 @@ pub struct RequestSample {
     pub operation: Operation,
     pub length_bytes: u64,
     pub latency: Duration,
+    /// The part of a write's `latency` after it was sent to the replicas.
+    pub replication_time: Option<Duration>,
     pub error: Option<IoError>,
 }
 
 impl RequestSample {
-    pub fn new(finished: FinishedRequest, now: Duration) -> Self {
+    pub fn new(finished: FinishedRequest, issue_time: Option<Duration>, now: Duration) -> Self {
         let (operation, length_bytes) = Operation::classify_request(&finished.request);
-        Self { operation, length_bytes, latency: now - finished.start_time, error: finished.error }
+        Self {
+            operation,
+            length_bytes,
+            latency: now - finished.start_time,
+            replication_time: issue_time.map(|time| now.saturating_sub(time)),
+            error: finished.error,
+        }
     }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct OperationTotals {
-    /// One for each of `LATENCY_BOUNDS_SECONDS`.
-    request_counts: [u64; 16],
-    latency_seconds: f64,
+    latency: LatencyHistogram,
     covered_bytes: u64,
     error_count: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
+    operations: [OperationTotals; 4],
+    /// The two stages of the writes that succeeded.
+    gateway_queue: LatencyHistogram,
+    replication: LatencyHistogram,
+}
+
 #[derive(Debug)]
 struct MeterState {
-    operations: [OperationTotals; 4],
+    totals: Totals,
     /// Of the writes that succeeded since the last `take_recent_load`.
     write_latency_micros: Histogram<u64>,
     /// The requests that failed in that time.
@@ -104,7 +101,7 @@ impl RequestMeter {
     /// Counts a failed request whose latency is not comparable to that of a guest.
     pub fn record_error(&self, request: &IoRequest) {
         let state = &mut *self.0.lock();
-        state.operations[Operation::classify_request(request).0 as usize].error_count += 1;
+        state.totals.operations[Operation::classify_request(request).0 as usize].error_count += 1;
         state.recent_error_count += 1;
     }
 
@@ -114,11 +111,18 @@ impl RequestMeter {
             return;
         }
         let state = &mut *self.0.lock();
-        for RequestSample { operation, length_bytes, latency, error } in samples.drain(..) {
-            let (totals, seconds) =
-                (&mut state.operations[operation as usize], latency.as_secs_f64());
-            totals.request_counts[LATENCY_BOUNDS_SECONDS.partition_point(|&it| it < seconds)] += 1;
-            totals.latency_seconds += seconds;
+        for RequestSample { operation, length_bytes, latency, replication_time, error } in
+            samples.drain(..)
+        {
+            if let Some(replication_time) = replication_time {
+                state
+                    .totals
+                    .gateway_queue
+                    .record_latency(latency.saturating_sub(replication_time), 1);
+                state.totals.replication.record_latency(replication_time, 1);
+            }
+            let totals = &mut state.totals.operations[operation as usize];
+            totals.latency.record_latency(latency, 1);
             match error {
                 None => totals.covered_bytes = totals.covered_bytes.wrapping_add(length_bytes),
                 Some(_) => totals.error_count += 1,
@@ -136,14 +140,14 @@ impl RequestMeter {
 struct MeterList(Arc<Mutex<Vec<Arc<RequestMeter>>>>);
 
 impl MeterList {
-    fn sum_totals(&self) -> [OperationTotals; 4] {
-        let mut sums = [OperationTotals::default(); 4];
+    fn sum_totals(&self) -> Totals {
+        let mut sums = Totals::default();
         for meter in self.0.lock().iter() {
-            for (sum, totals) in sums.iter_mut().zip(meter.0.lock().operations) {
-                for (sum, count) in sum.request_counts.iter_mut().zip(totals.request_counts) {
-                    *sum += count;
-                }
-                sum.latency_seconds += totals.latency_seconds;
+            let totals = meter.0.lock().totals;
+            sums.gateway_queue += totals.gateway_queue;
+            sums.replication += totals.replication;
+            for (sum, totals) in sums.operations.iter_mut().zip(totals.operations) {
+                sum.latency += totals.latency;
                 sum.covered_bytes = sum.covered_bytes.wrapping_add(totals.covered_bytes);
                 sum.error_count += totals.error_count;
             }
@@ -156,24 +160,18 @@ impl Collector for MeterList {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         type EncodeSeries = fn(MetricEncoder, &OperationTotals) -> fmt::Result;
         let sums = self.sum_totals();
+        let stages = [("gateway_queue", sums.gateway_queue), ("replication", sums.replication)];
+        encode_write_stages(&mut encoder, &stages)?;
         let mut encode_family = |name, help, kind, encode_series: EncodeSeries| {
             let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-            Operation::LABELS.into_iter().zip(&sums).try_for_each(|(label, totals)| {
+            Operation::LABELS.into_iter().zip(&sums.operations).try_for_each(|(label, totals)| {
                 encode_series(family.encode_family(&[("operation", label)])?, totals)
             })
         };
         let help = "Time from the submission of a request to its result.";
-        encode_family(
-            "request_duration_seconds",
-            help,
-            MetricType::Histogram,
-            |mut series, it| {
-                let buckets: Vec<_> =
-                    LATENCY_BOUNDS_SECONDS.into_iter().zip(it.request_counts).collect();
-                let count = it.request_counts.iter().sum();
-                series.encode_histogram::<NoLabelSet>(it.latency_seconds, count, &buckets, None)
-            },
-        )?;
+        encode_family("request_duration_seconds", help, MetricType::Histogram, |series, it| {
+            it.latency.encode_series(series)
+        })?;
         let help = "Bytes that successful requests covered.";
         encode_family("request_bytes", help, MetricType::Counter, |mut series, it| {
             series.encode_counter::<NoLabelSet, _, f64>(&it.covered_bytes, None)
@@ -206,8 +204,8 @@ impl Metrics {
     }
 
     pub fn create_meter(&self) -> Arc<RequestMeter> {
-        let (operations, write_latency_micros) = (Default::default(), create_latency_histogram());
-        let state = MeterState { operations, write_latency_micros, recent_error_count: 0 };
+        let (totals, write_latency_micros) = (Default::default(), create_latency_histogram());
+        let state = MeterState { totals, write_latency_micros, recent_error_count: 0 };
         let meter = Arc::new(RequestMeter(state.into()));
         self.meters.0.lock().push(meter.clone());
         meter

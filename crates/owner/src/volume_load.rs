@@ -64,7 +64,7 @@ pub struct VolumeMeter([OperationMeter; 2]);
 
 impl VolumeMeter {
     pub fn record_requests(&mut self, samples: &[RequestSample]) {
-        for RequestSample { operation, length_bytes, latency, error } in samples {
+        for RequestSample { operation, length_bytes, latency, error, .. } in samples {
             let is_write = matches!(operation, Operation::Write | Operation::WriteZeros);
             let OperationMeter { totals, latency_micros, .. } = &mut self.0[usize::from(is_write)];
             let micros = latency.as_micros() as u64;
@@ -159,7 +159,7 @@ mod tests {
         latency_micros: u64,
     ) -> RequestSample {
         let latency = Duration::from_micros(latency_micros);
-        RequestSample { operation, length_bytes, latency, error: None }
+        RequestSample { operation, length_bytes, latency, replication_time: None, error: None }
     }
 
     #[test]

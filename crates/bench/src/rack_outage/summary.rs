@@ -62,7 +62,8 @@ pub const SUMMARY_LEGEND: &str = "\
 Milliseconds: p50, p99 and max of the affected volumes' writes. Then the p99 of the other volumes'
   writes, of reads, of a plain replication probe on the same disk, and of the generator's lag.
 Cores: nodes, gateways, etcd, the generator; the whole machine's busy and stolen time.
-Then the commits for each replica's write, the device's reads and writes, and the ejections.";
+Then the commits for each replica's write, the device's reads and writes, and the ejections.
+First the writes' stages in ms: the mean, and the upper bound of the p99's bucket.";
 
 fn format_phases(phases: &[Phase]) -> String {
     let values: Vec<_> = phases.iter().map(list_columns).collect();
@@ -88,11 +89,14 @@ fn format_stages(phases: &[Phase]) -> String {
     if stages.is_empty() {
         return String::new();
     }
-    let mut rows = vec![vec!["stage p99".to_owned()]];
+    let mut rows = vec![vec!["mean/p99".to_owned()]];
     rows[0].extend(stages.iter().map(|stage| stage.to_string()));
     for phase in phases {
         let values = stages.iter().map(|stage| phase.stages.get(*stage));
-        let cells = values.map(|summary| format_number(summary.map_or(f64::NAN, |it| it.p99_ms)));
+        let cells = values.map(|summary| {
+            summary
+                .map_or("-".to_owned(), |it| format!("{}/{}", format_number(it.mean_ms), it.p99_ms))
+        });
         rows.push([phase.name.clone()].into_iter().chain(cells).collect());
     }
     align_columns(&rows)

@@ -142,6 +142,8 @@ pub enum Action {
     Complete {
         id: RequestId,
         result: Result<IoReply, IoError>,
+        /// When the last part of a write was sent to the replicas.
+        issue_time: Option<Duration>,
     },
     Report(Event),
     /// The last action. Outstanding requests get no reply, and their clients must be disconnected.

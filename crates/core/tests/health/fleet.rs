@@ -238,7 +238,7 @@ impl Fleet {
                 self.call_metadata(index, Input::Swapped(record), 1)
             }
             Action::ReadRecord => self.call_metadata(index, Input::RecordRead, 3),
-            Action::Complete { id, result } => {
+            Action::Complete { id, result, .. } => {
                 result.unwrap();
                 self.counts.latencies.push(self.now - self.write_times.remove(&id.tag).unwrap());
             }

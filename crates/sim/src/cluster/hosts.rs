@@ -437,7 +437,7 @@ impl<S: Store> Cluster<S> {
             }
             Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
-            Action::Complete { id, result } => {
+            Action::Complete { id, result, .. } => {
                 *saved_acked_position =
                     owner.coordinator.get_acked_position().or(*saved_acked_position);
                 owner.requests.remove(&id);

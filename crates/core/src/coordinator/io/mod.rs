@@ -140,7 +140,8 @@ impl Io {
             (may_have_snapshots || self.snapshots.has_held_writes()) && !bytes.is_empty();
         if bytes.end > descriptor.size_bytes {
             let result = Err(IoError::OutOfRange);
-            return volume.get_context().push_action(Action::Complete { id, result });
+            let completion = Action::Complete { id, result, issue_time: None };
+            return volume.get_context().push_action(completion);
         }
         let serial = self.requests.allocate_serial();
         let reads = &mut self.reads;
@@ -424,6 +425,9 @@ impl Io {
         self.snapshots.note_write(write.extent);
         if origin.is_none() {
             self.snapshots.restart_dependency_checks(volume);
+        }
+        if let Some(Origin::Client(serial)) = origin {
+            self.requests.note_issue(serial, volume.get_context().get_time());
         }
         volume.send_write(write, origin);
     }

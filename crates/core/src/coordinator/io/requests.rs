@@ -16,6 +16,7 @@ struct PendingRequest {
     start_time: Duration,
     /// The start of its timeout.
     progress_time: Duration,
+    issue_time: Option<Duration>,
     remaining_part_count: usize,
     reply: IoReply,
 }
@@ -48,6 +49,10 @@ impl Requests {
         self.pending.entry(serial).and_modify(|request| request.progress_time = now);
     }
 
+    pub fn note_issue(&mut self, serial: Serial, now: Duration) {
+        self.pending.entry(serial).and_modify(|request| request.issue_time = Some(now));
+    }
+
     pub fn contains(&self, serial: Serial) -> bool {
         self.pending.contains_key(&serial)
     }
@@ -78,13 +83,14 @@ impl Requests {
         context: &mut Context,
     ) {
         if part_count == 0 {
-            return self.deliver_result(serial, id, Ok(reply), context);
+            return self.deliver_result(serial, id, Ok(reply), None, context);
         }
         let start_time = context.get_time();
         let request = PendingRequest {
             id,
             start_time,
             progress_time: start_time,
+            issue_time: None,
             remaining_part_count: part_count,
             reply,
         };
@@ -103,10 +109,11 @@ impl Requests {
         serial: Serial,
         id: Option<RequestId>,
         result: Result<IoReply, IoError>,
+        issue_time: Option<Duration>,
         context: &mut Context,
     ) {
         if let Some(id) = id {
-            context.push_action(Action::Complete { id, result });
+            context.push_action(Action::Complete { id, result, issue_time });
         } else {
             self.own_results.insert(serial, result);
             context.request_io();
@@ -145,14 +152,14 @@ impl Requests {
         request.remaining_part_count -= 1;
         if request.remaining_part_count == 0 {
             let request = self.pending.remove(&serial).expect("the request is pending");
-            self.deliver_result(serial, request.id, Ok(request.reply), context);
+            self.deliver_result(serial, request.id, Ok(request.reply), request.issue_time, context);
         }
     }
 
     /// Returns whether the request was pending. The caller must then discard its other parts.
     pub fn fail_request(&mut self, serial: Serial, error: IoError, context: &mut Context) -> bool {
         let Some(request) = self.pending.remove(&serial) else { return false };
-        self.deliver_result(serial, request.id, Err(error), context);
+        self.deliver_result(serial, request.id, Err(error), None, context);
         true
     }
 }
