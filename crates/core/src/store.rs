@@ -14,6 +14,10 @@ use crate::{
 };
 
 /// Counts appended records. Records become durable in order, and a crash keeps a prefix of them.
+///
+/// The exception is the data of an `Install` in a resync. Until the record that ends that resync is
+/// durable, a crash may leave each of its blocks with the earlier content, or with `Checksum::LOST`
+/// if the earlier content was another and was not zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogIndex(pub u64);
 
@@ -60,6 +64,13 @@ pub trait Store {
     /// Returns whether `Install` records can be appended without soon using up `has_capacity`,
     /// which would stall foreground writes. It becomes true without further appends.
     fn has_background_capacity(&self) -> bool;
+
+    /// Returns whether the blocks of every `Install` of `volume` are durable with the log. If not, it
+    /// becomes true without further appends. A record that ends the resync before then has those
+    /// blocks written a second time.
+    fn poll_install_durability(&mut self, _volume: VolumeId) -> bool {
+        true
+    }
 
     /// Returns whether records may be appended. A `Full` store keeps the end of its log for
     /// `delete_replica`, which is the only way to free space then.

@@ -65,6 +65,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.has_background_capacity()
     }
 
+    fn poll_install_durability(&mut self, volume: VolumeId) -> bool {
+        self.inner.poll_install_durability(volume)
+    }
+
     fn get_completion_count(&self) -> u64 {
         self.inner.get_completion_count()
     }

@@ -29,8 +29,7 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
-    /// An install whose extents have this mean size is written to holes directly, past the log.
-    pub min_direct_write_bytes: u64,
+    pub unlogged: bool,
     /// The most log batches that are written concurrently.
     pub commit_depth: usize,
     /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
@@ -63,7 +62,7 @@ impl Default for StorageConfig {
             table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
-            min_direct_write_bytes: 192 << 10,
+            unlogged: false,
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,
@@ -85,7 +84,6 @@ impl StorageConfig {
             table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,
-            min_direct_write_bytes: 4 << 10,
             apply_window_bytes: 256 << 10,
             min_apply_bytes_per_second: 64 << 20,
             idle_timeout: Duration::from_millis(500),
@@ -116,8 +114,17 @@ impl StorageConfig {
         (self.log_bytes / 8).max(2 * self.max_append_bytes).max(MIN_RESERVE_BYTES)
     }
 
-    /// Returns how much a resync installs in holes before a checkpoint starts early, to allow
-    /// direct writes.
+    pub fn has_unlogged_installs(&self) -> bool {
+        self.unlogged
+    }
+
+    /// Returns the data of unfinished unlogged installs at which a resync waits.
+    pub(crate) fn get_install_window_bytes(&self) -> u64 {
+        (self.overlay_bytes / 6).min(self.log_bytes / 16)
+    }
+
+    /// Returns how much a resync installs without an image before a checkpoint starts early, to
+    /// create one.
     pub(crate) fn get_early_checkpoint_bytes(&self) -> u64 {
         self.overlay_bytes / 48
     }

@@ -21,7 +21,6 @@ use crate::{
 /// Each commit flushes the device, which delays the commits of foreground writes.
 const MAX_DEFERRAL: Duration = Duration::from_millis(10);
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
-const MAX_DEFERRED_DIRECT_BYTES: u64 = 4 << 20;
 
 /// A commit starts beside running ones only if they are smaller than this. Large ones keep the
 /// device busy, and a further commit would only add a flush.
@@ -29,7 +28,7 @@ const MAX_OVERLAPPED_BYTES: u64 = 256 << 10;
 
 /// A batch that is closed but not yet durable along with all earlier ones.
 struct ClosedBatch {
-    end_position: u64,
+    end: LogCursor,
     last_index: LogIndex,
     /// `None` once submitted.
     write: Option<Operation>,
@@ -43,14 +42,12 @@ pub struct LogWriter {
     pub open_batch: BatchBuilder,
     /// When `open_batch` must be committed. `poll_commit` sets it if all entries are deferrable.
     commit_deadline: Option<Duration>,
-    /// The data of the direct writes in `open_batch`.
-    deferred_direct_bytes: u64,
     closed_batches: VecDeque<ClosedBatch>,
     /// The number of `closed_batches`, from the front, that have been submitted.
     submitted_count: usize,
     /// The end of the last closed batch.
     head: LogCursor,
-    durable_position: u64,
+    durable_cursor: LogCursor,
     /// The position of the newest durable checkpoint.
     tail_position: u64,
     appended_index: LogIndex,
@@ -71,11 +68,10 @@ impl LogWriter {
             nonce,
             open_batch: BatchBuilder::default(),
             commit_deadline: None,
-            deferred_direct_bytes: 0,
             closed_batches: VecDeque::new(),
             submitted_count: 0,
             head,
-            durable_position: head.position,
+            durable_cursor: head,
             tail_position,
             appended_index: LogIndex(0),
             durable_index: LogIndex(0),
@@ -91,7 +87,11 @@ impl LogWriter {
     }
 
     pub fn get_durable_position(&self) -> u64 {
-        self.durable_position
+        self.durable_cursor.position
+    }
+
+    pub fn get_durable_cursor(&self) -> LogCursor {
+        self.durable_cursor
     }
 
     /// Returns the position after the last appended entry.
@@ -104,24 +104,29 @@ impl LogWriter {
         self.get_end_position() - self.tail_position
     }
 
-    /// `data` is an aligned copy of the entry's data, or empty after a direct write.
+    /// `data` is an aligned copy of the entry's data.
     pub fn append_entry(&mut self, entry: &LogEntry, data: Bytes) {
-        let direct_bytes = (entry.get_data().len() - data.len()) as u64;
         self.open_batch.add_entry(&self.hasher, entry, data);
-        self.appended_index.0 += u64::from(!matches!(entry, LogEntry::RetainedWrite(..)));
-        self.deferred_direct_bytes += direct_bytes;
+        self.appended_index.0 += u64::from(entry.has_index());
         let is_deferrable = matches!(
             entry,
             LogEntry::Record(_, ReplicaRecord::Advance { .. } | ReplicaRecord::Install { .. })
+                | LogEntry::UnloggedInstall(..)
+                | LogEntry::InstallData(..)
+                | LogEntry::InstallEnd(..)
         );
-        if !is_deferrable
-            || self.open_batch.get_length() >= MAX_DEFERRED_BYTES
-            || self.deferred_direct_bytes >= MAX_DEFERRED_DIRECT_BYTES
-        {
-            self.commit_deadline = Some(Duration::ZERO);
+        if !is_deferrable || self.open_batch.get_length() >= MAX_DEFERRED_BYTES {
+            self.request_commit();
         }
         if self.open_batch.get_length() >= self.config.batch_bytes {
             self.close_batch();
+        }
+    }
+
+    /// Ends the deferral of the appended entries.
+    pub fn request_commit(&mut self) {
+        if !self.open_batch.is_empty() {
+            self.commit_deadline = Some(Duration::ZERO);
         }
     }
 
@@ -152,7 +157,7 @@ impl LogWriter {
     pub fn poll_commit(&mut self, now: Duration) -> Option<(u64, Operation)> {
         let last_submitted = self.closed_batches.range(..self.submitted_count).next_back();
         let running_bytes =
-            last_submitted.map_or(0, |batch| batch.end_position - self.durable_position);
+            last_submitted.map_or(0, |batch| batch.end.position - self.durable_cursor.position);
         if self.submitted_count >= self.config.commit_depth || running_bytes >= MAX_OVERLAPPED_BYTES
         {
             return None;
@@ -164,40 +169,44 @@ impl LogWriter {
             self.close_batch();
         }
         let batch = self.closed_batches.get_mut(self.submitted_count)?;
-        if batch.end_position - self.tail_position > self.config.log_bytes {
+        if batch.end.position - self.tail_position > self.config.log_bytes {
             return None;
         }
         self.submitted_count += 1;
-        Some((batch.end_position, batch.write.take().expect("a batch is submitted once")))
+        Some((batch.end.position, batch.write.take().expect("a batch is submitted once")))
     }
 
     pub fn handle_commit(&mut self, end_position: u64) {
-        let batch = self.closed_batches.iter_mut().find(|batch| batch.end_position == end_position);
+        let batch = self.closed_batches.iter_mut().find(|batch| batch.end.position == end_position);
         batch.expect("a batch is kept until it is written").is_written = true;
         while let Some(batch) = self.closed_batches.pop_front_if(|batch| batch.is_written) {
             self.submitted_count -= 1;
-            (self.durable_position, self.durable_index) = (batch.end_position, batch.last_index);
+            (self.durable_cursor, self.durable_index) = (batch.end, batch.last_index);
         }
     }
 
     /// Frees the log before `position`, which a durable checkpoint covers.
     pub fn trim_log(&mut self, position: u64) {
-        assert!((self.tail_position..=self.durable_position).contains(&position));
+        assert!((self.tail_position..=self.durable_cursor.position).contains(&position));
         self.tail_position = position;
     }
 
     fn close_batch(&mut self) {
         let start = self.head;
-        let (buffers, end) =
-            self.open_batch.finish_batch(&self.hasher, start, self.durable_position, self.nonce);
+        let (buffers, end) = self.open_batch.finish_batch(
+            &self.hasher,
+            start,
+            self.durable_cursor.position,
+            self.nonce,
+        );
         let segments = wrap_buffers(start.position, buffers, self.config.log_bytes);
         self.closed_batches.push_back(ClosedBatch {
-            end_position: end.position,
+            end,
             last_index: self.appended_index,
             write: Some(Operation::Write { file: FileId::Log, segments, is_durable: true }),
             is_written: false,
         });
-        (self.head, self.commit_deadline, self.deferred_direct_bytes) = (end, None, 0);
+        (self.head, self.commit_deadline) = (end, None);
     }
 }
 

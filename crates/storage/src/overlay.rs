@@ -43,14 +43,25 @@ impl Overlay {
         for (block, checksum) in blocks.zip(checksums.iter()) {
             if checksum == Checksum::ZERO {
                 self.insert_zeros(block..block + 1, keep_allocated(block));
-            } else if data.is_empty() {
-                // Recovery may replay a trim that an earlier checkpoint has applied.
-                self.zero_ranges.remove(block..block + 1);
-                self.blocks.insert(block, OverlayBlock { checksum, data: None });
             } else {
-                let data = Some(data.split_to(BLOCK_BYTES));
-                self.blocks.insert(block, OverlayBlock { checksum, data });
+                let data = (!data.is_empty()).then(|| data.split_to(BLOCK_BYTES));
+                self.insert_block(block, checksum, data);
             }
+        }
+    }
+
+    /// Without `data`, the image has the block's bytes.
+    pub fn insert_block(&mut self, block: u64, checksum: Checksum, data: Option<Bytes>) {
+        if data.is_none() {
+            self.zero_ranges.remove(block..block + 1);
+        }
+        self.blocks.insert(block, OverlayBlock { checksum, data });
+    }
+
+    /// Drops the data of those `blocks` that is part of `written`, which the image now has.
+    pub fn release_data(&mut self, blocks: Range<u64>, written: &[u8]) {
+        for (_, content) in self.blocks.range_mut(blocks) {
+            content.data.take_if(|data| written.as_ptr_range().contains(&data.as_ptr()));
         }
     }
 

@@ -6,11 +6,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, Checksums, Extent, iterate_blocks},
+    block::{BLOCK_BYTES, Blocks, Checksum, Checksums, Extent, iterate_blocks},
     counter::Sequence,
     id::VolumeId,
     replica::{Content, ReplicaRecord, Write},
 };
+use rangemap::RangeSet;
 
 use crate::{
     arena::SharedArena,
@@ -27,8 +28,8 @@ use crate::{
 /// The memory of an overlay's block without its data.
 const CHECKSUM_MEMORY_BYTES: u64 = 128;
 
-/// What a directly written block adds to `active_bytes`. It bounds a checkpoint's work on tables.
-pub const DIRECT_BLOCK_COST_BYTES: u64 = 1024;
+/// What a block that bypasses the log adds to `active_bytes`. It bounds a checkpoint's work on tables.
+const UNLOGGED_BLOCK_COST_BYTES: u64 = 512;
 
 /// What the next checkpoint does with a replica's stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,10 +60,10 @@ pub struct ReplicaState {
     pub table: Arc<Table>,
     /// The space that the ledger holds for `active`.
     pub charged_bytes: u64,
-    /// The data since the newest checkpoint began that suited direct writes.
-    pub hole_write_bytes: u64,
-    /// The next checkpoint allows direct writes.
-    pub needs_direct_writes: bool,
+    /// The data since the newest checkpoint began of the installs that were logged for lack of an image.
+    pub bytes_outside_image: u64,
+    /// The blocks that an unlogged install may still write.
+    pub installing_blocks: RangeSet<u64>,
     /// The retained writes that the log holds without their data. Only recovery adds any: earlier
     /// releases of format 2 wrote clients' large writes directly too.
     pub unlogged_writes: Vec<Arc<Write>>,
@@ -73,6 +74,12 @@ pub struct ReplicaState {
 }
 
 impl ReplicaState {
+    /// If the checkpoint that created the files is lost, the next one must not truncate them.
+    fn assume_files(&mut self) -> &mut FileState {
+        let block_count = self.initial_block_count;
+        self.stored.files.get_or_insert(FileState { block_count, ..FileState::default() })
+    }
+
     /// Older changes come first.
     pub fn iterate_overlays(&self) -> impl Iterator<Item = &Overlay> {
         self.frozen.iter().map(|frozen| &*frozen.overlay).chain([&self.active])
@@ -120,17 +127,12 @@ impl ReplicaMap {
             && entry.get_blocks().is_some_and(lacks_data)
             && let Some(state) = self.states.get_mut(&volume)
         {
-            // If the checkpoint that created the files is lost, the next one must not truncate them.
-            let block_count = state.initial_block_count;
-            state
-                .stored
-                .files
-                .get_or_insert(FileState { block_count, ..FileState::default() })
-                .allows_direct_writes = true;
+            state.assume_files().allows_direct_writes = true;
             state.replayed_direct_extents.extend(extents);
-            self.active_bytes += iterate_blocks(extents).count() as u64 * DIRECT_BLOCK_COST_BYTES;
+            self.active_bytes += iterate_blocks(extents).count() as u64 * UNLOGGED_BLOCK_COST_BYTES;
         }
-        let data = self.arena.copy_blocks(entry.get_data());
+        let data = entry.get_blocks().map(|blocks| self.arena.copy_blocks(&blocks.data));
+        let data = data.unwrap_or_default();
         self.apply_aligned_entry(entry, data);
     }
 
@@ -143,6 +145,11 @@ impl ReplicaMap {
                 self.retention.remove_replica(*volume);
             }
             LogEntry::Record(volume, record) => self.apply_record(*volume, record, data),
+            LogEntry::UnloggedInstall(volume, extents, checksums) => {
+                self.apply_unlogged_install(*volume, extents, checksums, data);
+            }
+            // Only recovery applies these, to the blocks that it has left out.
+            LogEntry::InstallData(..) | LogEntry::InstallEnd(..) => {}
             LogEntry::RetainedWrite(volume, write) => {
                 let replica =
                     &mut self.states.get_mut(volume).expect("a write has a replica").stored.replica;
@@ -157,7 +164,7 @@ impl ReplicaMap {
     fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
         self.retention.update_replica(&stored.replica, stored.replica.retained_writes.len());
-        let (active, stamp_policy, hole_write_bytes, needs_direct_writes, unlogged_writes) =
+        let (active, stamp_policy, bytes_outside_image, installing_blocks, unlogged_writes) =
             Default::default();
         let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
         let state = ReplicaState {
@@ -168,12 +175,42 @@ impl ReplicaMap {
             stamp_policy,
             table,
             charged_bytes: 0,
-            hole_write_bytes,
-            needs_direct_writes,
+            bytes_outside_image,
+            installing_blocks,
             unlogged_writes,
             replayed_direct_extents: Vec::new(),
         };
         assert!(self.states.insert(volume, state).is_none(), "replica {volume} already exists");
+    }
+
+    /// `data` is empty in a replay. The blocks that are not zero then keep their earlier content.
+    fn apply_unlogged_install(
+        &mut self,
+        volume: VolumeId,
+        extents: &[Extent],
+        checksums: &Checksums,
+        mut data: Bytes,
+    ) {
+        let state = self.states.get_mut(&volume).expect("an install has a replica");
+        let blocks = Blocks { checksums: checksums.clone(), data: Bytes::new() };
+        let record = ReplicaRecord::Install { extents: extents.to_vec(), blocks };
+        state.assume_files();
+        state.stored.replica.apply_record(&record);
+        state.stored.preallocated.apply_record(&record);
+        let old_zero_count = state.active.zero_ranges.len();
+        for (block, checksum) in iterate_blocks(extents).zip(checksums.iter()) {
+            if checksum == Checksum::ZERO {
+                let keep_allocated = state.stored.preallocated.contains(block);
+                state.active.insert_zeros(block..block + 1, keep_allocated);
+            } else if !data.is_empty() {
+                // No checkpoint may punch the block once the log says that the image has it.
+                state.active.zero_ranges.remove(block..block + 1);
+                state.active.insert_block(block, checksum, Some(data.split_to(BLOCK_BYTES)));
+            }
+        }
+        let new_zero_count = state.active.zero_ranges.len().saturating_sub(old_zero_count);
+        self.active_bytes += checksums.get_count() as u64 * UNLOGGED_BLOCK_COST_BYTES
+            + (new_zero_count * BLOCK_BYTES) as u64;
     }
 
     fn apply_record(&mut self, volume: VolumeId, record: &ReplicaRecord, data: Bytes) {

@@ -57,9 +57,9 @@ impl Checkpoint {
                 block_count,
                 merged_number,
                 table_stamp,
-                allows_direct_writes: std::mem::take(&mut state.needs_direct_writes),
+                allows_direct_writes: false,
             };
-            state.hole_write_bytes = 0;
+            state.bytes_outside_image = 0;
             self.plan_file(FileId::Image(volume), state, hasher, files);
             if table_stamp.is_none() {
                 self.plan_file(FileId::Table(volume), state, hasher, files);

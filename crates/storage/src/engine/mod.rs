@@ -3,7 +3,8 @@
 //! Invariants: no file changes for an entry that is not durable in the log; and no file changes
 //! or is removed under a read that expects its earlier content.
 
-mod direct;
+mod appends;
+mod installs;
 mod operations;
 mod reads;
 mod scheduling;
@@ -15,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BlockHasher, Extent},
@@ -30,7 +32,7 @@ use slab::Slab;
 
 pub(crate) use self::space::Space;
 use self::{
-    direct::DirectWrites,
+    installs::Installs,
     operations::{Operations, Purpose},
     reads::RunningRead,
     scheduling::RunningCheckpoint,
@@ -94,7 +96,7 @@ pub struct Engine {
     replicas: ReplicaMap,
     space: Space,
     log: LogWriter,
-    direct: DirectWrites,
+    installs: Installs,
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
@@ -136,7 +138,7 @@ impl Engine {
         let hasher = BlockHasher::new(label.digest_key);
         let mut engine = Self {
             log: LogWriter::new(config.clone(), hasher.clone(), nonce, tail_position, head),
-            direct: DirectWrites::new(&config),
+            installs: Installs::new(&config),
             config,
             label,
             hasher,
@@ -171,6 +173,9 @@ impl Engine {
             engine.begin_checkpoint();
         }
 
+        for entry in &state.install_ends {
+            engine.log.append_entry(entry, Bytes::new());
+        }
         for volume in state.damaged_volumes {
             engine.append_record(volume, ReplicaRecord::MarkFileDamaged);
         }
@@ -205,6 +210,7 @@ impl Engine {
 
         let was_failed = self.is_failed();
         if !was_failed {
+            self.schedule_installs(now);
             self.schedule_checkpoint(now);
             self.maintain_reserve(now);
         }
@@ -215,7 +221,7 @@ impl Engine {
         while let Some((end_position, write)) = self.log.poll_commit(now) {
             self.submit_operation(write, Purpose::Commit { end_position });
         }
-        self.submit_direct_writes();
+        self.continue_installs();
         self.remove_deleted_files();
         self.continue_checkpoint(now);
         self.operations.flush_queue(batch, now);
@@ -225,7 +231,11 @@ impl Engine {
     /// Returns when `drive` must be called even without input. An idle engine has no deadline.
     pub fn get_deadline(&self) -> Option<Duration> {
         let deadline = self.running.as_ref().map_or(self.idle_deadline, |running| running.deadline);
-        let deadlines = [self.retry_deadline.or(deadline), self.log.get_deadline()];
+        let deadlines = [
+            self.retry_deadline.or(deadline),
+            self.log.get_deadline(),
+            self.installs.close_deadline,
+        ];
         deadlines.into_iter().flatten().min().filter(|_| !self.is_failed())
     }
 
@@ -253,7 +263,9 @@ impl Engine {
         StorageStatistics {
             log_bytes: self.config.log_bytes,
             log_used_bytes: self.log.get_used_bytes().min(self.config.log_bytes),
-            overlay_used_bytes: self.replicas.active_bytes + frozen_bytes,
+            overlay_used_bytes: self.replicas.active_bytes
+                + frozen_bytes
+                + self.installs.unfinished_bytes,
             table_backlog_bytes: self.replicas.get_backlog_bytes(),
             ..self.statistics
         }
@@ -262,7 +274,6 @@ impl Engine {
     /// Makes `drive` apply everything, until `is_shut_down`. Nothing may be appended afterwards.
     pub fn begin_shutdown(&mut self) {
         self.is_shutting_down = true;
-        self.log_waiting_entries();
         self.log.close_entries();
         self.retry_deadline = None;
         if self.health == StoreHealth::Full {
@@ -270,7 +281,7 @@ impl Engine {
         }
         // This creates the missing images, and outdates every copy taken while the node ran.
         for state in self.replicas.states.values_mut() {
-            (state.stamp_policy, state.needs_direct_writes) = (StampPolicy::Always, false);
+            state.stamp_policy = StampPolicy::Always;
         }
     }
 
@@ -316,9 +327,7 @@ impl Engine {
         }
         match (purpose, result) {
             (Purpose::Read { number, key, .. }, result) => self.handle_read(number, key, result),
-            (Purpose::DirectWrite { file, numbers }, result) => {
-                self.handle_direct_write(file, &numbers, result.err())
-            }
+            (Purpose::Install(step), result) => self.handle_install_step(step, result.err()),
             (Purpose::TableJob { job_key, key }, result) => {
                 self.table_jobs[job_key].0.complete_operation(key, result);
                 if let Some((step, result)) = self.poll_table_job(job_key) {
@@ -359,7 +368,7 @@ impl Engine {
         while let Some(&Deletion { volume, index, first_read_number }) = self.deletions.front() {
             if self.log.get_durable_index() < index
                 || self.has_reads_before(first_read_number)
-                || self.direct.has_abandoned_writes()
+                || self.installs.has_batches_up_to(index)
             {
                 return;
             }
@@ -393,11 +402,8 @@ impl Engine {
         extents: &[Extent],
         uses_cache: bool,
     ) {
-        let bounds = extents.first().zip(extents.last());
-        let span = bounds
-            .map(|(first, last)| (volume, Extent::from_range(first.first_block..last.get_end())));
         let job = start_block_read(&self.replicas.states[&volume], extents, uses_cache);
-        self.begin_read(Some(token), span, job);
+        self.begin_read(Some(token), job);
     }
 }
 
@@ -416,6 +422,10 @@ impl Store for Engine {
 
     fn has_background_capacity(&self) -> bool {
         self.can_admit_install()
+    }
+
+    fn poll_install_durability(&mut self, volume: VolumeId) -> bool {
+        self.poll_finished_installs(volume)
     }
 
     fn get_completion_count(&self) -> u64 {
@@ -486,7 +496,7 @@ impl Store for Engine {
     }
 
     fn get_appended_index(&self) -> LogIndex {
-        LogIndex(self.log.get_appended_index().0 + self.direct.get_waiting_count())
+        self.log.get_appended_index()
     }
 
     fn get_durable_index(&self) -> LogIndex {
@@ -502,11 +512,7 @@ impl Store for Engine {
     }
 
     fn read_checksums(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
-        self.begin_read(
-            Some(token),
-            None,
-            start_checksum_read(&self.replicas.states[&volume], extents),
-        );
+        self.begin_read(Some(token), start_checksum_read(&self.replicas.states[&volume], extents));
     }
 
     fn read_digests(
@@ -518,17 +524,12 @@ impl Store for Engine {
     ) {
         self.begin_read(
             Some(token),
-            None,
             start_digest_read(&self.replicas.states[&volume], level, indexes),
         );
     }
 
     fn find_data(&mut self, token: ReadToken, volume: VolumeId, first_block: u64) {
-        self.begin_read(
-            Some(token),
-            None,
-            start_search(&self.replicas.states[&volume], first_block),
-        );
+        self.begin_read(Some(token), start_search(&self.replicas.states[&volume], first_block));
     }
 
     fn poll_read(&mut self) -> Option<(ReadToken, ReadResult)> {

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use slab::Slab;
 
+use super::installs::InstallStep;
 use crate::{
     checkpoint::Step,
     disk::{DiskBatch, FileId, Operation, OperationId},
@@ -23,10 +24,7 @@ pub enum Purpose {
         is_background: bool,
     },
     Checkpoint(Step),
-    DirectWrite {
-        file: FileId,
-        numbers: Vec<u64>,
-    },
+    Install(InstallStep),
     TableJob {
         job_key: usize,
         key: usize,

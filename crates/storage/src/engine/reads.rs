@@ -1,6 +1,6 @@
 //! Runs the jobs of `read.rs`. Reads are numbered in the order of their start.
 
-use mirrorvol_core::{block::Extent, id::VolumeId, store::ReadToken};
+use mirrorvol_core::store::ReadToken;
 
 use super::{Engine, Purpose};
 use crate::{
@@ -15,25 +15,23 @@ const MAX_FOREGROUND_OPERATIONS: usize = 8;
 pub(super) struct RunningRead {
     /// A read without a token serves a reservation.
     token: Option<ReadToken>,
-    /// Covers the blocks that it reads from an image.
-    pub image_span: Option<(VolumeId, Extent)>,
     job: ReadJob,
 }
 
 impl Engine {
-    pub(super) fn begin_read(
-        &mut self,
-        token: Option<ReadToken>,
-        image_span: Option<(VolumeId, Extent)>,
-        job: ReadJob,
-    ) {
-        self.reads.insert(self.next_read_number, RunningRead { token, image_span, job });
+    pub(super) fn begin_read(&mut self, token: Option<ReadToken>, job: ReadJob) {
+        self.reads.insert(self.next_read_number, RunningRead { token, job });
         self.next_read_number += 1;
         self.continue_read(self.next_read_number - 1);
     }
 
+    /// Every earlier read has completed.
+    pub(super) fn get_oldest_read_number(&self) -> u64 {
+        self.reads.first_key_value().map_or(self.next_read_number, |(&number, _)| number)
+    }
+
     pub(super) fn has_reads_before(&self, read_number: u64) -> bool {
-        self.reads.first_key_value().is_some_and(|(&number, _)| number < read_number)
+        self.get_oldest_read_number() < read_number
     }
 
     pub(super) fn handle_read(&mut self, number: u64, key: usize, result: OperationResult) {

@@ -61,14 +61,10 @@ impl Engine {
             (StoreHealth::Failed(_), _) => false,
             // No checkpoint frees the log, so only what fits in it now can become durable.
             (StoreHealth::Full, _) => {
-                self.log.get_used_bytes() + self.direct.waiting_bytes < self.config.log_bytes
+                self.log.get_used_bytes() + self.installs.get_reserved_log_bytes()
+                    < self.config.log_bytes
             }
             (StoreHealth::Ready, _) if self.space.ledger.must_writers_wait() => false,
-            (StoreHealth::Ready, _)
-                if self.direct.waiting_bytes > 8 * self.config.apply_window_bytes =>
-            {
-                false
-            }
             (StoreHealth::Ready, None) => self.get_fill_level() < FULL,
             (StoreHealth::Ready, Some(running)) => self.get_lag(running) < MAX_LAG,
         }
@@ -76,9 +72,11 @@ impl Engine {
 
     pub(super) fn can_log_record(&self) -> bool {
         let StorageConfig { log_bytes, max_append_bytes, .. } = self.config;
+        let reserved_bytes = self.installs.get_reserved_log_bytes();
         self.health != StoreHealth::Full
-            || (self.get_active_log_bytes() + max_append_bytes <= log_bytes
-                && self.log.get_used_bytes() <= log_bytes - log_bytes / DELETION_LOG_DIVISOR)
+            || (self.get_active_log_bytes() + reserved_bytes + max_append_bytes <= log_bytes
+                && self.log.get_used_bytes() + reserved_bytes
+                    <= log_bytes - log_bytes / DELETION_LOG_DIVISOR)
     }
 
     pub(super) fn can_admit_install(&self) -> bool {
@@ -88,7 +86,7 @@ impl Engine {
         let are_stamps_valid = self.restamp_checkpoint_count == 0;
         self.health == StoreHealth::Ready
             && self.can_admit_record()
-            && self.direct.waiting_bytes <= 2 * self.config.apply_window_bytes
+            && self.installs.unfinished_bytes <= self.config.get_install_window_bytes()
             && is_on_schedule
             && are_stamps_valid
     }
@@ -100,14 +98,18 @@ impl Engine {
     }
 
     fn get_active_log_bytes(&self) -> u64 {
-        self.log.get_end_position() + self.direct.waiting_bytes - self.active_position
+        self.log.get_end_position() - self.active_position
     }
 
     /// Returns how much of one checkpoint's memory or log space the active overlays use.
     fn get_fill_level(&self) -> u64 {
         let memory_level = self.replicas.active_bytes * FULL / (self.config.overlay_bytes / 2);
-        memory_level
-            .max(self.get_active_log_bytes() * FULL / self.config.get_checkpoint_log_bytes())
+        let log_bytes = self.get_active_log_bytes();
+        let log_level = log_bytes * FULL / self.config.get_checkpoint_log_bytes();
+        // The data of unlogged installs rarely enters the log, but it must fit.
+        let reserved_level = (log_bytes + self.installs.get_reserved_log_bytes()) * FULL
+            / (self.config.log_bytes - self.config.max_append_bytes);
+        memory_level.max(log_level).max(reserved_level)
     }
 
     pub(super) fn handle_step(&mut self, step: Step, error: Option<DiskError>, now: Duration) {
@@ -180,10 +182,10 @@ impl Engine {
     }
 
     pub(super) fn begin_checkpoint(&mut self) {
-        self.log_waiting_entries();
+        self.close_install_batches();
         // After a crash one checkpoint covers the log of two, which leaves less room.
         let target_fill = MAX_TOTAL_FILL.saturating_sub(self.get_fill_level()).min(FULL);
-        // Writes take twice the bandwidth until a checkpoint allows direct writes.
+        // Installs take twice the bandwidth until a checkpoint has created their image.
         let target_fill = match std::mem::take(&mut self.is_checkpoint_requested) {
             true => target_fill.min(MAX_LAG + 2 * self.get_fill_level()),
             false => target_fill,
@@ -306,7 +308,7 @@ impl Engine {
             && !self.has_reads_before(running.first_read_number)
             && self.deletions.front().is_none_or(|deletion| deletion.index > running.last_index)
             && !self.removed_files.iter().any(is_recreated)
-            && !self.direct.has_abandoned_writes()
+            && !self.installs.has_batches_up_to(running.last_index)
     }
 
     /// Returns the cost that may be in flight. Any window but 0 admits one step.
@@ -341,7 +343,7 @@ impl Engine {
         self.replicas.tables.index_file.free_expired_blobs();
         if self.replicas.active_bytes == 0 {
             self.replicas.arena.release_chunks();
-            self.direct.arena.release_chunks();
+            self.installs.arena.release_chunks();
         }
         self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;

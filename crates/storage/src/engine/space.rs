@@ -213,7 +213,6 @@ impl Engine {
             ) {
                 self.begin_read(
                     None,
-                    None,
                     start_allocation_read(&self.replicas.states[&volume], extents),
                 );
             }

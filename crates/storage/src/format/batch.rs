@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    block::{BlockHasher, Blocks, Extent},
+    block::{BlockHasher, Blocks, Checksums, Extent},
     id::VolumeId,
     replica::{Content, Replica, ReplicaRecord, Write},
 };
@@ -35,6 +35,25 @@ pub enum LogEntry {
     Record(VolumeId, ReplicaRecord),
     /// Repeats a client's write that an earlier release logged without its data. It has no `LogIndex`.
     RetainedWrite(VolumeId, Arc<Write>),
+    /// A `ReplicaRecord::Install` whose data is written to the image. Each of its blocks that is not
+    /// zero takes effect at one of the next two entries, which have no `LogIndex`.
+    UnloggedInstall(VolumeId, Vec<Extent>, Checksums),
+    /// The data of blocks of an `UnloggedInstall` that must not wait for the image.
+    InstallData(VolumeId, Extent, Bytes),
+    InstallEnd(VolumeId, Vec<Extent>, InstallOutcome),
+}
+
+/// What became of the blocks of an unlogged install. Only recovery chooses any but the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum InstallOutcome {
+    /// They are durable in the image.
+    Written,
+    /// They keep their earlier checksums.
+    Dropped,
+    /// They were zero, and must be punched again.
+    Zeroed,
+    /// They have neither the earlier nor the installed content.
+    Lost,
 }
 
 /// Returns whether `blocks` are those of a replayed direct write.
@@ -70,7 +89,24 @@ impl LogEntry {
     }
 
     pub fn get_data(&self) -> &[u8] {
-        self.get_blocks().map_or(&[], |blocks| &blocks.data)
+        match self {
+            Self::InstallData(_, _, data) => data,
+            _ => self.get_blocks().map_or(&[], |blocks| &blocks.data),
+        }
+    }
+
+    /// Returns whether the entry counts in `LogIndex`. The engine appends the others by itself.
+    pub fn has_index(&self) -> bool {
+        !matches!(self, Self::RetainedWrite(..) | Self::InstallData(..) | Self::InstallEnd(..))
+    }
+
+    fn get_format_version(&self) -> u32 {
+        match self {
+            Self::UnloggedInstall(..) | Self::InstallData(..) | Self::InstallEnd(..) => {
+                frame::UNLOGGED_INSTALL_VERSION
+            }
+            _ => frame::FORMAT_VERSION,
+        }
     }
 
     /// Returns the blocks that this entry changes.
@@ -88,6 +124,9 @@ impl LogEntry {
 
     /// Returns a copy with `data` as its blocks' data, or `None` if this entry has no blocks.
     fn replace_data(&self, data: Bytes) -> Option<Self> {
+        if let Self::InstallData(volume, extent, _) = *self {
+            return Some(Self::InstallData(volume, extent, data));
+        }
         let blocks = Blocks { checksums: self.get_blocks()?.checksums.clone(), data };
         let build_write =
             |write: &Write, blocks| Arc::new(Write { content: Content::Data(blocks), ..*write });
@@ -128,6 +167,8 @@ pub struct BatchBuilder {
     entries: Vec<u8>,
     data: Vec<Bytes>,
     data_bytes: u64,
+    /// The format that `entries` need, or 0 without any.
+    version: u32,
     /// The blocks that the next entry is expected to have.
     pub staged: Option<StagedBlocks>,
 }
@@ -147,6 +188,7 @@ impl BatchBuilder {
         let value = (stored, data.len(), digest);
         rmp_serde::encode::write(&mut self.entries, &value).expect("log entries have an encoding");
         self.data_bytes += data.len() as u64;
+        self.version = self.version.max(entry.get_format_version());
         if !data.is_empty() {
             self.data.push(data);
         }
@@ -178,7 +220,8 @@ impl BatchBuilder {
             data_bytes: std::mem::take(&mut self.data_bytes),
         };
         let payload = rmp_serde::to_vec(&header).expect("a batch header has an encoding");
-        let (mut frame, digest) = frame::encode_frame(hasher, BATCH_MAGIC, &payload);
+        let version = std::mem::take(&mut self.version).max(frame::FORMAT_VERSION);
+        let (mut frame, digest) = frame::encode_frame(hasher, BATCH_MAGIC, version, &payload);
         assert!(frame.len() <= ENTRIES_OFFSET, "batch header of {} bytes", frame.len());
         frame.resize(ENTRIES_OFFSET, 0);
         let pages = copy_to_pages(&[&frame, &self.entries]);

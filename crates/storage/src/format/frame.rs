@@ -8,7 +8,11 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::buffer::copy_to_pages;
 
+/// The version of every frame that needs no later one.
 pub const FORMAT_VERSION: u32 = 4;
+/// The version of a log batch with an entry of an unlogged install.
+pub const UNLOGGED_INSTALL_VERSION: u32 = 5;
+pub const MAX_READABLE_VERSION: u32 = UNLOGGED_INSTALL_VERSION;
 /// Digest (16), magic (8), version (4) and payload length (4), all little-endian.
 pub const FRAME_HEADER_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 16;
@@ -37,9 +41,14 @@ pub struct Frame<'a> {
 }
 
 /// Returns the frame and its digest.
-pub fn encode_frame(hasher: &BlockHasher, magic: &Magic, payload: &[u8]) -> (Vec<u8>, u128) {
+pub fn encode_frame(
+    hasher: &BlockHasher,
+    magic: &Magic,
+    version: u32,
+    payload: &[u8],
+) -> (Vec<u8>, u128) {
     let length = u32::try_from(payload.len()).expect("a frame is smaller than 4 GiB").to_le_bytes();
-    let version = FORMAT_VERSION.to_le_bytes();
+    let version = version.to_le_bytes();
     let mut frame = [&[0; DIGEST_BYTES][..], magic, &version, &length, payload].concat();
     let digest = hasher.compute_digest(&frame[DIGEST_BYTES..]);
     frame[..DIGEST_BYTES].copy_from_slice(&digest.to_le_bytes());
@@ -50,7 +59,7 @@ pub fn encode_frame(hasher: &BlockHasher, magic: &Magic, payload: &[u8]) -> (Vec
 /// add some.
 pub fn encode_value(hasher: &BlockHasher, magic: &Magic, value: &impl Serialize) -> (Bytes, u128) {
     let payload = rmp_serde::to_vec_named(value).expect("stored types have an encoding");
-    let (frame, digest) = encode_frame(hasher, magic, &payload);
+    let (frame, digest) = encode_frame(hasher, magic, FORMAT_VERSION, &payload);
     (copy_to_pages(&[&frame]), digest)
 }
 
@@ -81,9 +90,9 @@ pub fn decode_frame<'a>(
         return Err(FrameError::Invalid);
     }
     match get_version(frame).ok_or(FrameError::Invalid)? {
-        1..=FORMAT_VERSION => Ok(Frame { digest, payload: &frame[FRAME_HEADER_BYTES..] }),
+        1..=MAX_READABLE_VERSION => Ok(Frame { digest, payload: &frame[FRAME_HEADER_BYTES..] }),
         version => Err(FrameError::Unsupported(format!(
-            "it has format version {version}, and this release reads versions 1 to {FORMAT_VERSION}"
+            "it has format version {version}, and this release reads versions 1 to {MAX_READABLE_VERSION}"
         ))),
     }
 }

@@ -6,7 +6,7 @@ use mirrorvol_core::block::{BLOCK_BYTES, BlockHasher, CHECKSUM_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskLabel, Stamp,
+    DiskLabel, LogCursor, Stamp,
     frame::{self, FrameError, Magic, UNKEYED_HASHER},
 };
 use crate::{
@@ -18,6 +18,8 @@ const WATERMARK_MAGIC: &Magic = b"MVOLMARK";
 const STAMP_MAGIC: &Magic = b"MVOLSTMP";
 /// Successive watermarks alternate between two pages, so a torn write leaves the previous one.
 pub const WATERMARK_SLOT_COUNT: u64 = 2;
+/// The page after those. Only a node that has had an unlogged install has it.
+pub const INSTALL_WATERMARK_SLOT: u64 = WATERMARK_SLOT_COUNT;
 
 /// No image or table holds a block from the log after `stamp.cursor`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +30,11 @@ pub struct Watermark {
 
 impl Watermark {
     pub fn build_write(&self) -> Operation {
-        let offset = self.stamp.number % WATERMARK_SLOT_COUNT * PAGE_BYTES as u64;
+        self.build_slot_write(self.stamp.number % WATERMARK_SLOT_COUNT)
+    }
+
+    fn build_slot_write(&self, slot: u64) -> Operation {
+        let offset = slot * PAGE_BYTES as u64;
         let (page, _) = frame::encode_value(&UNKEYED_HASHER, WATERMARK_MAGIC, self);
         Operation::from_buffer(FileId::Watermark, offset, page, true)
     }
@@ -36,6 +42,12 @@ impl Watermark {
     pub fn decode_page(page: &[u8]) -> Result<Self, FrameError> {
         frame::decode_value(&UNKEYED_HASHER, WATERMARK_MAGIC, page)
     }
+}
+
+/// Returns the write after which images may hold the unlogged installs before `cursor`.
+pub fn build_install_watermark_write(label: &DiskLabel, cursor: LogCursor) -> Operation {
+    let watermark = Watermark { label: label.clone(), stamp: Stamp { number: 0, cursor } };
+    watermark.build_slot_write(INSTALL_WATERMARK_SLOT)
 }
 
 /// Returns the bytes of the image or table `file` that belong to `blocks`.

@@ -19,7 +19,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    batch::LogEntry,
+    batch::{InstallOutcome, LogEntry},
     conversion::{
         Pointee, StoredForm, define_conversion, define_stored_enum, define_stored_struct,
     },
@@ -30,6 +30,16 @@ define_stored_enum!(StoredEntry for LogEntry {
     Delete(volume: u64),
     Record(volume: u64, record: StoredRecord),
     RetainedWrite(volume: u64, write: Pointee<StoredWrite>),
+    UnloggedInstall(volume: u64, extents: Vec<StoredExtent>, checksums: Bytes),
+    InstallData(volume: u64, extent: StoredExtent, data: Bytes),
+    InstallEnd(volume: u64, extents: Vec<StoredExtent>, outcome: StoredOutcome),
+});
+
+define_stored_enum!(StoredOutcome for InstallOutcome {
+    Written,
+    Dropped,
+    Zeroed,
+    Lost,
 });
 
 define_stored_enum!(StoredRecord for ReplicaRecord {

@@ -122,10 +122,8 @@ fn malformed_payload_is_an_unsupported_format() {
 
 #[test]
 fn frame_of_a_later_version_is_not_taken_for_damage() {
-    let (mut bytes, _) = frame::encode_frame(&UNKEYED_HASHER, b"MVOLCKPT", &[]);
-    bytes[24] += 1;
-    let digest = UNKEYED_HASHER.compute_digest(&bytes[16..]);
-    bytes[..16].copy_from_slice(&digest.to_le_bytes());
+    let version = frame::MAX_READABLE_VERSION + 1;
+    let (bytes, _) = frame::encode_frame(&UNKEYED_HASHER, b"MVOLCKPT", version, &[]);
     let error = CheckpointHeader::decode_header(&bytes).unwrap_err();
-    assert!(error.to_string().contains("format version 5"), "{error}");
+    assert!(error.to_string().contains(&format!("format version {version}")), "{error}");
 }

@@ -1,6 +1,5 @@
-//! Recovery of direct writes, whose blocks are in the image and not in the log.
-//!
-//! This release writes only installs directly. A log of an earlier one has clients' writes too.
+//! Recovery of the direct writes of earlier releases. They put installs and clients' large writes
+//! into holes of the image, and then logged their records without the blocks.
 
 use std::sync::Arc;
 

@@ -9,9 +9,9 @@ use crate::{
     buffer::PAGE_BYTES,
     disk::{Disk, FileId},
     format::{
-        DiskLabel, NodeIdentity, Stamp,
+        DiskLabel, LogCursor, NodeIdentity, Stamp,
         checkpoint::{CheckpointHeader, StoredReplica},
-        stamp::{WATERMARK_SLOT_COUNT, Watermark},
+        stamp::{INSTALL_WATERMARK_SLOT, WATERMARK_SLOT_COUNT, Watermark},
     },
 };
 
@@ -25,6 +25,8 @@ pub struct LoadedCheckpoint {
 
 pub struct Headers {
     pub watermark: Option<Stamp>,
+    /// Images may hold the unlogged installs before this cursor.
+    pub install_cursor: Option<LogCursor>,
     /// The newest one that is valid.
     pub checkpoint: Option<LoadedCheckpoint>,
 }
@@ -51,6 +53,10 @@ impl<D: Disk> Recovery<'_, D> {
         let label = choose_label(&labels.collect::<Vec<_>>(), identity)?;
         let watermark = watermark.filter(|mark| Some(&mark.label) == label.as_ref());
         let watermark = watermark.map(|mark| mark.stamp);
+        let page = self.read_pages(FileId::Watermark, INSTALL_WATERMARK_SLOT, 1)?;
+        let install_cursor = check_frame(FileId::Watermark, Watermark::decode_page(&page))?
+            .filter(|mark| Some(&mark.label) == label.as_ref())
+            .map(|mark| mark.stamp.cursor);
         candidates.retain(|(_, header)| Some(&header.label) == label.as_ref());
         candidates.sort_by_key(|(_, header)| Reverse(header.stamp.number));
 
@@ -61,10 +67,10 @@ impl<D: Disk> Recovery<'_, D> {
             if let Some(replicas) = check_frame(file, header.decode_replicas(&pages))? {
                 let checkpoint =
                     Some(LoadedCheckpoint { slot, header, replicas, is_fallback: index > 0 });
-                return Ok(Headers { watermark, checkpoint });
+                return Ok(Headers { watermark, install_cursor, checkpoint });
             }
         }
-        Ok(Headers { watermark, checkpoint: None })
+        Ok(Headers { watermark, install_cursor, checkpoint: None })
     }
 
     /// Returns no bytes if the file is missing.

@@ -19,6 +19,7 @@
 
 mod direct;
 mod headers;
+mod installs;
 mod preallocation;
 mod replay;
 mod short_log;
@@ -139,6 +140,8 @@ pub(crate) struct RecoveredState {
     pub needs_checkpoint: bool,
     /// These still need a `MarkFileDamaged` record in the log.
     pub damaged_volumes: Vec<VolumeId>,
+    /// The ends of the installs that a crash interrupted. They are applied, and not yet logged.
+    pub install_ends: Vec<LogEntry>,
 }
 
 impl Engine {
@@ -159,9 +162,9 @@ impl Engine {
             error,
         })?;
         let mut recovery = Recovery { disk, lengths, report: RecoveryReport::default() };
-        let headers = recovery.read_headers(identity)?;
-        let state = match headers.checkpoint {
-            Some(checkpoint) => recovery.recover_state(&config, checkpoint, headers.watermark)?,
+        let mut headers = recovery.read_headers(identity)?;
+        let state = match headers.checkpoint.take() {
+            Some(checkpoint) => recovery.recover_state(&config, checkpoint, &headers)?,
             None => {
                 let label = DiskLabel {
                     identity: identity.clone(),
@@ -338,6 +341,7 @@ impl<D: Disk> Recovery<'_, D> {
             next_checkpoint_slot: 1,
             needs_checkpoint: false,
             damaged_volumes: Vec::new(),
+            install_ends: Vec::new(),
         })
     }
 
@@ -345,7 +349,7 @@ impl<D: Disk> Recovery<'_, D> {
         &mut self,
         config: &StorageConfig,
         LoadedCheckpoint { slot, header, replicas, is_fallback }: LoadedCheckpoint,
-        watermark: Option<Stamp>,
+        &Headers { watermark, install_cursor, .. }: &Headers,
     ) -> Result<RecoveredState, OpenError> {
         let CheckpointHeader { label, stamp: start, .. } = header;
         let config = config.validate_for_log(self.read_log_size(&label)?)?;
@@ -356,14 +360,17 @@ impl<D: Disk> Recovery<'_, D> {
         let mut survey = self.check_stamps(&hasher, &replay, &mut replicas)?;
         self.open_tables(&config, &mut replicas, &mut survey)?;
         self.load_direct_writes(&mut replicas, &mut survey)?;
+        let install_ends = self.resolve_installs(replay.installs, &mut replicas, &mut survey)?;
         let end_position = replay.end.position;
         self.report.replayed_bytes = end_position - start.cursor.position;
 
         let known_stamps = || survey.newer_stamps.iter().chain(&watermark);
         let last_number = known_stamps().map(|stamp| stamp.number).fold(start.number, u64::max);
-        let unreached = known_stamps().filter(|stamp| !replay.cursors.contains(&stamp.cursor));
+        let install_cursor = install_cursor.filter(|it| it.position > start.cursor.position);
+        let known_cursors = known_stamps().map(|stamp| stamp.cursor).chain(install_cursor);
+        let unreached = known_cursors.filter(|cursor| !replay.cursors.contains(cursor));
         let durable_position =
-            unreached.map(|stamp| stamp.cursor.position).chain(replay.lost_position).max();
+            unreached.map(|cursor| cursor.position).chain(replay.lost_position).max();
         let node_fault = match (watermark, durable_position) {
             (None, _) => Some(Fault::DamagedFile(FileId::Watermark)),
             (Some(stamp), _) if stamp.number < last_number => {
@@ -392,6 +399,7 @@ impl<D: Disk> Recovery<'_, D> {
                 || last_number > start.number
                 || self.report.migrated_replica_count > 0,
             damaged_volumes: survey.damaged_volumes,
+            install_ends,
         };
         self.sync_node_files(state.next_checkpoint_slot)?;
         if is_fallback {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use mirrorvol_core::{block::BlockHasher, id::VolumeId, replica::ReplicaRecord};
 
-use super::{LOG_CHUNK_BYTES, OpenError, Recovery, check_frame};
+use super::{LOG_CHUNK_BYTES, OpenError, Recovery, check_frame, installs::ReplayedInstalls};
 use crate::{
     buffer::PAGE_BYTES,
     config::StorageConfig,
@@ -27,6 +27,7 @@ pub struct Replay {
     pub is_readable: bool,
     /// The batch at `end` has a valid header, and invalid content.
     pub has_torn_batch: bool,
+    pub installs: ReplayedInstalls,
     /// The sizes that replayed records gave each volume. Its image's stamp may be at any of them.
     pub block_counts: BTreeMap<VolumeId, Vec<u64>>,
 }
@@ -135,9 +136,10 @@ impl<D: Disk> Recovery<'_, D> {
         };
         let (mut end, mut cursors) = (start, BTreeSet::from([start]));
         let mut block_counts: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut installs = ReplayedInstalls::default();
         while let Some((entries, batch_end)) = reader.read_batch(hasher, end)? {
             for entry in entries {
-                replicas.replay_entry(&entry);
+                installs.replay_entry(replicas, &entry);
                 if let LogEntry::Record(
                     volume,
                     ReplicaRecord::Resize { .. } | ReplicaRecord::AddSnapshotArea(_),
@@ -163,6 +165,7 @@ impl<D: Disk> Recovery<'_, D> {
             lost_position,
             is_readable: reader.is_readable,
             has_torn_batch,
+            installs,
             block_counts,
         })
     }

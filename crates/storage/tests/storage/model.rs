@@ -30,6 +30,10 @@ pub struct ModelReplica {
     pub blocks: BTreeMap<u64, Bytes>,
     /// The blocks that ever had data. A comparison of a large replica reads only these.
     written_blocks: BTreeSet<u64>,
+    /// What the installs of the running resync have replaced, oldest first. `None` is a torn block.
+    replaced_blocks: BTreeMap<u64, Vec<Option<Bytes>>>,
+    /// The blocks whose checksum a crash has lost during an install. They are not in `blocks`.
+    pub torn_blocks: BTreeSet<u64>,
 }
 
 /// What a read asked for.
@@ -74,9 +78,14 @@ pub fn build_small_config() -> StorageConfig {
     StorageConfig {
         log_bytes: 192 << 10,
         max_append_bytes: 64 << 10,
+        unlogged: false,
         min_apply_bytes_per_second: UNLIMITED_RATE,
         ..StorageConfig::for_simulation()
     }
+}
+
+pub fn enable_unlogged_installs(config: StorageConfig) -> StorageConfig {
+    StorageConfig { unlogged: true, ..config }
 }
 
 impl ModelReplica {
@@ -92,21 +101,35 @@ impl ModelReplica {
         BlockHasher::new(self.replica.volume.checksum_key)
     }
 
-    fn apply_record(&mut self, record: &ReplicaRecord) {
+    fn apply_record(&mut self, record: &ReplicaRecord, has_unlogged_installs: bool) {
         self.replica.apply_record(record);
+        if self.replica.summary.resync_epoch.is_none() {
+            self.replaced_blocks.clear();
+        }
         let (extents, blocks) = match record {
             ReplicaRecord::Install { extents, blocks } => (extents.clone(), blocks),
             ReplicaRecord::Write { write, .. } => match &write.content {
                 Content::Data(blocks) => (vec![write.extent], blocks),
                 Content::ConflictMark => return,
                 Content::Zeros { .. } => {
-                    return self.blocks.retain(|block, _| !write.extent.to_range().contains(block));
+                    let is_kept = |block: &u64| !write.extent.to_range().contains(block);
+                    self.replaced_blocks.retain(|block, _| is_kept(block));
+                    self.torn_blocks.retain(is_kept);
+                    return self.blocks.retain(|block, _| is_kept(block));
                 }
             },
             _ => return,
         };
         for (block, (checksum, data)) in iterate_blocks(&extents).zip(blocks.iter()) {
             self.written_blocks.insert(block);
+            let is_torn = self.torn_blocks.remove(&block);
+            let is_install = matches!(record, ReplicaRecord::Install { .. });
+            if has_unlogged_installs && is_install && checksum != Checksum::ZERO {
+                let replaced = (!is_torn).then(|| Bytes::copy_from_slice(self.get_block(block)));
+                self.replaced_blocks.entry(block).or_default().push(replaced);
+            } else {
+                self.replaced_blocks.remove(&block);
+            }
             match checksum {
                 Checksum::ZERO => self.blocks.remove(&block),
                 _ => self.blocks.insert(block, Bytes::copy_from_slice(data)),
@@ -116,7 +139,11 @@ impl ModelReplica {
 
     fn compute_digest(&self, hasher: &BlockHasher, level: DigestLevel, index: u64) -> Checksum {
         let (mut page, block_count) = (Page::ZERO, level.get_block_count());
-        for (&block, data) in self.blocks.range(index * block_count..(index + 1) * block_count) {
+        let blocks = index * block_count..(index + 1) * block_count;
+        if self.torn_blocks.range(blocks.clone()).next().is_some() {
+            return Checksum::LOST;
+        }
+        for (&block, data) in self.blocks.range(blocks) {
             let child = block / (block_count / PAGE_ENTRIES as u64);
             let entry = match level {
                 DigestLevel::Region => hasher.compute_checksum(block, data),
@@ -129,7 +156,10 @@ impl ModelReplica {
 
     fn matches_read(&self, query: &Query, result: &ReadResult, may_lose_blocks: bool) -> bool {
         let hasher = self.build_hasher();
-        let compute_checksum = |block| hasher.compute_checksum(block, self.get_block(block));
+        let compute_checksum = |block| match self.torn_blocks.contains(&block) {
+            true => Checksum::LOST,
+            false => hasher.compute_checksum(block, self.get_block(block)),
+        };
         let (extents, expected): (&[_], Vec<_>) = match query {
             Query::Extents(extents) => {
                 (extents, iterate_blocks(extents).map(compute_checksum).collect())
@@ -147,7 +177,8 @@ impl ModelReplica {
         match result {
             ReadResult::Blocks { blocks, corrupt_blocks, .. } => {
                 are_expected(&blocks.checksums)
-                    && (may_lose_blocks || corrupt_blocks.is_empty())
+                    && (may_lose_blocks
+                        || corrupt_blocks.iter().all(|it| self.torn_blocks.contains(it)))
                     && iterate_blocks(extents).zip(blocks.iter()).all(|(block, (_, data))| {
                         corrupt_blocks.contains(&block) || data == self.get_block(block)
                     })
@@ -194,8 +225,8 @@ impl<D: Disk> TestStore<D> {
     #[track_caller]
     fn adopt_candidate(mut self, candidates: &[ModelState]) -> Self {
         assert_eq!(self.report.damaged_volumes, [], "faults: {:?}", self.report.faults);
-        let state = candidates.iter().find(|state| self.matches_state(state));
-        self.history = vec![state.expect("the recovered state is not a durable prefix").clone()];
+        let state = candidates.iter().find_map(|state| self.find_matching_state(state));
+        self.history = vec![state.expect("the recovered state is not a durable prefix")];
         self
     }
 
@@ -225,6 +256,8 @@ impl<D: Disk> TestStore<D> {
                 replica,
                 blocks: BTreeMap::new(),
                 written_blocks: BTreeSet::new(),
+                replaced_blocks: BTreeMap::new(),
+                torn_blocks: BTreeSet::new(),
             }),
         );
     }
@@ -235,7 +268,9 @@ impl<D: Disk> TestStore<D> {
     }
 
     pub fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord) {
-        Arc::make_mut(self.push_state().get_mut(&volume).unwrap()).apply_record(&record);
+        let has_unlogged_installs = self.config.has_unlogged_installs();
+        let model = Arc::make_mut(self.push_state().get_mut(&volume).unwrap());
+        model.apply_record(&record, has_unlogged_installs);
         self.engine.append_record(volume, record);
     }
 
@@ -369,7 +404,39 @@ impl<D: Disk> TestStore<D> {
         }
     }
 
-    pub fn matches_replica(&mut self, expected: &ModelReplica) -> bool {
+    /// Returns `expected` without the unlogged installs that a crash has undone or torn.
+    fn undo_installs(&mut self, expected: &Arc<ModelReplica>) -> Arc<ModelReplica> {
+        let (volume, mut undone) = (expected.replica.volume.id, expected.clone());
+        if self.engine.get_replica(volume) != Some(&expected.replica) {
+            return undone;
+        }
+        let (hasher, model) = (expected.build_hasher(), Arc::make_mut(&mut undone));
+        for (&block, replaced) in &expected.replaced_blocks {
+            let result = self.read_checksums(volume, Extent::from_block(block));
+            let ReadResult::Checksums(checksums) = result else { panic!("{result:?}") };
+            let found = checksums.iter().next().unwrap();
+            let can_tear = |old: &Option<Bytes>| {
+                old.as_ref().is_none_or(|it| **it != ZERO_BLOCK && it != expected.get_block(block))
+            };
+            let mut earlier = replaced.iter().flatten();
+            if let Some(data) = earlier.find(|it| hasher.compute_checksum(block, it) == found) {
+                model.blocks.insert(block, data.clone());
+                model.blocks.retain(|&other, _| other != block || found != Checksum::ZERO);
+            } else if found == Checksum::LOST
+                && !self.may_lose_blocks
+                && replaced.iter().any(can_tear)
+            {
+                model.blocks.remove(&block);
+                model.torn_blocks.insert(block);
+            }
+        }
+        // A later recovery must find the same.
+        model.replaced_blocks.clear();
+        undone
+    }
+
+    pub fn matches_replica(&mut self, expected: &Arc<ModelReplica>) -> bool {
+        let expected = self.undo_installs(expected);
         let (volume, extent) = (expected.replica.volume.id, expected.get_whole_extent());
         if self.engine.get_replica(volume) != Some(&expected.replica) {
             return false;
@@ -389,8 +456,16 @@ impl<D: Disk> TestStore<D> {
     }
 
     pub fn matches_state(&mut self, state: &ModelState) -> bool {
-        self.engine.list_replicas().eq(state.values().map(|expected| &expected.replica))
-            && state.values().all(|expected| self.matches_replica(expected))
+        self.find_matching_state(state).is_some()
+    }
+
+    fn find_matching_state(&mut self, state: &ModelState) -> Option<ModelState> {
+        if !self.engine.list_replicas().eq(state.values().map(|expected| &expected.replica)) {
+            return None;
+        }
+        let state: ModelState =
+            state.iter().map(|(&id, it)| (id, self.undo_installs(it))).collect();
+        state.values().all(|expected| self.matches_replica(expected)).then_some(state)
     }
 
     /// Shuts down, and compares each raw image with the model.
@@ -405,7 +480,11 @@ impl<D: Disk> TestStore<D> {
             assert!(lengths[&file] >= size_bytes);
             let image = self.disk.execute_operation(Operation::Read { file, range: 0..size_bytes });
             for (block, data) in (0..).zip(image.unwrap().chunks(BLOCK_BYTES)) {
-                assert!(data == expected.get_block(block), "wrong block {block} in {file}");
+                let is_torn = expected.torn_blocks.contains(&block);
+                assert!(
+                    is_torn || data == expected.get_block(block),
+                    "wrong block {block} in {file}"
+                );
             }
         }
     }
@@ -417,9 +496,12 @@ impl<D: Disk> TestStore<D> {
 }
 
 impl TestStore {
+    /// An odd `seed` enables unlogged installs.
     pub fn format(seed: u64) -> Self {
         println!("seed {seed}");
-        Self::open(SimulatedDisk::new(seed), build_small_config(), seed)
+        let config = build_small_config();
+        let config = if seed % 2 == 1 { enable_unlogged_installs(config) } else { config };
+        Self::open(SimulatedDisk::new(seed), config, seed)
     }
 
     /// Returns a copy of the disk after a power loss, or after a kill of the process.

@@ -11,7 +11,7 @@ use mirrorvol_core::{
     replica::{Content, ReplicaRecord, Write},
     store::{ReadResult, Store},
 };
-use mirrorvol_storage::SimulatedDisk;
+use mirrorvol_storage::{Disk, FileId, Operation, SimulatedDisk};
 
 use crate::{
     migration::load_directories,
@@ -78,4 +78,15 @@ fn released_direct_writes_stay_retained_while_later_writes_replace_their_blocks(
         }
         verify_directory(store.crash_copy(), &writes, count + 1);
     }
+}
+
+#[test]
+fn old_image_that_lacks_a_released_direct_write_is_detected() {
+    let mut directories = load_directories(include_bytes!("fixtures/directories-2.bin"));
+    let (mut directory, file) = (directories.pop().unwrap(), FileId::Image(VOLUME));
+    let offset = 5 * REGION_BLOCKS * BLOCK_BYTES as u64;
+    let range = offset..offset + 2 * BLOCK_BYTES as u64;
+    directory.execute_operation(Operation::Zero { file, range, keep_allocated: false }).unwrap();
+    let store = TestStore::open(directory, build_small_config(), 1);
+    assert_eq!(store.report.damaged_volumes, [VOLUME]);
 }

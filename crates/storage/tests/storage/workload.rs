@@ -15,6 +15,17 @@ use crate::model::TestStore;
 
 pub const VOLUME_COUNT: u64 = 3;
 
+pub fn build_finish_record(replica: &Replica) -> ReplicaRecord {
+    ReplicaRecord::FinishResync {
+        lineage: replica.summary.lineage.clone(),
+        acked_sequence: replica.stream_sequence,
+        source_base: Sequence::ZERO,
+        source_regions: RegionSet::default(),
+        covers_stream: true,
+        source_peer_dirty_sets: Vec::new(),
+    }
+}
+
 impl<D: Disk> TestStore<D> {
     /// Appends one entry if there is capacity, or starts one read.
     pub fn run_random_action(&mut self) {
@@ -69,14 +80,7 @@ impl<D: Disk> TestStore<D> {
                 owner_id: OwnerId(1),
             }),
             1 => ReplicaRecord::Advance { acked_sequence: sequence, base_limit: Some(sequence) },
-            _ if summary.resync_epoch.is_some() => ReplicaRecord::FinishResync {
-                lineage: summary.lineage.clone(),
-                acked_sequence: sequence,
-                source_base: Sequence::ZERO,
-                source_regions: RegionSet::default(),
-                covers_stream: true,
-                source_peer_dirty_sets: Vec::new(),
-            },
+            _ if summary.resync_epoch.is_some() => build_finish_record(replica),
             2 => ReplicaRecord::BeginResync {
                 stream_start: sequence + 10,
                 generation: Some(GenerationId(sequence.0.into())),

@@ -1,0 +1,438 @@
+//! Unlogged installs: a resync's blocks are written once, to the image, and logged without data.
+//!
+//! The installs of one replica collect in a batch. Each step of a batch waits for the one before it:
+//!
+//! 1. Its `UnloggedInstall` entries are durable, and the earlier reads have completed.
+//! 2. The install watermark covers those entries, so that an old copy of the log is detected.
+//! 3. Its blocks are written in place, and the image is synced.
+//! 4. An `InstallEnd` entry is appended, and the overlay drops the data.
+//!
+//! No other entry waits for these steps. Where a batch cannot finish in time, its data is logged
+//! instead. `recovery/installs.rs` resolves the installs that a crash interrupts.
+//!
+//! Invariants:
+//! - An install's checksums are durable only through an entry or a checkpoint that follows its data.
+//! - A replica with an unfinished install is resyncing, so nothing relies on those blocks.
+//! - No other write to a block of an unfinished install is in flight.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use mirrorvol_core::{
+    block::{BLOCK_BYTES, BLOCK_LENGTH, Blocks, Checksum, Extent, iterate_blocks},
+    id::VolumeId,
+    replica::{Content, ReplicaRecord},
+    store::{LogIndex, StoreHealth},
+};
+
+use super::{Engine, Purpose};
+use crate::{
+    arena::BlockArena,
+    config::StorageConfig,
+    disk::{DiskError, FileId, Operation, Segment},
+    format::{
+        batch::{InstallOutcome, LogEntry},
+        stamp::{build_install_watermark_write, locate_blocks},
+    },
+};
+
+/// The open batches are closed after this time. Each takes a flush of the device.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+/// They are closed earlier once they hold this fraction of the install window.
+const BATCHES_PER_WINDOW: u64 = 8;
+/// A write takes no more runs once it has this cost.
+const MAX_WRITE_COST_BYTES: u64 = 1 << 20;
+
+/// Consecutive blocks, none of them zero, in aligned memory.
+struct Run {
+    first_block: u64,
+    data: Bytes,
+}
+
+impl Run {
+    fn get_extent(&self) -> Extent {
+        Extent { first_block: self.first_block, block_count: self.data.len() as u64 / BLOCK_LENGTH }
+    }
+}
+
+struct InstallBatch {
+    volume: VolumeId,
+    runs: Vec<Run>,
+    data_bytes: u64,
+    /// Of its last `UnloggedInstall` entry.
+    last_index: LogIndex,
+    /// The reads from this one on take its blocks from an overlay.
+    first_read_number: u64,
+    /// The number of `runs`, from the front, whose write has been submitted.
+    submitted_count: usize,
+    running_count: usize,
+    /// Its data was logged or its replica deleted, so it only waits for its running operations.
+    is_cancelled: bool,
+}
+
+/// What an operation does for the unlogged installs.
+pub enum InstallStep {
+    RaiseWatermark(LogIndex),
+    Write { batch_number: u64, cost_bytes: u64 },
+    Sync { batch_number: u64 },
+}
+
+pub(super) struct Installs {
+    /// Its chunks are reused within milliseconds, so they must not hold logged blocks.
+    pub arena: BlockArena,
+    /// The unfinished batches by number. Those from `first_open_number` on take further installs.
+    batches: BTreeMap<u64, InstallBatch>,
+    first_open_number: u64,
+    next_number: u64,
+    open_bytes: u64,
+    pub close_deadline: Option<Duration>,
+    /// The data of the batches that are not cancelled.
+    pub unfinished_bytes: u64,
+    in_flight_cost_bytes: u64,
+    /// The install watermark covers the entries up to here.
+    watermark_index: LogIndex,
+    is_raising_watermark: bool,
+}
+
+impl Installs {
+    pub fn new(config: &StorageConfig) -> Self {
+        Self {
+            arena: BlockArena::new(config.overlay_bytes),
+            batches: BTreeMap::new(),
+            first_open_number: 0,
+            next_number: 0,
+            open_bytes: 0,
+            close_deadline: None,
+            unfinished_bytes: 0,
+            in_flight_cost_bytes: 0,
+            watermark_index: LogIndex(0),
+            is_raising_watermark: false,
+        }
+    }
+
+    /// Returns the log space that the unfinished installs take if their data is logged.
+    pub fn get_reserved_log_bytes(&self) -> u64 {
+        self.unfinished_bytes + self.unfinished_bytes / 4
+    }
+
+    /// Returns whether an install up to `index` may still change an image.
+    pub fn has_batches_up_to(&self, index: LogIndex) -> bool {
+        self.batches.values().any(|batch| batch.last_index <= index)
+    }
+
+    /// Returns the numbers of the batches that `is_selected` accepts and that are not cancelled.
+    fn list_batches(&self, is_selected: impl Fn(&InstallBatch) -> bool) -> Vec<u64> {
+        let batches = self.batches.iter().filter(|(_, it)| !it.is_cancelled && is_selected(it));
+        batches.map(|(&number, _)| number).collect()
+    }
+}
+
+impl Engine {
+    /// Returns whether an install of `blocks` can bypass the log. If only the lack of an image
+    /// prevents that, a checkpoint will create one.
+    pub(super) fn choose_unlogged_install(
+        &mut self,
+        volume: VolumeId,
+        extents: &[Extent],
+        blocks: &Blocks,
+    ) -> bool {
+        let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
+        let summary = &state.stored.replica.summary;
+        if !self.config.has_unlogged_installs()
+            || blocks.data.is_empty()
+            || self.health != StoreHealth::Ready
+            || summary.resync_epoch.is_none()
+            || summary.is_damaged
+            || summary.prepared.as_ref().is_some_and(|entry| entry.is_forced())
+        {
+            return false;
+        }
+        let end_block = extents.last().map_or(0, |extent| extent.get_end());
+        let is_in_image = state.stored.files.is_some_and(|files| end_block <= files.block_count);
+        if !is_in_image && state.frozen.as_ref().is_none_or(|it| it.files.block_count < end_block) {
+            state.bytes_outside_image += blocks.data.len() as u64;
+            self.is_checkpoint_requested |=
+                state.bytes_outside_image >= self.config.get_early_checkpoint_bytes();
+        }
+        is_in_image
+    }
+
+    pub(super) fn append_unlogged_install(
+        &mut self,
+        volume: VolumeId,
+        extents: &[Extent],
+        blocks: &Blocks,
+    ) {
+        let mut data = self.installs.arena.copy_blocks(&blocks.data);
+        let entry = LogEntry::UnloggedInstall(volume, extents.to_vec(), blocks.checksums.clone());
+        self.replicas.apply_aligned_entry(&entry, data.clone());
+        self.log.append_entry(&entry, Bytes::new());
+
+        let state = self.replicas.states.get_mut(&volume).expect("a record has a replica");
+        let stored = iterate_blocks(extents).zip(blocks.checksums.iter());
+        let stored = stored.filter(|&(_, checksum)| checksum != Checksum::ZERO);
+        let mut runs = Vec::new();
+        for extent in Extent::merge_blocks(stored.map(|(block, _)| block)) {
+            let data = data.split_to(extent.block_count as usize * BLOCK_BYTES);
+            let frozen = state.frozen.as_ref();
+            // The running checkpoint or an earlier install could overwrite it with older data.
+            if frozen.is_some_and(|frozen| frozen.overlay.has_changes(extent.to_range()))
+                || state.installing_blocks.overlaps(&extent.to_range())
+            {
+                self.replicas.active_bytes += data.len() as u64;
+                self.log.append_entry(&LogEntry::InstallData(volume, extent, data.clone()), data);
+            } else {
+                state.installing_blocks.insert(extent.to_range());
+                runs.push(Run { first_block: extent.first_block, data });
+            }
+        }
+        if !runs.is_empty() {
+            self.add_runs(volume, runs);
+        }
+    }
+
+    fn add_runs(&mut self, volume: VolumeId, mut runs: Vec<Run>) {
+        let installs = &mut self.installs;
+        let mut open = installs.batches.range(installs.first_open_number..);
+        let number = open.find(|(_, it)| it.volume == volume && !it.is_cancelled).map(|it| *it.0);
+        let number = number.unwrap_or(installs.next_number);
+        installs.next_number = installs.next_number.max(number + 1);
+        let batch = installs.batches.entry(number).or_insert_with(|| InstallBatch {
+            volume,
+            runs: Vec::new(),
+            data_bytes: 0,
+            last_index: LogIndex(0),
+            first_read_number: 0,
+            submitted_count: 0,
+            running_count: 0,
+            is_cancelled: false,
+        });
+        let data_bytes: u64 = runs.iter().map(|run| run.data.len() as u64).sum();
+        batch.runs.append(&mut runs);
+        batch.data_bytes += data_bytes;
+        batch.last_index = self.log.get_appended_index();
+        batch.first_read_number = self.next_read_number;
+        installs.unfinished_bytes += data_bytes;
+        installs.open_bytes += data_bytes;
+        if installs.open_bytes >= self.config.get_install_window_bytes() / BATCHES_PER_WINDOW {
+            self.close_install_batches();
+        }
+    }
+
+    /// Starts the steps of the open batches.
+    pub(super) fn close_install_batches(&mut self) {
+        let installs = &mut self.installs;
+        let mut open = installs.batches.range(installs.first_open_number..);
+        if open.any(|(_, batch)| batch.last_index > self.log.get_durable_index()) {
+            self.log.request_commit();
+        }
+        (installs.first_open_number, installs.open_bytes) = (installs.next_number, 0);
+        installs.close_deadline = None;
+    }
+
+    pub(super) fn poll_finished_installs(&mut self, volume: VolumeId) -> bool {
+        let numbers = self.installs.list_batches(|batch| batch.volume == volume);
+        if numbers.last().is_some_and(|&number| number >= self.installs.first_open_number) {
+            self.close_install_batches();
+        }
+        numbers.is_empty()
+    }
+
+    /// Ends the unfinished installs that must not outlast `entry`, before that is appended.
+    pub(super) fn end_installs_before(&mut self, entry: &LogEntry) {
+        match *entry {
+            LogEntry::Record(volume, ref record) if !allows_unfinished_installs(record) => {
+                let numbers = self.installs.list_batches(|batch| batch.volume == volume);
+                numbers.into_iter().for_each(|number| self.log_batch_data(number));
+            }
+            LogEntry::Delete(volume) => {
+                let numbers = self.installs.list_batches(|batch| batch.volume == volume);
+                numbers.into_iter().for_each(|number| self.cancel_batch(number));
+                self.close_install_batches();
+            }
+            _ => {}
+        }
+    }
+
+    /// The overlay keeps the data, so a checkpoint writes it like that of a logged install.
+    fn log_batch_data(&mut self, number: u64) {
+        let batch = &self.installs.batches[&number];
+        for run in &batch.runs {
+            let entry = LogEntry::InstallData(batch.volume, run.get_extent(), run.data.clone());
+            self.log.append_entry(&entry, run.data.clone());
+        }
+        self.replicas.active_bytes += batch.data_bytes;
+        self.cancel_batch(number);
+    }
+
+    fn cancel_batch(&mut self, number: u64) {
+        let batch = self.installs.batches.get_mut(&number).expect("the batch is unfinished");
+        batch.is_cancelled = true;
+        self.installs.unfinished_bytes -= batch.data_bytes;
+        if batch.running_count == 0 {
+            self.remove_batch(number);
+        }
+    }
+
+    fn remove_batch(&mut self, number: u64) -> InstallBatch {
+        let batch = self.installs.batches.remove(&number).expect("the batch is unfinished");
+        // A later replica of the volume has no image, and so no such blocks, until this point.
+        if let Some(state) = self.replicas.states.get_mut(&batch.volume) {
+            batch
+                .runs
+                .iter()
+                .for_each(|it| state.installing_blocks.remove(it.get_extent().to_range()));
+        }
+        batch
+    }
+
+    /// Closes the open batches once they are due. It precedes the commit that they may request.
+    pub(super) fn schedule_installs(&mut self, now: Duration) {
+        if self.installs.open_bytes > 0
+            && *self.installs.close_deadline.get_or_insert(now + MAX_BATCH_DELAY) <= now
+        {
+            self.close_install_batches();
+        }
+    }
+
+    /// Submits the watermark's write, and the image writes that fit in the window.
+    pub(super) fn continue_installs(&mut self) {
+        if self.installs.batches.is_empty() {
+            return;
+        }
+        let oldest_read_number = self.get_oldest_read_number();
+        let Self { installs, operations, log, label, config, seek_cost_bytes, .. } = self;
+        // The backlog shows how much the resync's pacer admits.
+        let window_bytes = (installs.unfinished_bytes / 2)
+            .clamp(config.apply_window_bytes / 4, config.apply_window_bytes * 4)
+            .max(1);
+        for (&batch_number, batch) in installs.batches.range_mut(..installs.first_open_number) {
+            if batch.is_cancelled || batch.last_index > log.get_durable_index() {
+                continue;
+            }
+            if batch.last_index > installs.watermark_index {
+                if !std::mem::replace(&mut installs.is_raising_watermark, true) {
+                    let write = build_install_watermark_write(label, log.get_durable_cursor());
+                    let step = InstallStep::RaiseWatermark(log.get_durable_index());
+                    operations.submit_operation(write, Purpose::Install(step));
+                }
+                continue;
+            }
+            while batch.submitted_count < batch.runs.len()
+                && batch.first_read_number <= oldest_read_number
+                && installs.in_flight_cost_bytes < window_bytes
+            {
+                let max_cost_bytes = MAX_WRITE_COST_BYTES.min(window_bytes / 2);
+                let (write, cost_bytes) = batch.build_write(*seek_cost_bytes, max_cost_bytes);
+                installs.in_flight_cost_bytes += cost_bytes;
+                let step = InstallStep::Write { batch_number, cost_bytes };
+                operations.submit_operation(write, Purpose::Install(step));
+            }
+        }
+    }
+
+    pub(super) fn handle_install_step(&mut self, step: InstallStep, error: Option<DiskError>) {
+        let installs = &mut self.installs;
+        let (number, is_sync) = match step {
+            InstallStep::RaiseWatermark(index) => return self.handle_watermark(index, error),
+            InstallStep::Write { batch_number, cost_bytes } => {
+                installs.in_flight_cost_bytes -= cost_bytes;
+                (batch_number, false)
+            }
+            InstallStep::Sync { batch_number } => (batch_number, true),
+        };
+        let batch = installs.batches.get_mut(&number).expect("a batch outlives its operations");
+        batch.running_count -= 1;
+        let file = FileId::Image(batch.volume);
+        match error {
+            // A failed sync may have dropped dirty pages, also those of a checkpoint.
+            Some(error) if is_sync || error != DiskError::NoSpace => {
+                self.health = StoreHealth::Failed(format!("install in {file}: {error}"));
+            }
+            _ if batch.is_cancelled => {
+                if batch.running_count == 0 {
+                    self.remove_batch(number);
+                }
+            }
+            // A checkpoint can take the space from the reserve file.
+            Some(_) => self.log_batch_data(number),
+            None if is_sync => self.confirm_batch(number),
+            None if batch.running_count == 0 && batch.submitted_count == batch.runs.len() => {
+                batch.running_count = 1;
+                let step = InstallStep::Sync { batch_number: number };
+                self.submit_operation(Operation::Sync(file), Purpose::Install(step));
+            }
+            None => {}
+        }
+    }
+
+    fn handle_watermark(&mut self, index: LogIndex, error: Option<DiskError>) {
+        self.installs.is_raising_watermark = false;
+        match error {
+            None => self.installs.watermark_index = index,
+            Some(DiskError::NoSpace) => {
+                let numbers = self.installs.list_batches(|batch| batch.last_index <= index);
+                numbers.into_iter().for_each(|number| self.log_batch_data(number));
+            }
+            Some(error) => {
+                self.health =
+                    StoreHealth::Failed(format!("write to {}: {error}", FileId::Watermark));
+            }
+        }
+    }
+
+    fn confirm_batch(&mut self, number: u64) {
+        let InstallBatch { volume, runs, data_bytes, .. } = self.remove_batch(number);
+        let state = self.replicas.states.get_mut(&volume).expect("a deletion cancels the batch");
+        for run in &runs {
+            state.active.release_data(run.get_extent().to_range(), &run.data);
+        }
+        let extents = runs.iter().map(Run::get_extent).collect();
+        let entry = LogEntry::InstallEnd(volume, extents, InstallOutcome::Written);
+        self.log.append_entry(&entry, Bytes::new());
+        self.installs.unfinished_bytes -= data_bytes;
+        self.statistics.applied_bytes += data_bytes;
+        self.statistics.direct_bytes += data_bytes;
+    }
+}
+
+impl InstallBatch {
+    /// Returns a write of the next runs, at least one, and its cost.
+    fn build_write(&mut self, seek_cost_bytes: u64, max_cost_bytes: u64) -> (Operation, u64) {
+        let (file, mut segments, mut cost_bytes) = (FileId::Image(self.volume), Vec::new(), 0);
+        for run in &self.runs[self.submitted_count..] {
+            let offset = locate_blocks(file, run.get_extent().to_range()).start;
+            let old_count = segments.len();
+            Segment::append_buffer(&mut segments, offset, run.data.clone());
+            let seek_count = (segments.len() - old_count) as u64;
+            cost_bytes += run.data.len() as u64 + seek_count * (seek_cost_bytes - BLOCK_LENGTH);
+            self.submitted_count += 1;
+            if cost_bytes >= max_cost_bytes {
+                break;
+            }
+        }
+        self.running_count += 1;
+        // The allocation of holes expects ascending segments, and a second attempt starts again.
+        segments.sort_by_key(|segment| segment.offset);
+        (Operation::Write { file, segments, is_durable: false }, cost_bytes)
+    }
+}
+
+/// Returns whether the replica is still resyncing after `record`, and `record` keeps no bytes of a
+/// block whose checksum it changes.
+fn allows_unfinished_installs(record: &ReplicaRecord) -> bool {
+    match record {
+        ReplicaRecord::Write { write, .. } => write.content != Content::ConflictMark,
+        ReplicaRecord::Prepare(entry) => !entry.is_forced(),
+        // No install is unlogged while a promotion is prepared.
+        ReplicaRecord::Activate
+        | ReplicaRecord::Abandon
+        | ReplicaRecord::Install { .. }
+        | ReplicaRecord::Advance { .. }
+        | ReplicaRecord::Fence(_)
+        | ReplicaRecord::FenceWithList(..)
+        | ReplicaRecord::Resize { .. }
+        | ReplicaRecord::BeginResync { .. } => true,
+        _ => false,
+    }
+}
