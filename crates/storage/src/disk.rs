@@ -130,6 +130,13 @@ pub enum Operation {
         range: Range<u64>,
         keep_allocated: bool,
     },
+    /// Like `Zero` for the ascending `ranges` of whole pages, but stops after about 2 ms. Returns, as
+    /// 8 little-endian bytes, the offset up to which it has zeroed them, which is after their start.
+    ZeroPrefix {
+        file: FileId,
+        ranges: Vec<Range<u64>>,
+        keep_allocated: bool,
+    },
     /// Allocates the holes in `range`. The content and the length stay the same.
     Allocate {
         file: FileId,
@@ -176,6 +183,7 @@ impl Operation {
             | Self::FindNonZeroPages { file, .. }
             | Self::Write { file, .. }
             | Self::Zero { file, .. }
+            | Self::ZeroPrefix { file, .. }
             | Self::Allocate { file, .. }
             | Self::SetLength { file, .. }
             | Self::FillHoles(file)
@@ -203,6 +211,7 @@ impl fmt::Display for Operation {
             }
             Self::Write { file, .. } => write!(formatter, "write to {file}"),
             Self::Zero { file, range, .. } => write!(formatter, "zeroing of {range:?} in {file}"),
+            Self::ZeroPrefix { file, .. } => write!(formatter, "zeroing in {file}"),
             Self::SetLength { file, length, .. } => {
                 write!(formatter, "resize of {file} to {length} bytes")
             }

@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use mirrorvol_core::block::{BLOCK_BYTES, Checksum, Checksums};
+use mirrorvol_core::{
+    bitmap::BlockSet,
+    block::{BLOCK_BYTES, Checksum, Checksums},
+};
 use rangemap::RangeMap;
 
 #[derive(Clone)]
@@ -78,6 +81,15 @@ impl Overlay {
         if !blocks.is_empty() {
             self.blocks.extract_if(blocks.clone(), |_, _| true).for_each(drop);
             self.zero_ranges.insert(blocks, keep_allocated);
+        }
+    }
+
+    /// Removes from `blocks` those whose bytes this overlay replaces.
+    pub fn remove_stored_blocks(&self, blocks: &mut BlockSet) {
+        if !blocks.is_empty() {
+            self.zero_ranges.iter().for_each(|(zeros, _)| blocks.remove_range(zeros.clone()));
+            let written = self.blocks.iter().filter(|(_, content)| content.data.is_some());
+            written.for_each(|(&block, _)| blocks.remove_range(block..block + 1));
         }
     }
 

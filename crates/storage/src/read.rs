@@ -149,6 +149,9 @@ fn copy_overlays(state: &ReplicaState, extents: &[Extent]) -> Vec<Slot> {
     let mut first_index = 0;
     for extent in extents {
         let get_index = |block| first_index + (block - extent.first_block) as usize;
+        for block in state.table.list_unpunched_runs(extent.to_range()).into_iter().flatten() {
+            slots[get_index(block)].data = Some(zeros.clone());
+        }
         for overlay in state.iterate_overlays() {
             overlay.visit_changes(extent.to_range(), |blocks, content| {
                 for slot in &mut slots[get_index(blocks.start)..get_index(blocks.end)] {

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BLOCK_BYTES, Blocks, Checksum, Checksums, Extent, iterate_blocks},
     counter::Sequence,
     id::VolumeId,
@@ -47,9 +48,12 @@ pub struct FrozenOverlay {
     pub overlay: Arc<Overlay>,
     /// The files once it is applied.
     pub files: FileState,
+    /// Its zero blocks that the checkpoint leaves unpunched.
+    pub deferred_blocks: BlockSet,
 }
 
-/// A block's content comes from `active`, else from `frozen`, else from the files.
+/// A block's content comes from `active`, else from `frozen`, else from the files. There, an
+/// unpunched block is zero.
 pub struct ReplicaState {
     pub stored: StoredReplica,
     /// The changes since the newest checkpoint began.
@@ -64,6 +68,8 @@ pub struct ReplicaState {
     pub bytes_outside_image: u64,
     /// The blocks that an unlogged install may still write.
     pub installing_blocks: RangeSet<u64>,
+    /// The image has changed since the newest checkpoint began, whatever `active` holds.
+    pub has_unsynced_punches: bool,
     /// The retained writes that the log holds without their data. Only recovery adds any: earlier
     /// releases of format 2 wrote clients' large writes directly too.
     pub unlogged_writes: Vec<Arc<Write>>,
@@ -161,12 +167,13 @@ impl ReplicaMap {
         }
     }
 
-    fn insert_replica(&mut self, stored: StoredReplica) {
+    fn insert_replica(&mut self, mut stored: StoredReplica) {
         let volume = stored.replica.volume.id;
         self.retention.update_replica(&stored.replica, stored.replica.retained_writes.len());
         let (active, stamp_policy, bytes_outside_image, installing_blocks, unlogged_writes) =
             Default::default();
         let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
+        *table.unpunched_blocks.lock() = std::mem::take(&mut stored.unpunched_blocks);
         let state = ReplicaState {
             initial_block_count: stored.replica.volume.get_block_count(),
             stored,
@@ -177,6 +184,7 @@ impl ReplicaMap {
             charged_bytes: 0,
             bytes_outside_image,
             installing_blocks,
+            has_unsynced_punches: false,
             unlogged_writes,
             replayed_direct_extents: Vec::new(),
         };
@@ -205,6 +213,7 @@ impl ReplicaMap {
             } else if !data.is_empty() {
                 // No checkpoint may punch the block once the log says that the image has it.
                 state.active.zero_ranges.remove(block..block + 1);
+                state.table.unpunched_blocks.lock().remove_range(block..block + 1);
                 state.active.insert_block(block, checksum, Some(data.split_to(BLOCK_BYTES)));
             }
         }

@@ -20,7 +20,8 @@ use rustix::{
 };
 
 use super::{
-    open_files::{OpenFile, OpenFiles},
+    deallocation::{zero_prefix, zero_range},
+    open_files::OpenFiles,
     pinned_directory::PinnedDirectory,
     reserve::ReserveFile,
 };
@@ -32,7 +33,7 @@ use crate::{
 /// The most buffers in one vectored system call.
 pub const MAX_BUFFER_COUNT: usize = libc::UIO_MAXIOV as usize;
 /// The unit in which zeros are written or verified where holes are not supported.
-const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+pub const ZERO_CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -161,6 +162,11 @@ impl Directory {
                     keep_allocated,
                 )?;
             }
+            Operation::ZeroPrefix { file, ref ranges, keep_allocated } => {
+                let handle = self.files.open_file(file, false)?;
+                let end = zero_prefix(&handle, file, ranges, keep_allocated)?;
+                return Ok(Bytes::copy_from_slice(&end.to_le_bytes()));
+            }
             Operation::Allocate { file, range: Range { start, end } } => {
                 let (handle, flags) =
                     (self.files.open_file(file, false)?, FallocateFlags::KEEP_SIZE);
@@ -194,7 +200,7 @@ impl Directory {
     }
 }
 
-fn read_range(handle: &File, is_buffered: bool, range: Range<u64>) -> io::Result<BytesMut> {
+pub fn read_range(handle: &File, is_buffered: bool, range: Range<u64>) -> io::Result<BytesMut> {
     let length = (range.end - range.start) as usize;
     let mut buffer = allocate_aligned(length);
     buffer.resize(length, 0);
@@ -217,7 +223,7 @@ pub fn is_hole(handle: &File, range: &Range<u64>) -> bool {
 }
 
 /// Returns the first offset from `offset` on that may not be in a hole, or `u64::MAX`.
-fn find_data(handle: &File, offset: u64) -> u64 {
+pub fn find_data(handle: &File, offset: u64) -> u64 {
     match rustix::fs::seek(handle, SeekFrom::Data(offset)) {
         Ok(data_offset) => data_offset,
         Err(Errno::NXIO) => u64::MAX,
@@ -300,73 +306,11 @@ fn write_back_range(handle: &File, range: Range<u64>) -> io::Result<()> {
     Err(io::Error::other(format!("write-back failed: {}", io::Error::last_os_error())))
 }
 
-fn zero_range(
-    handle: &OpenFile,
-    file: FileId,
-    range: Range<u64>,
-    keep_allocated: bool,
-) -> io::Result<()> {
-    let allocate = |flags| {
-        let flags = flags | FallocateFlags::KEEP_SIZE;
-        rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(&**handle, flags, range.start, range.end - range.start)
-        })
-    };
-    let result = allocate(FallocateFlags::PUNCH_HOLE)
-        .and_then(|()| if keep_allocated { allocate(FallocateFlags::empty()) } else { Ok(()) });
-    match result {
-        Err(Errno::OPNOTSUPP) => write_zeros(handle, file, range, keep_allocated),
-        result => Ok(result?),
-    }
-}
-
-/// Stands in for `fallocate`, which many FUSE file systems lack. Like that call it keeps the length,
-/// and replaces unreadable sectors. Reading first keeps a sparse file sparse.
-fn write_zeros(
-    handle: &OpenFile,
-    file: FileId,
-    range: Range<u64>,
-    keep_allocated: bool,
-) -> io::Result<()> {
-    let zeros = copy_to_pages(&[&vec![0; ZERO_CHUNK_BYTES as usize]]);
-    let _guard = handle.length_lock.lock();
-    let end = range.end.min(handle.metadata()?.len());
-    for offset in (range.start..end).step_by(zeros.len()) {
-        let chunk = offset..end.min(offset + ZERO_CHUNK_BYTES);
-        let zeros = &zeros[..(chunk.end - offset) as usize];
-        if keep_allocated
-            || !read_range(handle, file.is_buffered(), chunk).is_ok_and(|data| data == zeros)
-        {
-            handle.write_all_at(zeros, offset)?;
-        }
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
-
     use mirrorvol_core::id::VolumeId;
 
     use super::*;
-
-    #[test]
-    fn zeroing_without_fallocate_keeps_the_length_and_allocates_on_request() {
-        const LENGTH: u64 = (3 << 20) + 16;
-        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Table(VolumeId(1)));
-        let handle = OpenFiles::new(directory.path().into()).open_file(file, true).unwrap();
-        handle.write_all_at(&[1], LENGTH - 1).unwrap();
-        for keep_allocated in [false, true] {
-            write_zeros(&handle, file, 0..2 * LENGTH, keep_allocated).unwrap();
-            let metadata = handle.metadata().unwrap();
-            assert_eq!(
-                (metadata.len(), metadata.blocks() * 512 >= LENGTH),
-                (LENGTH, keep_allocated)
-            );
-            assert!(read_range(&handle, true, 0..LENGTH).unwrap().iter().all(|&byte| byte == 0));
-        }
-    }
 
     /// The rename has the effect of a mount: `path` then names another directory.
     #[test]

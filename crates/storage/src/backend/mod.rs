@@ -5,6 +5,7 @@
 //! switches, and each worker issues the segments of a write concurrently.
 
 mod allocation;
+mod deallocation;
 mod directory;
 mod open_files;
 mod pinned_directory;

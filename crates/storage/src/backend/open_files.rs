@@ -25,6 +25,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
+use super::deallocation::free_removed_file;
 use crate::disk::FileId;
 
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -53,6 +54,8 @@ pub struct OpenFiles {
     handles: RwLock<BTreeMap<FileId, Arc<OpenFile>>>,
     /// Held from an `open` until its handle is cached, while a name is removed, and during an eviction.
     name_lock: Mutex<()>,
+    /// Held while a removed file is freed, so that many removals load the disk like one.
+    removal_lock: Mutex<()>,
     use_count: AtomicU64,
     /// The failed sync of an evicted file. It consumed the error that a later sync would report.
     eviction_error: OnceLock<String>,
@@ -60,8 +63,8 @@ pub struct OpenFiles {
 
 impl OpenFiles {
     pub fn new(directory: PathBuf) -> Self {
-        let (handles, name_lock, use_count, eviction_error) = Default::default();
-        Self { directory, handles, name_lock, use_count, eviction_error }
+        let (handles, name_lock, removal_lock, use_count, eviction_error) = Default::default();
+        Self { directory, handles, name_lock, removal_lock, use_count, eviction_error }
     }
 
     pub fn get_path(&self, file: FileId) -> PathBuf {
@@ -148,10 +151,16 @@ impl OpenFiles {
     }
 
     pub fn remove_file(&self, file: FileId) -> io::Result<()> {
+        // Otherwise the unlink would free all blocks, under `name_lock`.
+        let handle = self.retry_open(|| File::options().write(true).open(self.get_path(file)));
         match self.remove_name(file, fs::remove_file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
         }
+        let _guard = self.removal_lock.lock();
+        // After a failure, closing the handle frees the remainder.
+        let _ = handle.and_then(|handle| free_removed_file(&handle));
+        Ok(())
     }
 
     pub fn orphan_file(&self, file: FileId) -> io::Result<()> {
@@ -168,11 +177,8 @@ impl OpenFiles {
         file: FileId,
         remove: impl FnOnce(PathBuf) -> io::Result<()>,
     ) -> io::Result<()> {
-        // The last reference frees the blocks, which can take a minute. These two outlive the lock.
-        let _reference = File::open(self.get_path(file));
-        let _cached;
         let _guard = self.name_lock.lock();
-        _cached = self.handles.write().remove(&file);
+        self.handles.write().remove(&file);
         remove(self.get_path(file))
     }
 

@@ -13,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use mirrorvol_core::id::VolumeId;
 
 use self::step::{MIN_OPERATION_COST_BYTES, build_block_write, iterate_costs};
@@ -126,9 +127,13 @@ impl Checkpoint {
         Some(step)
     }
 
-    pub fn complete_step(&mut self, step: &Step) {
+    pub fn complete_step(&mut self, step: &Step, result: Bytes) {
         self.in_flight_bytes -= step.get_in_flight_bytes();
         self.completed_cost_bytes += step.cost_bytes;
+        if let Some(remainder) = step.build_remainder(result) {
+            self.completed_cost_bytes -= remainder.cost_bytes;
+            self.stages.entry(Stage::ZeroRanges).or_default().push_back(Task::Ready(remainder));
+        }
     }
 
     /// Makes `step`, which failed, the next one.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mirrorvol_core::block::BlockHasher;
+use mirrorvol_core::{bitmap::BlockSet, block::BlockHasher};
 
 use super::{
     Checkpoint, Stage, Task,
@@ -19,23 +19,33 @@ use crate::{
     table::{MergeQuota, TableWork},
 };
 
-/// Longer zero ranges are split, because punching a hole locks the file against reads.
+/// Longer zero ranges are split, which bounds the space that one of them may allocate.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
+/// With a larger set of unpunched blocks, the checkpoint punches the new ones itself.
+const MAX_UNPUNCHED_SET_BYTES: usize = 256 << 10;
 
 impl Checkpoint {
-    /// Freezes the overlay of `state`, and plans the changes to its files.
+    /// Freezes the overlay of `state`, and plans the changes to its files. With `may_defer_punches`
+    /// it leaves the holes of trimmed blocks to `engine/punches.rs`.
     pub fn add_replica(
         &mut self,
         state: &mut ReplicaState,
         hasher: &BlockHasher,
         quota: MergeQuota,
+        may_defer_punches: bool,
     ) {
         let (mut snapshot, table) = (state.stored.clone(), state.table.clone());
         let (volume, block_count) = (table.volume, snapshot.replica.volume.get_block_count());
         let overlay = Arc::new(std::mem::take(&mut state.active));
+        snapshot.unpunched_blocks = {
+            let unpunched = &mut *table.unpunched_blocks.lock();
+            overlay.remove_stored_blocks(unpunched);
+            unpunched.clone()
+        };
         let merges = table.plan_merges(block_count, quota);
         let updates = table.plan_updates(block_count, &overlay);
-        if !(overlay.is_empty() && merges.is_empty() && updates.is_empty())
+        if std::mem::take(&mut state.has_unsynced_punches)
+            || !(overlay.is_empty() && merges.is_empty() && updates.is_empty())
             || state.stamp_policy != StampPolicy::IfChanged
         {
             let get_merged_number = |old: FileState| {
@@ -67,9 +77,15 @@ impl Checkpoint {
             merges.into_iter().for_each(|work| self.add_table_work(Stage::MergeTables, work));
             updates.into_iter().for_each(|work| self.add_table_work(Stage::UpdateTables, work));
             self.add_table_work(Stage::WriteBlocks, table.plan_journal_write(block_count));
-            self.plan_overlay(FileId::Image(volume), &overlay);
+            // The first new block of a grown image holds its old stamp.
+            let defers_punches = may_defer_punches
+                && snapshot.files.is_some_and(|old| old.block_count == block_count)
+                && snapshot.unpunched_blocks.compress_to(MAX_UNPUNCHED_SET_BYTES);
+            let deferred_blocks =
+                self.plan_overlay(FileId::Image(volume), &overlay, defers_punches);
+            snapshot.unpunched_blocks.insert_all(&deferred_blocks);
             snapshot.files = Some(files);
-            state.frozen = Some(FrozenOverlay { overlay, files });
+            state.frozen = Some(FrozenOverlay { overlay, files, deferred_blocks });
             state.stamp_policy = match state.stamp_policy {
                 StampPolicy::Defer => StampPolicy::Always,
                 _ => StampPolicy::IfChanged,
@@ -122,19 +138,31 @@ impl Checkpoint {
         self.add_operation(Stage::SyncFiles, Operation::Sync(file));
     }
 
-    fn plan_overlay(&mut self, file: FileId, overlay: &Arc<Overlay>) {
+    /// Returns the blocks whose punch it has deferred.
+    fn plan_overlay(
+        &mut self,
+        file: FileId,
+        overlay: &Arc<Overlay>,
+        defers_punches: bool,
+    ) -> BlockSet {
+        let mut deferred_blocks = BlockSet::default();
         for (blocks, &keep_allocated) in overlay.zero_ranges.iter() {
+            if defers_punches && !keep_allocated {
+                deferred_blocks.insert_range(blocks.clone());
+                let written = overlay.blocks.range(blocks.clone()).filter(|it| it.1.data.is_some());
+                written.for_each(|(&block, _)| deferred_blocks.remove_range(block..block + 1));
+                continue;
+            }
             for start in blocks.clone().step_by(MAX_ZERO_BLOCKS as usize) {
                 let range = locate_blocks(file, start..blocks.end.min(start + MAX_ZERO_BLOCKS));
-                self.add_operation(
-                    Stage::ZeroRanges,
-                    Operation::Zero { file, range, keep_allocated },
-                );
+                let zero = Operation::ZeroPrefix { file, ranges: vec![range], keep_allocated };
+                self.add_operation(Stage::ZeroRanges, zero);
             }
         }
         if overlay.blocks.values().any(|block| block.data.is_some()) {
             let task = Task::WriteBlocks { file, overlay: overlay.clone(), next_block: 0 };
             self.add_task(Stage::WriteBlocks, task);
         }
+        deferred_blocks
     }
 }

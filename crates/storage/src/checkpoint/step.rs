@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use mirrorvol_core::id::VolumeId;
 
 use crate::{
@@ -13,12 +13,14 @@ use crate::{
     table::TableWork,
 };
 
-/// The cost of a zero range, or another operation that transfers little or no data.
+/// The cost of an operation that transfers little or no data.
 pub const MIN_OPERATION_COST_BYTES: u64 = 32 << 10;
 /// A sync writes the file's metadata and flushes the device, which delays every commit on it.
 const SYNC_COST_BYTES: u64 = 128 << 10;
-/// Work on a table proceeds in batches of pages, one at a time, which cost at most this much.
-const TABLE_BATCH_COST_BYTES: u64 = 256 << 10;
+/// A zero range costs this fraction of its length, since most of it is usually contiguous or a hole.
+const ZERO_COST_DIVISOR: u64 = 1024;
+/// Work on a table or a zero range proceeds in parts, one at a time, which cost at most this much.
+const PART_COST_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub enum Work {
@@ -61,9 +63,26 @@ impl Step {
     /// Returns the part of its cost that is at the device at any time.
     pub fn get_in_flight_bytes(&self) -> u64 {
         match self.work {
-            Work::Table(_) => self.cost_bytes.min(TABLE_BATCH_COST_BYTES),
+            Work::Table(_) => self.cost_bytes.min(PART_COST_BYTES),
+            Work::Operation(Operation::ZeroPrefix { .. }) => {
+                self.cost_bytes.min(PART_COST_BYTES).max(MIN_OPERATION_COST_BYTES)
+            }
             _ => self.cost_bytes,
         }
+    }
+
+    /// Returns what remains of a step that has completed with `result`, with its share of the cost.
+    pub fn build_remainder(&self, mut result: Bytes) -> Option<Self> {
+        let Work::Operation(Operation::ZeroPrefix { file, ref ranges, keep_allocated }) = self.work
+        else {
+            return None;
+        };
+        let [range] = &ranges[..] else { unreachable!("a checkpoint zeroes one range at a time") };
+        let remainder = Some(result.get_u64_le()..range.end).filter(|it| !it.is_empty())?;
+        let cost_bytes =
+            self.cost_bytes * (remainder.end - remainder.start) / (range.end - range.start);
+        let zero = Operation::ZeroPrefix { file, ranges: vec![remainder], keep_allocated };
+        Some(Self { work: Work::Operation(zero), cost_bytes })
     }
 
     pub fn is_sync(&self) -> bool {
@@ -76,6 +95,9 @@ impl From<Operation> for Step {
         let cost_bytes = match &operation {
             Operation::Write { is_durable: true, .. } => SYNC_COST_BYTES,
             Operation::Write { segments, .. } => segments.iter().map(Segment::get_length).sum(),
+            Operation::ZeroPrefix { ranges, .. } => {
+                (ranges[0].end - ranges[0].start) / ZERO_COST_DIVISOR
+            }
             operation if operation.is_sync() => SYNC_COST_BYTES,
             _ => 0,
         };

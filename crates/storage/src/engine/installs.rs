@@ -175,8 +175,9 @@ impl Engine {
         for extent in Extent::merge_blocks(stored.map(|(block, _)| block)) {
             let data = data.split_to(extent.block_count as usize * BLOCK_BYTES);
             let frozen = state.frozen.as_ref();
-            // The running checkpoint or an earlier install could overwrite it with older data.
+            // The running checkpoint, a punch or an earlier install could overwrite it.
             if frozen.is_some_and(|frozen| frozen.overlay.has_changes(extent.to_range()))
+                || self.punches.is_punching(volume, extent.to_range())
                 || state.installing_blocks.overlaps(&extent.to_range())
             {
                 self.replicas.active_bytes += data.len() as u64;

@@ -6,6 +6,7 @@
 mod appends;
 mod installs;
 mod operations;
+mod punches;
 mod reads;
 mod scheduling;
 mod space;
@@ -34,6 +35,7 @@ pub(crate) use self::space::Space;
 use self::{
     installs::Installs,
     operations::{Operations, Purpose},
+    punches::Punches,
     reads::RunningRead,
     scheduling::RunningCheckpoint,
 };
@@ -97,6 +99,7 @@ pub struct Engine {
     space: Space,
     log: LogWriter,
     installs: Installs,
+    punches: Punches,
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
@@ -139,6 +142,7 @@ impl Engine {
         let mut engine = Self {
             log: LogWriter::new(config.clone(), hasher.clone(), nonce, tail_position, head),
             installs: Installs::new(&config),
+            punches: Punches::default(),
             config,
             label,
             hasher,
@@ -179,7 +183,8 @@ impl Engine {
         for volume in state.damaged_volumes {
             engine.append_record(volume, ReplicaRecord::MarkFileDamaged);
         }
-        for state in engine.replicas.states.values_mut() {
+        for (&volume, state) in &mut engine.replicas.states {
+            engine.punches.add_replica(volume);
             state.stored.has_exact_digests |= state.stored.replica.summary.resync_epoch.is_none();
         }
         engine
@@ -235,6 +240,7 @@ impl Engine {
             self.retry_deadline.or(deadline),
             self.log.get_deadline(),
             self.installs.close_deadline,
+            self.punches.deadline,
         ];
         deadlines.into_iter().flatten().min().filter(|_| !self.is_failed())
     }
@@ -290,6 +296,7 @@ impl Engine {
             && self.running.is_none()
             && self.operations.is_empty()
             && self.deletions.is_empty()
+            && self.punches.is_finished()
             && !self.has_shutdown_work()
     }
 
@@ -313,7 +320,11 @@ impl Engine {
 
     fn has_unapplied_changes(&self) -> bool {
         let mut states = self.replicas.states.values();
-        states.any(|state| !state.active.is_empty() || state.stamp_policy != StampPolicy::IfChanged)
+        states.any(|state| {
+            !state.active.is_empty()
+                || state.has_unsynced_punches
+                || state.stamp_policy != StampPolicy::IfChanged
+        })
     }
 
     fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
@@ -331,7 +342,7 @@ impl Engine {
             (Purpose::TableJob { job_key, key }, result) => {
                 self.table_jobs[job_key].0.complete_operation(key, result);
                 if let Some((step, result)) = self.poll_table_job(job_key) {
-                    self.handle_step(step, result.err(), now);
+                    self.handle_step(step, result.map(|()| Bytes::new()), now);
                 }
             }
             (Purpose::Commit { end_position }, Ok(_)) => {
@@ -343,7 +354,8 @@ impl Engine {
             (Purpose::Commit { .. }, Err(error)) => {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
             }
-            (Purpose::Checkpoint(step), result) => self.handle_step(step, result.err(), now),
+            (Purpose::Checkpoint(step), result) => self.handle_step(step, result, now),
+            (Purpose::Punch, result) => self.handle_punch(result, now),
             (Purpose::Reserve, result) => self.handle_measurement(result),
             (Purpose::Probe, Ok(_)) => {}
             (Purpose::FailedRead { number, key }, Ok(_)) => {
@@ -369,6 +381,7 @@ impl Engine {
             if self.log.get_durable_index() < index
                 || self.has_reads_before(first_read_number)
                 || self.installs.has_batches_up_to(index)
+                || self.punches.is_punching(volume, 0..u64::MAX)
             {
                 return;
             }

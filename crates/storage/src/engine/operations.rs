@@ -29,6 +29,7 @@ pub enum Purpose {
         job_key: usize,
         key: usize,
     },
+    Punch,
     Removal(FileId),
     Reserve,
     Probe,

@@ -16,6 +16,7 @@ use crate::{
     config::StorageConfig,
     disk::{DiskError, FileId, Operation},
     format::{Stamp, checkpoint::CheckpointHeader, stamp::Watermark},
+    job::OperationResult,
     table::MergeQuota,
 };
 
@@ -112,10 +113,10 @@ impl Engine {
         memory_level.max(log_level).max(reserved_level)
     }
 
-    pub(super) fn handle_step(&mut self, step: Step, error: Option<DiskError>, now: Duration) {
+    pub(super) fn handle_step(&mut self, step: Step, result: OperationResult, now: Duration) {
         let running = self.running.as_mut().expect("a checkpoint outlives its operations");
-        match error {
-            None => {
+        match result {
+            Ok(output) => {
                 if let Work::Operation(Operation::Write {
                     file: FileId::Image(_), segments, ..
                 }) = &step.work
@@ -123,17 +124,17 @@ impl Engine {
                     let lengths = segments.iter().map(|segment| segment.get_length());
                     self.statistics.applied_bytes += lengths.sum::<u64>();
                 }
-                running.checkpoint.complete_step(&step);
+                running.checkpoint.complete_step(&step, output);
             }
             // A failed sync may have dropped dirty pages, so its success on a retry proves nothing.
-            Some(DiskError::NoSpace) if !step.is_sync() => {
+            Err(DiskError::NoSpace) if !step.is_sync() => {
                 if !self.space.release_for_work(&step.work) {
                     self.health = StoreHealth::Full;
                     self.retry_deadline = Some(now + self.config.retry_interval);
                 }
                 running.checkpoint.retry_step(step);
             }
-            Some(error) => {
+            Err(error) => {
                 self.health = StoreHealth::Failed(format!("{}: {error}", step.work));
             }
         }
@@ -158,6 +159,7 @@ impl Engine {
         if self.running.as_ref().is_some_and(|running| running.checkpoint.is_complete()) {
             self.finish_checkpoint();
         }
+        self.continue_punches(now);
         let is_idle = self.idle_deadline.is_some_and(|deadline| deadline <= now);
         let active_log_bytes = self.get_active_log_bytes();
         if active_log_bytes > self.config.log_bytes {
@@ -172,7 +174,7 @@ impl Engine {
                 || self.is_checkpoint_requested
                 || self.restamp_checkpoint_count > 0
                 || self.space.ledger.is_checkpoint_due()
-                || self.is_shutting_down && self.has_shutdown_work())
+                || self.is_shutting_down && self.punches.is_finished() && self.has_shutdown_work())
         {
             self.begin_checkpoint();
             if is_idle {
@@ -203,10 +205,13 @@ impl Engine {
         );
         let mut checkpoint = Checkpoint::new(frames, &watermark, self.seek_cost_bytes);
         let quota = self.choose_merge_quota();
+        // In these states something waits for the holes anyway.
+        let may_defer_punches = !self.is_shutting_down && !self.space.ledger.is_low();
         for state in self.replicas.states.values_mut() {
-            checkpoint.add_replica(state, &self.hasher, quota);
+            checkpoint.add_replica(state, &self.hasher, quota, may_defer_punches);
             state.charged_bytes = 0;
         }
+        self.punches.note_checkpoint(&self.replicas);
         self.running = Some(RunningCheckpoint {
             checkpoint,
             required_position: anchor.position,
@@ -309,6 +314,7 @@ impl Engine {
             && self.deletions.front().is_none_or(|deletion| deletion.index > running.last_index)
             && !self.removed_files.iter().any(is_recreated)
             && !self.installs.has_batches_up_to(running.last_index)
+            && !self.punches.is_blocking_checkpoint()
     }
 
     /// Returns the cost that may be in flight. Any window but 0 admits one step.
@@ -337,6 +343,10 @@ impl Engine {
         for state in self.replicas.states.values_mut() {
             if let Some(frozen) = state.frozen.take() {
                 state.stored.files = Some(frozen.files);
+                if !frozen.deferred_blocks.is_empty() {
+                    state.table.unpunched_blocks.lock().insert_all(&frozen.deferred_blocks);
+                    self.punches.add_replica(state.table.volume);
+                }
             }
         }
         self.log.trim_log(frames.header.stamp.cursor.position);

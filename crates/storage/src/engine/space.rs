@@ -146,8 +146,8 @@ impl Space {
             Work::Operation(Operation::Write { segments, .. }) => {
                 segments.iter().map(|it| it.get_length().next_multiple_of(PAGE_BYTES as u64)).sum()
             }
-            Work::Operation(Operation::Zero { range, keep_allocated: true, .. }) => {
-                range.end - range.start
+            Work::Operation(Operation::ZeroPrefix { ranges, keep_allocated: true, .. }) => {
+                ranges.iter().map(|range| range.end - range.start).sum()
             }
             Work::Operation(_) => 0,
             Work::Table(work) => work.estimate_allocation_bytes(),

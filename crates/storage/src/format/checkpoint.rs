@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use mirrorvol_core::{id::VolumeId, lineage::Lineage, replica::Replica};
+use mirrorvol_core::{bitmap::BlockSet, id::VolumeId, lineage::Lineage, replica::Replica};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -60,6 +60,8 @@ pub struct StoredReplica {
     /// No recovery has rebuilt the digest tree from the files, which may be old copies, since the
     /// replica was last intact. It is false in the checkpoints of earlier formats.
     pub has_exact_digests: bool,
+    /// `Table::unpunched_blocks`, which holds them while the engine runs.
+    pub unpunched_blocks: BlockSet,
 }
 
 impl From<Replica> for StoredReplica {
@@ -70,6 +72,7 @@ impl From<Replica> for StoredReplica {
             journal: Some(Vec::new()),
             preallocated: PreallocatedBlocks::default(),
             has_exact_digests: true,
+            unpunched_blocks: BlockSet::default(),
         }
     }
 }
@@ -84,6 +87,8 @@ struct ReplicaFrame {
     preallocated: PreallocatedBlocks,
     #[serde(default)]
     has_exact_digests: bool,
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    unpunched_blocks: BlockSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +114,7 @@ impl CheckpointHeader {
             journal: stored.journal.clone(),
             preallocated: stored.preallocated.clone(),
             has_exact_digests: stored.has_exact_digests,
+            unpunched_blocks: stored.unpunched_blocks.clone(),
         };
         let (pages, digest) = frame::encode_value(&UNKEYED_HASHER, REPLICA_MAGIC, &value);
         (self.add_frame(pages.len(), digest), pages)
@@ -151,13 +157,26 @@ impl CheckpointHeader {
         let lineages = lineage_payloads.iter_mut().map(frame::take_value::<(u64, StoredLineage)>);
         let mut lineages = lineages.collect::<Result<BTreeMap<_, _>, _>>()?;
         let decode_replica = |payload| {
-            let ReplicaFrame { replica, files, journal, preallocated, has_exact_digests } =
-                frame::take_value(payload)?;
+            let ReplicaFrame {
+                replica,
+                files,
+                journal,
+                preallocated,
+                has_exact_digests,
+                unpunched_blocks,
+            } = frame::take_value(payload)?;
             let mut replica = replica.into_domain();
             if let Some(lineage) = lineages.remove(&replica.volume.id.0) {
                 replica.summary.lineage = lineage.into_domain();
             }
-            Ok(StoredReplica { replica, files, journal, preallocated, has_exact_digests })
+            Ok(StoredReplica {
+                replica,
+                files,
+                journal,
+                preallocated,
+                has_exact_digests,
+                unpunched_blocks,
+            })
         };
         payloads.iter_mut().map(decode_replica).collect()
     }

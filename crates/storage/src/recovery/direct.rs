@@ -66,6 +66,8 @@ impl<D: Disk> Recovery<'_, D> {
             let mut holes: RangeSet<u64> = self.run_job(job)?.into_iter().collect();
             holes.remove(block_count..u64::MAX);
             state.active.visit_changes(data_block..first_block, |blocks, _| holes.remove(blocks));
+            let unpunched_runs = state.table.list_unpunched_runs(data_block..first_block);
+            unpunched_runs.into_iter().for_each(|blocks| holes.remove(blocks));
             let ranges = holes.into_iter().map(|blocks| locate_blocks(file, blocks)).collect();
             let mut offsets = self.run_operation(Operation::FindNonZeroPages { file, ranges })?;
             while let Ok(offset) = offsets.try_get_u64_le() {

@@ -103,7 +103,10 @@ impl ReplayedInstalls {
         let blocks = self.take_unfinished(volume, extent);
         for &(block, checksum) in &blocks {
             match outcome {
-                InstallOutcome::Written => state.active.insert_block(block, checksum, None),
+                InstallOutcome::Written => {
+                    state.table.unpunched_blocks.lock().remove_range(block..block + 1);
+                    state.active.insert_block(block, checksum, None);
+                }
                 InstallOutcome::Lost => state.active.insert_block(block, Checksum::LOST, None),
                 InstallOutcome::Zeroed => state.active.insert_zeros(block..block + 1, false),
                 InstallOutcome::Dropped => {}
@@ -181,12 +184,13 @@ impl<D: Disk> Recovery<'_, D> {
     fn has_earlier_content(
         &mut self,
         state: &ReplicaState,
-        ReplicaInstalls { written, checksums, .. }: &ReplicaInstalls,
+        ReplicaInstalls { unfinished, written, checksums }: &ReplicaInstalls,
     ) -> Result<bool, OpenError> {
         let file = FileId::Image(state.table.volume);
         let is_unchanged = |(block, checksum): &&(u64, Checksum)| {
             let content = state.active.blocks.get(block);
             content.is_some_and(|it| it.data.is_none() && it.checksum == *checksum)
+                && !unfinished.contains_key(block)
         };
         for &(block, installed) in
             written.iter().rev().filter(is_unchanged).take(VERIFIED_BLOCK_COUNT)

@@ -489,6 +489,8 @@ impl<D: Disk> Recovery<'_, D> {
         }
         for replica in state.replicas.states.values_mut() {
             replica.stamp_policy = StampPolicy::Always;
+            // These blocks may hold the last copy of writes that the log has lost.
+            *replica.table.unpunched_blocks.lock() = Default::default();
         }
         Ok(())
     }

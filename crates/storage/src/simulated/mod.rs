@@ -335,6 +335,33 @@ fn shorten_segment(segment: &mut Segment, random: &mut Rng) -> bool {
     !segment.buffers.is_empty()
 }
 
+impl SimulatedDisk {
+    fn zero_range(
+        &mut self,
+        file: FileId,
+        range: Range<u64>,
+        keep_allocated: bool,
+    ) -> Result<(), DiskError> {
+        self.store_change(file, range.clone(), Change::Zero(range.clone()), false)?;
+        self.get_file_mut(file)?.set_preallocated(range.clone(), false);
+        if keep_allocated {
+            self.check_space(file, range.clone())?;
+            self.get_file_mut(file)?.set_preallocated(range, true);
+        }
+        Ok(())
+    }
+
+    /// Half of the operations stop at a random page.
+    fn choose_prefix_end(&mut self, ranges: &[Range<u64>]) -> u64 {
+        let [start, end] = [ranges[0].start, ranges[ranges.len() - 1].end];
+        let page_count = (end - start) / PAGE_BYTES as u64;
+        match self.random.bool() {
+            true => start + self.random.u64(1..=page_count) * PAGE_BYTES as u64,
+            false => end,
+        }
+    }
+}
+
 impl Disk for SimulatedDisk {
     fn list_files(&mut self) -> Result<BTreeMap<FileId, u64>, DiskError> {
         Ok(self
@@ -385,12 +412,15 @@ impl Disk for SimulatedDisk {
                 self.write_segments(file, segments, is_durable)?;
             }
             Operation::Zero { file, range, keep_allocated } => {
-                self.store_change(file, range.clone(), Change::Zero(range.clone()), false)?;
-                self.get_file_mut(file)?.set_preallocated(range.clone(), false);
-                if keep_allocated {
-                    self.check_space(file, range.clone())?;
-                    self.get_file_mut(file)?.set_preallocated(range, true);
+                self.zero_range(file, range, keep_allocated)?;
+            }
+            Operation::ZeroPrefix { file, ranges, keep_allocated } => {
+                let end = self.choose_prefix_end(&ranges);
+                for range in ranges.into_iter().filter(|range| range.start < end) {
+                    let range = range.start..range.end.min(end);
+                    self.zero_range(file, range, keep_allocated)?;
                 }
+                return Ok(Bytes::copy_from_slice(&end.to_le_bytes()));
             }
             Operation::Allocate { file, range } => {
                 self.check_space(file, range.clone())?;

@@ -89,6 +89,10 @@ pub struct Ledger {
     next_measurement_time: Duration,
     has_new_charges: bool,
     has_growth_failed: bool,
+    /// Trimmed blocks are being punched, so no measurement is exact.
+    is_freeing: bool,
+    /// The first measurement that includes all of those punches.
+    freed_measurement_count: u64,
     /// Set from a checkpoint's first `NoSpace` until its end, to the bytes that are yet to be
     /// released. The reserve file must not grow meanwhile, or it would take that space back.
     release_bytes: Option<u64>,
@@ -138,6 +142,8 @@ impl Ledger {
             next_measurement_time: Duration::ZERO,
             has_new_charges: false,
             has_growth_failed: false,
+            is_freeing: false,
+            freed_measurement_count: 0,
             release_bytes: None,
         };
         if let Some(bytes) = replayed_bytes {
@@ -254,7 +260,17 @@ impl Ledger {
 
     pub fn has_reached(&self, progress: Progress) -> bool {
         self.measured_progress.checkpoint_count >= progress.checkpoint_count
-            && self.measured_progress.measurement_count >= progress.measurement_count
+            && self.measured_progress.measurement_count
+                >= progress.measurement_count.max(self.freed_measurement_count)
+            && !self.is_freeing
+    }
+
+    pub fn set_freeing(&mut self, is_freeing: bool) {
+        self.has_new_charges |= is_freeing;
+        if std::mem::replace(&mut self.is_freeing, is_freeing) && !is_freeing {
+            self.request_measurement();
+            self.freed_measurement_count = self.awaited_progress.measurement_count;
+        }
     }
 
     /// Returns whether a request waits for a checkpoint, which must therefore run at full speed.

@@ -28,6 +28,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BlockHasher, Checksum},
     digest::{GROUP_BLOCKS, Page},
     id::VolumeId,
@@ -78,6 +79,8 @@ impl SharedTables {
 pub struct Table {
     pub volume: VolumeId,
     pub hasher: BlockHasher,
+    /// These blocks are zero, although the image may still hold their earlier bytes.
+    pub unpunched_blocks: Mutex<BlockSet>,
     shared: Arc<SharedTables>,
     state: Mutex<TableState>,
 }
@@ -100,7 +103,13 @@ impl Table {
     /// Returns a table of zeros.
     pub fn new(volume: &VolumeDescriptor, shared: Arc<SharedTables>) -> Self {
         let hasher = BlockHasher::new(volume.checksum_key);
-        Self { volume: volume.id, hasher, shared, state: Mutex::default() }
+        let (unpunched_blocks, state) = Default::default();
+        Self { volume: volume.id, hasher, unpunched_blocks, shared, state }
+    }
+
+    pub fn list_unpunched_runs(&self, blocks: Range<u64>) -> Vec<Range<u64>> {
+        let unpunched = self.unpunched_blocks.lock();
+        if unpunched.is_empty() { Vec::new() } else { unpunched.iterate_ranges(blocks).collect() }
     }
 
     pub fn get_backlog_bytes(&self) -> u64 {

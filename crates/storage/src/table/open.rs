@@ -128,7 +128,8 @@ impl TableAccess {
             let (region, index) = locate_entry(block);
             pages[region].get_entry(index) == Checksum::ZERO
         });
-        let runs = Extent::merge_blocks(zero_blocks).into_iter();
+        let is_punched = |&block: &u64| !self.table.unpunched_blocks.lock().contains(block);
+        let runs = Extent::merge_blocks(zero_blocks.filter(is_punched)).into_iter();
         let ranges = runs.map(|run| locate_blocks(file, run.to_range())).collect();
         let search = self.disk.submit_operation(Operation::FindNonZeroPages { file, ranges });
         // The search fails only for a missing image, whose replica is damaged.

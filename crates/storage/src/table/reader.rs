@@ -205,12 +205,16 @@ impl GroupReader<'_> {
         let (file, blocks) =
             (FileId::Image(table.volume), blocks.start..blocks.end.min(*block_count));
         let read = Operation::Read { file, range: locate_blocks(file, blocks.clone()) };
+        let unpunched_runs = table.list_unpunched_runs(blocks.clone());
         if expected != Checksum::LOST
             && let Ok(data) = disk.submit_operation(read).await
         {
             let mut computed = Page::ZERO;
             for (index, (block, data)) in blocks.clone().zip(data.chunks(BLOCK_BYTES)).enumerate() {
                 computed.set_entry(index, table.hasher.compute_checksum(block, data));
+            }
+            for block in unpunched_runs.into_iter().flatten() {
+                computed.set_entry((block - blocks.start) as usize, Checksum::ZERO);
             }
             let has_digest =
                 |page: &Page| page.compute_digest(&table.hasher, DigestLevel::Region) == expected;

@@ -9,6 +9,7 @@ mod installs;
 mod migration;
 mod model;
 mod page_cache;
+mod punches;
 mod read_errors;
 mod released_direct;
 mod space;

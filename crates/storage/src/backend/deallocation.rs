@@ -1,0 +1,196 @@
+//! Frees a file's blocks in short system calls.
+//!
+//! A file system frees extents one by one while it locks the file against reads, and a `discard`
+//! mount sends a request to the device for each. One call for a fragmented gigabyte takes seconds.
+//! So each call covers as much data as earlier ones freed in `CALL_TIME`, and any adjacent hole.
+
+use std::{
+    fs::File,
+    io,
+    ops::{Range, RangeInclusive},
+    os::unix::fs::{FileExt, MetadataExt},
+    time::{Duration, Instant},
+};
+
+use rustix::{fs::FallocateFlags, io::Errno};
+
+use super::{
+    directory::{ZERO_CHUNK_BYTES, find_data, is_hole, read_range},
+    open_files::OpenFile,
+};
+use crate::{
+    buffer::{PAGE_BYTES, copy_to_pages},
+    disk::FileId,
+};
+
+const CALL_TIME: Duration = Duration::from_micros(500);
+/// `zero_prefix` makes no further call after this time.
+const OPERATION_TIME: Duration = Duration::from_millis(2);
+/// The data of one call. The maximum bounds a call that reaches fragmented data after contiguous data.
+const CHUNK_BYTES: RangeInclusive<u64> = 64 << 10..=2 << 20;
+/// A call that allocates covers at most this many chunks of a hole.
+const MAX_ALLOCATED_CHUNK_COUNT: u64 = 16;
+/// A removal pauses for this multiple of each call's duration.
+const REMOVAL_PAUSE_MULTIPLE: u32 = 2;
+
+struct ChunkSize(u64);
+
+impl ChunkSize {
+    fn new() -> Self {
+        Self(*CHUNK_BYTES.start())
+    }
+
+    /// Runs `call`, adjusts the size to its duration, and returns that.
+    fn measure_call(&mut self, call: impl FnOnce() -> io::Result<()>) -> io::Result<Duration> {
+        let start_time = Instant::now();
+        call()?;
+        let duration = start_time.elapsed();
+        let bytes = if duration < CALL_TIME { self.0 * 2 } else { self.0 / 4 };
+        self.0 = bytes.clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
+        Ok(duration)
+    }
+}
+
+/// Runs `Operation::ZeroPrefix`, and returns the offset that it has reached.
+pub fn zero_prefix(
+    handle: &OpenFile,
+    file: FileId,
+    ranges: &[Range<u64>],
+    keep_allocated: bool,
+) -> io::Result<u64> {
+    let (mut chunk, mut total_time, mut offset) = (ChunkSize::new(), Duration::ZERO, 0);
+    for range in ranges {
+        offset = range.start;
+        while offset < range.end {
+            let mut data_offset = find_data(handle, offset) / PAGE_BYTES as u64 * PAGE_BYTES as u64;
+            if keep_allocated {
+                data_offset = data_offset.min(offset + MAX_ALLOCATED_CHUNK_COUNT * chunk.0);
+            }
+            let end = data_offset.saturating_add(chunk.0).min(range.end);
+            total_time +=
+                chunk.measure_call(|| zero_range(handle, file, offset..end, keep_allocated))?;
+            offset = end;
+            if total_time >= OPERATION_TIME {
+                return Ok(offset);
+            }
+        }
+    }
+    Ok(offset)
+}
+
+/// Truncates a file without a name in steps, with pauses. Closing it would free it all at once.
+pub fn free_removed_file(handle: &File) -> io::Result<()> {
+    let metadata = handle.metadata()?;
+    let (mut chunk, mut length) = (ChunkSize::new(), metadata.len());
+    // A hard link keeps the file's content.
+    while length > 0 && metadata.nlink() == 0 {
+        let mut hole_bytes = 0;
+        let extend_hole = |hole_bytes: u64| (2 * hole_bytes).max(chunk.0).min(length);
+        while hole_bytes < length && is_hole(handle, &(length - extend_hole(hole_bytes)..length)) {
+            hole_bytes = extend_hole(hole_bytes);
+        }
+        length = length.saturating_sub(hole_bytes + chunk.0);
+        let duration = chunk.measure_call(|| handle.set_len(length))?;
+        std::thread::sleep(duration * REMOVAL_PAUSE_MULTIPLE);
+    }
+    Ok(())
+}
+
+pub fn zero_range(
+    handle: &OpenFile,
+    file: FileId,
+    range: Range<u64>,
+    keep_allocated: bool,
+) -> io::Result<()> {
+    let allocate = |flags| {
+        let flags = flags | FallocateFlags::KEEP_SIZE;
+        rustix::io::retry_on_intr(|| {
+            rustix::fs::fallocate(&**handle, flags, range.start, range.end - range.start)
+        })
+    };
+    let result = allocate(FallocateFlags::PUNCH_HOLE)
+        .and_then(|()| if keep_allocated { allocate(FallocateFlags::empty()) } else { Ok(()) });
+    match result {
+        Err(Errno::OPNOTSUPP) => write_zeros(handle, file, range, keep_allocated),
+        result => Ok(result?),
+    }
+}
+
+/// Stands in for `fallocate`, which many FUSE file systems lack. Like that call it keeps the length,
+/// and replaces unreadable sectors. Reading first keeps a sparse file sparse.
+fn write_zeros(
+    handle: &OpenFile,
+    file: FileId,
+    range: Range<u64>,
+    keep_allocated: bool,
+) -> io::Result<()> {
+    let zeros = copy_to_pages(&[&vec![0; ZERO_CHUNK_BYTES as usize]]);
+    let _guard = handle.length_lock.lock();
+    let end = range.end.min(handle.metadata()?.len());
+    for offset in (range.start..end).step_by(zeros.len()) {
+        let chunk = offset..end.min(offset + ZERO_CHUNK_BYTES);
+        let zeros = &zeros[..(chunk.end - offset) as usize];
+        if keep_allocated
+            || !read_range(handle, file.is_buffered(), chunk).is_ok_and(|data| data == zeros)
+        {
+            handle.write_all_at(zeros, offset)?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_core::id::VolumeId;
+
+    use super::*;
+    use crate::backend::open_files::OpenFiles;
+
+    #[test]
+    fn zeroing_without_fallocate_keeps_the_length_and_allocates_on_request() {
+        const LENGTH: u64 = (3 << 20) + 16;
+        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Table(VolumeId(1)));
+        let handle = OpenFiles::new(directory.path().into()).open_file(file, true).unwrap();
+        handle.write_all_at(&[1], LENGTH - 1).unwrap();
+        for keep_allocated in [false, true] {
+            write_zeros(&handle, file, 0..2 * LENGTH, keep_allocated).unwrap();
+            let metadata = handle.metadata().unwrap();
+            assert_eq!(
+                (metadata.len(), metadata.blocks() * 512 >= LENGTH),
+                (LENGTH, keep_allocated)
+            );
+            assert!(read_range(&handle, true, 0..LENGTH).unwrap().iter().all(|&byte| byte == 0));
+        }
+    }
+
+    #[test]
+    fn zeroing_stops_after_its_time_and_changes_nothing_beyond_its_result() {
+        const LENGTH: u64 = 256 << 20;
+        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Table(VolumeId(1)));
+        let handle = OpenFiles::new(directory.path().into()).open_file(file, true).unwrap();
+        for offset in (0..LENGTH).step_by(2 * PAGE_BYTES) {
+            handle.write_all_at(&[1; PAGE_BYTES], offset).unwrap();
+        }
+        let end = zero_prefix(&handle, file, &[0..LENGTH / 4, LENGTH / 2..LENGTH], false).unwrap();
+        assert!(end > 0 && end < LENGTH, "end={end}");
+        for offset in (0..LENGTH).step_by(2 * PAGE_BYTES) {
+            let is_zeroed = offset < end && !(LENGTH / 4..LENGTH / 2).contains(&offset);
+            assert_eq!(read_range(&handle, true, offset..offset + 1).unwrap()[0] == 0, is_zeroed);
+        }
+    }
+
+    #[test]
+    fn removal_frees_a_sparse_file_unless_it_has_another_link() {
+        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Table(VolumeId(1)));
+        let files = OpenFiles::new(directory.path().into());
+        for has_link in [false, true] {
+            let handle = files.open_file(file, true).unwrap();
+            [0, 1 << 30, 1 << 40].iter().for_each(|&it| handle.write_all_at(&[1], it).unwrap());
+            if has_link {
+                std::fs::hard_link(files.get_path(file), directory.path().join("link")).unwrap();
+            }
+            files.remove_file(file).unwrap();
+            assert_eq!(handle.metadata().unwrap().len(), u64::from(has_link) * ((1 << 40) + 1));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Trimmed blocks are punched in the background. Nothing waits for that, and they read as zeros.
+
+use mirrorvol_core::{
+    block::{BLOCK_LENGTH, Extent},
+    counter::Sequence,
+    id::VolumeId,
+    replica::{Content, ReplicaRecord},
+    store::Store,
+};
+use mirrorvol_storage::{FileId, Operation};
+
+use crate::{model::TestStore, workload::build_finish_record};
+
+const TRIMMED: VolumeId = VolumeId(0);
+const NEIGHBOR: VolumeId = VolumeId(1);
+const BLOCK_COUNT: u64 = 8;
+
+fn is_punch(operation: &Operation) -> bool {
+    matches!(operation, Operation::ZeroPrefix { .. })
+}
+
+/// Lets time pass, and completes every operation but the punches.
+fn run_without_punches(store: &mut TestStore) {
+    for _ in 0..100 {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        let index = store.disk.list_pending_operations().position(|it| !is_punch(it));
+        index.inspect(|&index| store.disk.complete_operation(index));
+    }
+}
+
+/// Returns a store whose first punch is running.
+fn create_trimmed_store(seed: u64) -> TestStore {
+    let mut store = TestStore::format(seed);
+    for volume in [TRIMMED, NEIGHBOR] {
+        store.create_replica(volume, BLOCK_COUNT);
+    }
+    store.write_blocks(TRIMMED, 0..BLOCK_COUNT);
+    store.run_checkpoint();
+    let zeros = Content::Zeros { keep_allocated: false };
+    store.append_write(TRIMMED, Extent::from_range(0..BLOCK_COUNT), zeros);
+    run_without_punches(&mut store);
+    assert!(store.disk.list_pending_operations().any(is_punch));
+    store
+}
+
+#[test]
+fn checkpoints_and_writes_continue_while_a_trim_is_unfinished() {
+    let mut store = create_trimmed_store(0);
+    let old_count = store.engine.get_statistics().checkpoint_count;
+    for _ in 0..20 {
+        assert!(store.engine.has_capacity());
+        store.write_blocks(NEIGHBOR, 0..BLOCK_COUNT);
+        run_without_punches(&mut store);
+    }
+    assert!(store.engine.get_statistics().checkpoint_count >= old_count + 20);
+    store.recover_copy().verify_shutdown();
+}
+
+#[test]
+fn punches_continue_after_a_crash() {
+    let mut store = create_trimmed_store(0).recover_copy();
+    let old_bytes = store.disk.get_allocated_bytes(FileId::Image(TRIMMED));
+    store.complete_operations();
+    let new_bytes = store.disk.get_allocated_bytes(FileId::Image(TRIMMED));
+    assert!(new_bytes <= old_bytes && new_bytes <= BLOCK_LENGTH, "{old_bytes} to {new_bytes}");
+}
+
+#[test]
+fn slow_punch_erases_no_later_write_or_install() {
+    for seed in 0..40 {
+        let mut store = create_trimmed_store(seed);
+        let stream_start = Sequence(2);
+        store.append_record(TRIMMED, ReplicaRecord::BeginResync { stream_start, generation: None });
+        let extents = vec![Extent::from_block(0)];
+        let blocks = store.generate_blocks(TRIMMED, &extents, 0);
+        store.append_record(TRIMMED, ReplicaRecord::Install { extents, blocks });
+        store.write_blocks(TRIMMED, 1..2);
+        run_without_punches(&mut store);
+        store.append_record(TRIMMED, build_finish_record(&store.get_state()[&TRIMMED].replica));
+        store.run_checkpoint();
+        store.recover_copy().verify_shutdown();
+    }
+}
