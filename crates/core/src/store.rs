@@ -72,6 +72,12 @@ pub trait Store {
         true
     }
 
+    /// Returns the data of the installs that wait for the disk. Those that the store still collects
+    /// into a batch do not count.
+    fn count_unfinished_install_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns whether records may be appended. A `Full` store keeps the end of its log for
     /// `delete_replica`, which is the only way to free space then.
     fn has_log_space(&self) -> bool;

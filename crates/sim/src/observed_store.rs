@@ -69,6 +69,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.poll_install_durability(volume)
     }
 
+    fn count_unfinished_install_bytes(&self) -> u64 {
+        self.inner.count_unfinished_install_bytes()
+    }
+
     fn get_completion_count(&self) -> u64 {
         self.inner.get_completion_count()
     }

@@ -29,7 +29,8 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
-    pub unlogged: bool,
+    /// A resync writes its blocks once. That needs the cluster format 6.
+    pub unlogged_installs: bool,
     /// The most log batches that are written concurrently.
     pub commit_depth: usize,
     /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
@@ -62,7 +63,7 @@ impl Default for StorageConfig {
             table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
-            unlogged: false,
+            unlogged_installs: false,
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,
@@ -115,7 +116,7 @@ impl StorageConfig {
     }
 
     pub fn has_unlogged_installs(&self) -> bool {
-        self.unlogged
+        self.unlogged_installs
     }
 
     /// Returns the data of unfinished unlogged installs at which a resync waits.

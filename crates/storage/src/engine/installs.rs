@@ -115,6 +115,11 @@ impl Installs {
         self.unfinished_bytes + self.unfinished_bytes / 4
     }
 
+    pub fn count_closed_bytes(&self) -> u64 {
+        let closed = self.batches.range(..self.first_open_number).map(|(_, batch)| batch);
+        closed.filter(|batch| !batch.is_cancelled).map(|batch| batch.data_bytes).sum()
+    }
+
     /// Returns whether an install up to `index` may still change an image.
     pub fn has_batches_up_to(&self, index: LogIndex) -> bool {
         self.batches.values().any(|batch| batch.last_index <= index)

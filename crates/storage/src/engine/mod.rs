@@ -441,6 +441,10 @@ impl Store for Engine {
         self.poll_finished_installs(volume)
     }
 
+    fn count_unfinished_install_bytes(&self) -> u64 {
+        self.installs.count_closed_bytes()
+    }
+
     fn get_completion_count(&self) -> u64 {
         self.completion_count
     }

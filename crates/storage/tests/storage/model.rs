@@ -78,14 +78,14 @@ pub fn build_small_config() -> StorageConfig {
     StorageConfig {
         log_bytes: 192 << 10,
         max_append_bytes: 64 << 10,
-        unlogged: false,
+        unlogged_installs: false,
         min_apply_bytes_per_second: UNLIMITED_RATE,
         ..StorageConfig::for_simulation()
     }
 }
 
 pub fn enable_unlogged_installs(config: StorageConfig) -> StorageConfig {
-    StorageConfig { unlogged: true, ..config }
+    StorageConfig { unlogged_installs: true, ..config }
 }
 
 impl ModelReplica {
