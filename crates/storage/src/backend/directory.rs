@@ -15,7 +15,7 @@ use std::{
 use bytes::{BufMut, Bytes, BytesMut};
 use mirrorvol_core::block::ZERO_BLOCK;
 use rustix::{
-    fs::{FallocateFlags, SeekFrom},
+    fs::{FallocateFlags, IFlags, SeekFrom, ioctl_getflags, ioctl_setflags},
     io::{Errno, ReadWriteFlags},
 };
 
@@ -76,7 +76,11 @@ impl Directory {
                 File::open(parent)?.sync_all()?;
             }
             let pinned = PinnedDirectory::open(path)?;
-            let is_in_memory = rustix::fs::fstatfs(&pinned.handle)?.f_type == libc::TMPFS_MAGIC;
+            let file_system_type = rustix::fs::fstatfs(&pinned.handle)?.f_type;
+            if file_system_type == libc::BTRFS_SUPER_MAGIC {
+                disable_copy_on_write(&pinned.handle)?;
+            }
+            let is_in_memory = file_system_type == libc::TMPFS_MAGIC;
             let reserve = ReserveFile::new(pinned.as_ref())?;
             let files = OpenFiles::new(pinned.as_ref().into());
             Ok(Self { pinned, is_in_memory, reserve, files })
@@ -198,6 +202,17 @@ impl Directory {
         }
         Ok(Bytes::new())
     }
+}
+
+/// New files inherit the attribute. Otherwise every overwrite allocates, also in the log, and btrfs
+/// keeps an extent until all of it has been overwritten.
+fn disable_copy_on_write(directory: &File) -> io::Result<()> {
+    // btrfs refuses the attribute together with compression.
+    let flags = ioctl_getflags(directory)?.difference(IFlags::COMPRESSED);
+    if !flags.contains(IFlags::NOCOW) {
+        ioctl_setflags(directory, flags | IFlags::NOCOW)?;
+    }
+    Ok(())
 }
 
 pub fn read_range(handle: &File, is_buffered: bool, range: Range<u64>) -> io::Result<BytesMut> {

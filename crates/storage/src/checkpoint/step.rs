@@ -65,7 +65,7 @@ impl Step {
         match self.work {
             Work::Table(_) => self.cost_bytes.min(PART_COST_BYTES),
             Work::Operation(Operation::ZeroPrefix { .. }) => {
-                self.cost_bytes.min(PART_COST_BYTES).max(MIN_OPERATION_COST_BYTES)
+                self.cost_bytes.clamp(MIN_OPERATION_COST_BYTES, PART_COST_BYTES)
             }
             _ => self.cost_bytes,
         }

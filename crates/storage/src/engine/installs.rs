@@ -355,11 +355,8 @@ impl Engine {
             Some(error) if is_sync || error != DiskError::NoSpace => {
                 self.health = StoreHealth::Failed(format!("install in {file}: {error}"));
             }
-            _ if batch.is_cancelled => {
-                if batch.running_count == 0 {
-                    self.remove_batch(number);
-                }
-            }
+            _ if batch.is_cancelled && batch.running_count == 0 => _ = self.remove_batch(number),
+            _ if batch.is_cancelled => {}
             // A checkpoint can take the space from the reserve file.
             Some(_) => self.log_batch_data(number),
             None if is_sync => self.confirm_batch(number),
