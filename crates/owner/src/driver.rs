@@ -210,6 +210,14 @@ impl Driver {
         output
     }
 
+    pub fn inspect_coordinator<T>(&self, inspect: impl FnOnce(&Coordinator) -> T) -> T {
+        inspect(&self.state.lock().coordinator)
+    }
+
+    pub fn get_links(&self) -> &mirrorvol_wire::LinkPool {
+        &self.pool.links
+    }
+
     /// Returns whether a request has been unanswered for `STALL_DURATION`.
     pub fn is_stalled(&self) -> bool {
         let time = self.pool.process.start_time.elapsed().saturating_sub(STALL_DURATION);

@@ -10,6 +10,7 @@ mod events;
 mod metrics;
 mod pool;
 mod process;
+mod reconnection;
 mod saved_acked_positions;
 mod slow_nodes;
 mod snapshot_reader;

@@ -17,6 +17,7 @@ use crate::{
     OwnedVolumeHandle, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers},
     metrics::RequestMeter,
+    reconnection::Reconnector,
 };
 
 pub struct PoolState {
@@ -35,13 +36,14 @@ impl OwnerProcess {
         let drivers = Arc::<Drivers>::default();
         self.drivers.lock().push(Arc::downgrade(&drivers));
         let (resolver, recipients) = (AddressResolver::new(&self.metadata), drivers.clone());
+        let reconnector = self.reconnector.clone();
         let links = LinkPool::new(
             credentials,
             LinkConfig::default(),
             move |node| resolver.clone().resolve_address(node),
             move |node, event| match event {
                 LinkEvent::Replies { replies, .. } => deliver_replies(&recipients, node, replies),
-                LinkEvent::Failed(_) => deliver_link_failure(&recipients, node),
+                LinkEvent::Failed(_) => deliver_link_failure(&recipients, &reconnector, node),
             },
         );
         let meter = self.metrics.create_meter();
@@ -147,9 +149,17 @@ fn deliver_replies(drivers: &Drivers, node: &Name, mut replies: Vec<Reply>) {
     }
 }
 
-fn deliver_link_failure(drivers: &Drivers, node: &Name) {
-    let recipients: Vec<_> = drivers.read().values().cloned().collect();
+fn deliver_link_failure(drivers: &Drivers, reconnector: &Arc<Reconnector>, node: &Name) {
+    let mut recipients: Vec<_> = drivers.read().values().cloned().collect();
+    recipients
+        .retain(|driver| driver.inspect_coordinator(|it| it.find_live_session(node).is_some()));
     for driver in recipients {
-        driver.apply_input(|state, now| state.coordinator.handle_link_failure(node, now));
+        let is_suspended = driver.apply_input(|state, now| {
+            state.coordinator.handle_link_failure(node, now);
+            state.coordinator.suspend_session(node)
+        });
+        if is_suspended {
+            reconnector.add_suspended_session(node, &driver);
+        }
     }
 }

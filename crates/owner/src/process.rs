@@ -19,6 +19,7 @@ use crate::{
     ended_owners::EndedOwners,
     events::EventReporter,
     metrics::Metrics,
+    reconnection::Reconnector,
     saved_acked_positions::SavedAckedPositions,
     slow_nodes::SlowNodes,
     volume_load::{RecentSamples, SAMPLE_INTERVAL},
@@ -41,6 +42,7 @@ pub struct OwnerProcess {
     pub(crate) metadata: Client,
     pub(crate) metrics: Metrics,
     pub(crate) events: EventReporter,
+    pub(crate) reconnector: Arc<Reconnector>,
     pub(crate) slow_nodes: SlowNodes,
     /// `None` for a controller, which acknowledges no client's write.
     pub(crate) saved_acked_positions: Option<Arc<SavedAckedPositions>>,
@@ -66,6 +68,7 @@ impl OwnerProcess {
             config,
             drivers: Mutex::default(),
             ended_owners: Mutex::default(),
+            reconnector: Arc::default(),
             metadata,
             saved_acked_positions,
             start_time: Instant::now(),

@@ -3,6 +3,7 @@
 mod connection;
 mod connection_table;
 pub mod credentials;
+mod dialer;
 pub mod durable_file;
 pub mod frame;
 mod link;
@@ -15,6 +16,7 @@ mod shard;
 pub use connection::{LinkError, list_protocol_names};
 pub use connection_table::{ConnectionSlot, ConnectionSource, ConnectionTable, EvictionGuard};
 pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
+pub use dialer::add_jitter;
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
 pub use polling::PollingPolicy;
 pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};

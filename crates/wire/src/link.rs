@@ -3,51 +3,39 @@
 use std::{
     collections::HashSet,
     future::poll_fn,
-    io,
     pin::pin,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
 
-use futures_util::FutureExt;
 use mirrorvol_core::{
     id::{Name, VolumeId},
     message::{AdminReply, OwnerReply, OwnerRequest, PeerReply, Reply, Request, SessionId},
 };
-use tokio::{
-    net::TcpStream,
-    time::{Instant, sleep, sleep_until, timeout},
-};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     AdminError, LinkError, LinkEvent, Role,
     connection::{Connection, configure_socket},
+    dialer::{Dialer, add_jitter, limit_duration},
     frame::Batch,
     pool::{AdminCalls, LinkContext},
     queue::QueueReceiver,
     shard::run_on_worker,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Longer than `CONNECT_TIMEOUT`, because a node that has just started serves many at once.
+/// Longer than a connect's timeout, because a node that has just started serves many at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-const RESOLVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Connects to one node start 0.5 to 1.5 times this far apart, or more.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
-/// The same for address queries, which load etcd.
-const RESOLVE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Link {
     node: Name,
     context: Arc<LinkContext>,
     queue: QueueReceiver<Request>,
     admin_calls: Arc<AdminCalls>,
-    /// Kept until a query returns another one, so that links work while etcd is down.
-    address: Option<String>,
-    address_query: Option<AbortOnDropHandle<Option<String>>>,
-    next_query_time: Instant,
+    dialer: Arc<Dialer>,
 }
 
 impl Link {
@@ -56,23 +44,15 @@ impl Link {
         context: Arc<LinkContext>,
         queue: QueueReceiver<Request>,
         admin_calls: Arc<AdminCalls>,
+        dialer: Arc<Dialer>,
     ) -> Self {
-        let next_query_time = Instant::now();
-        Self {
-            node,
-            context,
-            queue,
-            admin_calls,
-            address: None,
-            address_query: None,
-            next_query_time,
-        }
+        Self { node, context, queue, admin_calls, dialer }
     }
 
     pub async fn run_link(mut self) {
         let mut next_connect_time = Instant::now();
         let mut last_logged_error = String::new();
-        self.start_address_query();
+        self.dialer.refresh_address();
         loop {
             // An overflow also ends the wait. The connection reports it.
             let _ = poll_fn(|context| self.queue.poll_backlog(context)).await;
@@ -111,36 +91,11 @@ impl Link {
             let _ = sender.send(Err(error));
         }
         (self.context.handle_event)(&self.node, LinkEvent::Failed(cause));
-        self.start_address_query();
-    }
-
-    fn start_address_query(&mut self) {
-        if self.address_query.is_none() && Instant::now() >= self.next_query_time {
-            self.next_query_time = Instant::now() + add_jitter(RESOLVE_INTERVAL);
-            let query = timeout(RESOLVE_TIMEOUT, (self.context.resolve_address)(self.node.clone()));
-            let task = tokio::spawn(query.map(|result| result.ok().flatten()));
-            self.address_query = Some(AbortOnDropHandle::new(task));
-        }
-    }
-
-    /// Waits for the resolver only if no address is cached.
-    async fn get_address(&mut self) -> Option<String> {
-        if self.address.is_none() {
-            self.start_address_query();
-        }
-        let query = self.address_query.take_if(|task| self.address.is_none() || task.is_finished());
-        if let Some(query) = query
-            && let Ok(Some(address)) = query.await
-        {
-            self.address = Some(address);
-        }
-        self.address.clone()
+        self.dialer.refresh_address();
     }
 
     async fn connect_node(&mut self) -> Result<Box<Connection>, LinkError> {
-        let address = self.get_address().await.ok_or(LinkError::UnknownAddress)?;
-        let socket = limit_duration(CONNECT_TIMEOUT, TcpStream::connect(&address)).await;
-        let socket = socket.map_err(|cause| LinkError::Connect { address, cause })?;
+        let socket = self.dialer.open_socket().await?;
         configure_socket(&socket)?;
         let handshake = self.context.connector.connect(Role::Node.get_server_name(), socket);
         let stream = run_on_worker(limit_duration(HANDSHAKE_TIMEOUT, handshake)).await;
@@ -246,15 +201,4 @@ impl LinkUsage {
     fn is_unused(&self) -> bool {
         self.open_sessions.is_empty() && self.unanswered_request_count == 0
     }
-}
-
-fn add_jitter(interval: Duration) -> Duration {
-    interval.mul_f64(0.5 + fastrand::f64())
-}
-
-pub(crate) async fn limit_duration<T>(
-    duration: Duration,
-    operation: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    timeout(duration, operation).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }

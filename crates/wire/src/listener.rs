@@ -29,8 +29,8 @@ use crate::{
     Shard, ShardSet,
     connection::{Connection, configure_socket},
     credentials::Revocations,
+    dialer::limit_duration,
     frame::Batch,
-    link::limit_duration,
     list_protocol_names,
     queue::{QueueReceiver, QueueSender, create_queue},
     shard::run_on_worker,
@@ -186,6 +186,9 @@ async fn serve_connection(
     let handshake = Box::pin(accept_connection(socket, acceptor));
     let (connection, peer) = match slot.run_until_evicted(handshake).await {
         Some(Ok(accepted)) => accepted,
+        Some(Err(LinkError::Handshake(cause))) if cause.kind() == io::ErrorKind::UnexpectedEof => {
+            return tracing::debug!(%address, "a probe closed its connection");
+        }
         Some(Err(error)) => return tracing::warn!(%address, %error, "connection refused"),
         None => return tracing::debug!(%address, "connection evicted during its handshake"),
     };

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::FutureExt;
 use mirrorvol_core::{
     deferred_requests::{DEFERRAL_INTERVAL, DeferredRequests},
     id::Name,
@@ -31,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Credentials, LinkError,
     credentials::Revocations,
+    dialer::{AddressResolver, Dialer},
     link::Link,
     list_protocol_names,
     queue::{QueueSender, create_queue},
@@ -74,7 +75,6 @@ pub enum AdminError {
 }
 
 type EventHandler = dyn Fn(&Name, LinkEvent) + Send + Sync;
-type AddressResolver = dyn Fn(Name) -> BoxFuture<'static, Option<String>> + Send + Sync;
 pub(crate) type AdminCalls =
     Mutex<HashMap<u64, mpsc::UnboundedSender<Result<AdminReply, AdminError>>>>;
 
@@ -83,7 +83,7 @@ pub(crate) struct LinkContext {
     pub config: LinkConfig,
     pub connector: TlsConnector,
     pub revocations: Arc<Revocations>,
-    pub resolve_address: Box<AddressResolver>,
+    pub resolve_address: Arc<AddressResolver>,
     pub handle_event: Box<EventHandler>,
 }
 
@@ -92,6 +92,7 @@ struct LinkHandle {
     /// Locked before `queue`.
     deferred: Mutex<DeferredRequests>,
     admin_calls: Arc<AdminCalls>,
+    dialer: Arc<Dialer>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -128,7 +129,7 @@ impl LinkPool {
             config,
             connector: Arc::new(tls_config).into(),
             revocations: credentials.get_revocations().clone(),
-            resolve_address: Box::new(move |node| resolve_address(node).boxed()),
+            resolve_address: Arc::new(move |node| resolve_address(node).boxed()),
             handle_event: Box::new(handle_event),
         };
         Self(Arc::new(PoolState {
@@ -156,6 +157,12 @@ impl LinkPool {
     /// Resolves the address of `node` now, so that a later request needs no resolver. It sends nothing.
     pub fn cache_address(&self, node: &Name) {
         self.access_link(node, |_| {});
+    }
+
+    /// Returns whether `node` accepts a TCP connection. It costs no handshake, and causes no event.
+    pub async fn probe_node(&self, node: &Name) -> bool {
+        let dialer = self.access_link(node, |link| link.dialer.clone());
+        dialer.open_socket().await.inspect_err(|_| dialer.refresh_address()).is_ok()
     }
 
     fn schedule_expiry(&self) {
@@ -217,21 +224,20 @@ impl LinkPool {
         }
     }
 
-    fn access_link(&self, node: &Name, operation: impl FnOnce(&LinkHandle)) {
+    fn access_link<T>(&self, node: &Name, operation: impl FnOnce(&LinkHandle) -> T) -> T {
         if let Some(link) = self.0.links.read().get(node) {
             return operation(link);
         }
-        operation(
-            self.0.links.write().entry(node.clone()).or_insert_with(|| self.spawn_link(node)),
-        );
+        operation(self.0.links.write().entry(node.clone()).or_insert_with(|| self.spawn_link(node)))
     }
 
     fn spawn_link(&self, node: &Name) -> LinkHandle {
         let context = self.0.context.clone();
         let (queue, receiver) = create_queue(context.config.queue_limit_bytes);
         let admin_calls = Arc::<AdminCalls>::default();
-        let link = Link::new(node.clone(), context, receiver, admin_calls.clone());
+        let dialer = Arc::new(Dialer::new(node.clone(), context.resolve_address.clone()));
+        let link = Link::new(node.clone(), context, receiver, admin_calls.clone(), dialer.clone());
         let _task = AbortOnDropHandle::new(self.0.runtime.spawn(link.run_link()));
-        LinkHandle { queue, deferred: Mutex::default(), admin_calls, _task }
+        LinkHandle { queue, deferred: Mutex::default(), admin_calls, dialer, _task }
     }
 }

@@ -25,6 +25,7 @@ mod membership;
 mod planner;
 mod quorum;
 mod record_access;
+mod removal_delay;
 mod replica;
 mod replica_view;
 mod report;
@@ -50,6 +51,7 @@ use self::{
     latency::HealthReporter,
     membership::Membership,
     record_access::RecordUpdate,
+    removal_delay::RemovalDelay,
     replica::Role,
     report::Reporter,
     session::{LatencyState, ReplicaSession, SessionState},
@@ -74,6 +76,7 @@ pub struct Coordinator {
     volume: OwnedVolume,
     takeover: Takeover,
     membership: Membership,
+    removal_delay: RemovalDelay,
     io: Io,
     health_reporter: HealthReporter,
     last_tick: Duration,
@@ -92,6 +95,7 @@ impl Coordinator {
             volume: OwnedVolume::new(context, stored),
             takeover: Takeover::new(None),
             membership: Membership::default(),
+            removal_delay: RemovalDelay::default(),
             io: Io::default(),
             health_reporter: HealthReporter::default(),
             last_tick: now,
@@ -157,6 +161,7 @@ impl Coordinator {
             && !record.is_draining()
             && record.is_idle()
             && !self.membership.is_changing()
+            && !self.removal_delay.is_running()
             && self.get_availability() != Availability::Starting
             && !self.io.has_background_work(self.get_record())
             && self.volume.sessions.iter().all(|session| self.is_session_settled(session))
@@ -260,13 +265,38 @@ impl Coordinator {
         self.apply_record_update(update);
     }
 
+    /// Returns the index of the session with `node`, if it is open or being opened.
+    pub fn find_live_session(&self, node: &Name) -> Option<usize> {
+        self.volume.sessions.iter().position(|session| {
+            session.node == *node && !matches!(session.state, SessionState::Closed { .. })
+        })
+    }
+
     pub fn handle_link_failure(&mut self, node: &Name, now: Duration) {
         self.note_input(now);
-        let is_affected = |session: &ReplicaSession| {
-            session.node == *node && !matches!(session.state, SessionState::Closed { .. })
-        };
-        if let Some(index) = self.volume.sessions.iter().position(is_affected) {
+        if let Some(index) = self.find_live_session(node) {
             self.volume.fail_session(index, SessionFailure::LinkFailed);
+        }
+    }
+
+    /// Follows `handle_link_failure`. If an attempt to reconnect has failed too, the volume makes no
+    /// further one unless it needs `node`. A result of true requires a call of `resume_session`.
+    pub fn suspend_session(&mut self, node: &Name) -> bool {
+        let session = self.volume.sessions.iter_mut().find(|session| session.node == *node);
+        session.is_some_and(|session| {
+            session.failure_count > 1 && !std::mem::replace(&mut session.is_suspended, true)
+        })
+    }
+
+    pub fn is_session_suspended(&self, node: &Name) -> bool {
+        self.volume.sessions.iter().any(|session| session.node == *node && session.is_suspended)
+    }
+
+    pub fn resume_session(&mut self, node: &Name, now: Duration) {
+        self.note_input(now);
+        for session in self.volume.sessions.iter_mut().filter(|session| session.node == *node) {
+            session.is_suspended = false;
+            self.volume.context.request_control();
         }
     }
 
@@ -285,6 +315,9 @@ impl Coordinator {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         while !self.volume.record.is_closed() && self.volume.context.start_pass() {
+            if self.removal_delay.is_running() && !self.is_idle() {
+                self.volume.context.request_control();
+            }
             if self.volume.context.start_control() {
                 self.run_control();
             }
@@ -475,6 +508,7 @@ impl Coordinator {
 
     /// Handles membership and metadata. It is off the path of healthy I/O.
     fn run_control(&mut self) {
+        let removal_delay = std::mem::take(&mut self.removal_delay);
         if self.volume.record.is_serving() {
             self.volume.update_sessions();
             latency::schedule_probes(&mut self.volume);
@@ -495,7 +529,7 @@ impl Coordinator {
         if self.volume.record.is_serving() && !self.membership.is_changing() {
             self.run_takeover();
             if self.volume.record.is_serving() && self.takeover.is_adopted() {
-                self.update_members();
+                self.update_members(removal_delay);
             }
         }
         self.finish_draining();
@@ -543,12 +577,22 @@ impl Coordinator {
         }
     }
 
-    fn update_members(&mut self) {
+    /// Returns whether nothing waits for a generation change.
+    fn is_idle(&self) -> bool {
+        !self.io.has_requests()
+            && self.volume.window.is_empty()
+            && !self.io.has_background_work(self.get_record())
+            && !self.volume.record.is_release_requested()
+    }
+
+    fn update_members(&mut self, removal_delay: RemovalDelay) {
+        let is_idle = self.is_idle();
         let volume = &mut self.volume;
         roles::assign_roles(volume, &mut self.membership.abandonments);
         let conflicts = self.io.get_unmarked_conflicts(volume.record.get_stored());
         resync::drive_resyncs(volume, conflicts);
-        if volume.record.is_confirmed() {
+        self.removal_delay = removal_delay.advance_state(volume, is_idle);
+        if volume.record.is_confirmed() && !self.removal_delay.is_running() {
             self.membership.propose_members(volume, self.health_reporter.get_last_swap_latency());
         }
         if !self.membership.is_changing() && volume.window.poll_advance(&mut volume.context) {
@@ -580,6 +624,7 @@ impl Coordinator {
         let OwnedVolume { record: access, context, .. } = &mut self.volume;
         access.add_confirmation(&mut record);
         if access.poll_swap(&record, self.io.get_read_round(), context)
+            && !self.removal_delay.is_running()
             && !(is_progress_report && access.defer_progress(&record, context))
         {
             self.membership.note_swap(record.head.as_ref());

@@ -306,6 +306,10 @@ impl RecordAccess {
         now >= self.next_acked_position_time
     }
 
+    pub fn is_release_requested(&self) -> bool {
+        self.is_release_requested
+    }
+
     pub fn request_release(&mut self) {
         self.is_release_requested = true;
     }

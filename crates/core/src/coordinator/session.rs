@@ -24,6 +24,8 @@ pub struct ReplicaSession {
     pub failure: Option<SessionFailure>,
     /// Failures since the replica last followed the writes.
     pub failure_count: u32,
+    /// The session is not reopened while the volume `can_spare_replica`: see `suspend_session`.
+    pub is_suspended: bool,
     /// When a `SessionBatch` last timed out on this node.
     pub batch_timeout_time: Option<Duration>,
     /// Twice the last timeout that ended a session which writes needed, until a commit is fast again.
@@ -90,6 +92,7 @@ impl ReplicaSession {
             state: SessionState::Closed { reopen_time: now },
             failure: None,
             failure_count: 0,
+            is_suspended: false,
             batch_timeout_time: None,
             min_required_timeout: Duration::ZERO,
 

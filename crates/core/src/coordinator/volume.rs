@@ -226,6 +226,13 @@ impl OwnedVolume {
         planner::get_min_member_count(self.record.get_stored())
     }
 
+    /// Returns whether the followers can take writes without any other replica.
+    fn can_spare_replica(&self) -> bool {
+        self.owns_head()
+            && self.count_writable_followers() >= self.get_min_member_count()
+            && (self.can_acknowledge() || !self.record.is_failing())
+    }
+
     /// Returns whether new writes may have to wait for the session.
     pub fn is_awaited(&self, session: &ReplicaSession) -> bool {
         let is_fast_voter = |other: &&ReplicaSession| {
@@ -418,6 +425,8 @@ impl OwnedVolume {
         }
         for index in 0..self.sessions.len() {
             match self.sessions[index].state {
+                SessionState::Closed { .. }
+                    if self.sessions[index].is_suspended && self.can_spare_replica() => {}
                 SessionState::Closed { reopen_time } if reopen_time <= self.context.get_time() => {
                     self.open_session(index);
                 }

@@ -15,10 +15,4 @@ pub mod terms;
 pub mod transport;
 pub mod watch_stream;
 
-use std::time::Duration;
-
-/// Returns a random duration between a half and one and a half of `mean`, so that processes that
-/// failed together do not retry together.
-pub fn add_jitter(mean: Duration) -> Duration {
-    mean.mul_f64(0.5 + fastrand::f64())
-}
+pub use mirrorvol_wire::add_jitter;

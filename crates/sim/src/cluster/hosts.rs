@@ -114,6 +114,10 @@ impl<S: Store> Cluster<S> {
         self.hosts[host].owner.as_ref().map(|owner| &owner.coordinator)
     }
 
+    pub fn get_coordinator_mut(&mut self, host: HostIndex) -> Option<&mut Coordinator> {
+        self.hosts[host].owner.as_mut().map(|owner| &mut owner.coordinator)
+    }
+
     pub fn iterate_saved_acked_positions(
         &self,
         volume: VolumeIndex,

@@ -30,6 +30,7 @@ mod peer_dirty_set_scenarios;
 mod preallocation_scenarios;
 mod promotion_scenarios;
 mod protocol_scenarios;
+mod rack_failure_scenarios;
 mod rebuild_scenarios;
 mod regression_scenarios;
 mod required_replica_scenarios;

@@ -204,11 +204,10 @@ fn returning_member_replaces_a_change_whose_only_member_is_silent() {
 fn write_in_the_old_generation_drops_an_abandoned_entry() {
     let mut script = Script::start(1);
     let head_id = script.get_record().get_head_id();
+    script.break_connection_until_proposal(A, B);
     script.hold_messages(|_, message| {
         matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Prepared(_), .. }))
     });
-    script.break_connection(script.host, A);
-    script.wait_until("the entry", |script| script.get_summary(B).prepared.is_some());
     script.run_for(SECOND / 5);
     script.release_messages();
     script.write_block(BLOCKS[0]);

@@ -124,7 +124,7 @@ fn member_that_does_not_answer_an_abandoned_proposal_is_ejected() {
     let mut script = Script::start(1);
     script.run_for(5 * SECOND);
     script.inject_fault(Fault::SetDiskHung(B, true));
-    script.break_connection(script.host, C);
+    script.break_connection_until_proposal(C, A);
     script.run_for(2 * SECOND);
     assert_eq!(script.list_nodes(ReplicaState::InSync), [A, C]);
 }

@@ -237,7 +237,8 @@ fn load_revoked_serials(
     }
 }
 
-/// Puts AES-128-GCM first, the fastest suite on processors with AES instructions.
+/// Puts AES-128-GCM first, the fastest suite on processors with AES instructions. It omits P-384,
+/// which a server would prefer, and which costs more than all the rest of a handshake.
 #[expect(
     deprecated,
     reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
@@ -246,6 +247,7 @@ fn build_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     let preferred = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     provider
 }
 

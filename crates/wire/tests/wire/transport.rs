@@ -317,3 +317,23 @@ async fn admin_calls_get_their_own_outcomes() {
     assert!(matches!(second, Err(AdminError::Refused { cause: NodeError::NoSuchReplica, .. })));
     assert!(matches!(third, Err(AdminError::Unreachable { .. })));
 }
+
+#[tokio::test]
+async fn probe_follows_a_node_to_its_new_address_and_causes_no_event() {
+    let cluster = TestCluster::new();
+    let (former, server) =
+        (cluster.start_server(Role::Node, "node"), cluster.start_server(Role::Node, "node"));
+    let mut client = cluster.start_client(Role::Gateway, former.address, LinkConfig::default());
+    let node = crate::fixture::parse_name("node");
+    assert!(client.pool.probe_node(&node).await);
+    drop(former);
+    let wait_for_result = async |expected| {
+        while client.pool.probe_node(&node).await != expected {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    wait_for_result(false).await;
+    *client.address.lock() = Some(server.address);
+    wait_for_result(true).await;
+    assert!(client.events.try_recv().is_err());
+}
