@@ -19,7 +19,7 @@ pub const BULK_WRITE_BYTES: usize = MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES;
 
 #[derive(Clone, Debug, Hash)]
 pub struct CoordinatorConfig {
-    /// A request that has waited this long fails.
+    /// A request fails once neither it nor an earlier one has made progress for this long.
     pub io_timeout: Duration,
     /// The least time for which a member must lag behind the others before it is ejected.
     pub eject_timeout: Duration,

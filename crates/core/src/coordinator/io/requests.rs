@@ -1,4 +1,7 @@
 //! Client requests: splitting into parts, timeouts and completion.
+//!
+//! Overload must not fail a request, so its timeout restarts whenever a part of it or of an earlier
+//! request succeeds. Later requests do not count, or they could keep a blocked one waiting for ever.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,6 +20,8 @@ struct PendingRequest {
     /// The start of its timeout.
     progress_time: Duration,
     issue_time: Option<Duration>,
+    /// When a part of it, or of an earlier request that has ended, last succeeded.
+    success_time: Duration,
     remaining_part_count: usize,
     reply: IoReply,
 }
@@ -91,6 +96,7 @@ impl Requests {
             start_time,
             progress_time: start_time,
             issue_time: None,
+            success_time: Duration::ZERO,
             remaining_part_count: part_count,
             reply,
         };
@@ -132,8 +138,13 @@ impl Requests {
     pub fn expire_requests(&mut self, context: &mut Context) -> bool {
         let (now, timeout) = (context.get_time(), context.config.io_timeout);
         let started = self.pending.iter().take_while(|(_, it)| it.start_time + timeout <= now);
-        let expired = started.filter(|(_, request)| request.progress_time + timeout <= now);
-        let serials = Vec::from_iter(expired.map(|(&serial, _)| serial));
+        let (mut serials, mut success_time) = (Vec::new(), Duration::ZERO);
+        for (&serial, request) in started {
+            success_time = success_time.max(request.success_time);
+            if request.progress_time.max(success_time) + timeout <= now {
+                serials.push(serial);
+            }
+        }
         for &serial in &serials {
             self.fail_request(serial, IoError::Timeout, context);
         }
@@ -150,15 +161,24 @@ impl Requests {
         let Some(request) = self.pending.get_mut(&serial) else { return };
         update_reply(&mut request.reply);
         request.remaining_part_count -= 1;
+        request.success_time = context.get_time();
         if request.remaining_part_count == 0 {
-            let request = self.pending.remove(&serial).expect("the request is pending");
+            let request = self.remove_request(serial).expect("the request is pending");
             self.deliver_result(serial, request.id, Ok(request.reply), request.issue_time, context);
         }
     }
 
+    fn remove_request(&mut self, serial: Serial) -> Option<PendingRequest> {
+        let request = self.pending.remove(&serial)?;
+        if let Some((_, next)) = self.pending.range_mut(serial..).next() {
+            next.success_time = next.success_time.max(request.success_time);
+        }
+        Some(request)
+    }
+
     /// Returns whether the request was pending. The caller must then discard its other parts.
     pub fn fail_request(&mut self, serial: Serial, error: IoError, context: &mut Context) -> bool {
-        let Some(request) = self.pending.remove(&serial) else { return false };
+        let Some(request) = self.remove_request(serial) else { return false };
         self.deliver_result(serial, request.id, Err(error), None, context);
         true
     }
