@@ -18,12 +18,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub struct AddressResolver {
     client: Client,
     background_client: Client,
-    state: Arc<Mutex<ResolverState>>,
-}
-
-struct ResolverState {
-    resolved_nodes: HashSet<Name>,
-    refresh_time: Instant,
+    /// The nodes for which the pool has an address.
+    resolved_nodes: Arc<Mutex<HashSet<Name>>>,
+    refresh_time: Arc<Mutex<Instant>>,
 }
 
 impl Client {
@@ -36,35 +33,36 @@ impl Client {
 
 impl AddressResolver {
     pub fn new(client: &Client) -> Self {
-        let state = ResolverState { resolved_nodes: HashSet::new(), refresh_time: Instant::now() };
         Self {
             client: client.clone(),
             background_client: client.create_background_client(),
-            state: Arc::new(Mutex::new(state)),
+            resolved_nodes: Arc::default(),
+            refresh_time: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
+    /// Returns a resolver for another pool, whose repeated queries join those of `self`.
+    pub fn clone_for_pool(&self) -> Self {
+        Self { resolved_nodes: Arc::default(), ..self.clone() }
+    }
+
     pub async fn resolve_address(self, node: Name) -> Option<String> {
-        let refresh_time = self.state.lock().schedule_refresh(&node, Instant::now());
-        if let Some(refresh_time) = refresh_time {
+        if self.resolved_nodes.lock().contains(&node) {
+            let refresh_time = schedule_refresh(&mut self.refresh_time.lock(), Instant::now());
             sleep_until(refresh_time).await;
             return self.background_client.resolve_node_address(node).await;
         }
         let address = self.client.resolve_node_address(node.clone()).await?;
-        self.state.lock().resolved_nodes.insert(node);
+        self.resolved_nodes.lock().insert(node);
         Some(address)
     }
 }
 
-impl ResolverState {
-    /// Returns `None` if the caller has no address for `node` yet.
-    fn schedule_refresh(&mut self, node: &Name, now: Instant) -> Option<Instant> {
-        self.resolved_nodes.get(node)?;
-        if self.refresh_time <= now {
-            self.refresh_time = now + add_jitter(REFRESH_INTERVAL);
-        }
-        Some(self.refresh_time)
+fn schedule_refresh(refresh_time: &mut Instant, now: Instant) -> Instant {
+    if *refresh_time <= now {
+        *refresh_time = now + add_jitter(REFRESH_INTERVAL);
     }
+    *refresh_time
 }
 
 #[cfg(test)]
@@ -72,14 +70,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_repeated_queries_wait_and_they_share_one_time() {
-        let [first, second, unknown] = ["a", "b", "c"].map(|it| it.parse::<Name>().unwrap());
+    fn repeated_queries_share_one_time() {
         let now = Instant::now();
-        let resolved_nodes = [first.clone(), second.clone()].into();
-        let mut state = ResolverState { resolved_nodes, refresh_time: now };
-        assert_eq!(state.schedule_refresh(&unknown, now), None);
-        let time = state.schedule_refresh(&first, now).unwrap();
-        assert_eq!(state.schedule_refresh(&second, now + REFRESH_INTERVAL / 4), Some(time));
-        assert!(state.schedule_refresh(&first, time) > Some(time));
+        let mut refresh_time = now;
+        let time = schedule_refresh(&mut refresh_time, now);
+        assert_eq!(schedule_refresh(&mut refresh_time, now + REFRESH_INTERVAL / 4), time);
+        assert!(schedule_refresh(&mut refresh_time, time) > time);
     }
 }

@@ -27,6 +27,11 @@ const REVOKE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub trait Registered: Entry + PartialEq {
     fn get_incarnation(&self) -> Incarnation;
+
+    /// Returns whether a durable copy of `earlier` can stand for this value for a while.
+    fn is_covered_by(&self, _earlier: &Self) -> bool {
+        false
+    }
 }
 
 /// Keeps an entry registered in the background. If it is dropped, the entry expires.

@@ -85,7 +85,7 @@ pub struct ControllerRegistration {
 }
 
 macro_rules! define_registrations {
-    ($($registration:ty => $table:literal,)*) => {$(
+    ($($registration:ty => $table:literal { $($method:item)* },)*) => {$(
         impl Entry for $registration {
             const TABLE: &str = $table;
 
@@ -98,14 +98,21 @@ macro_rules! define_registrations {
             fn get_incarnation(&self) -> Incarnation {
                 self.incarnation
             }
+
+            $($method)*
         }
     )*};
 }
 
 define_registrations! {
-    NodeRegistration => "live-nodes",
-    GatewayRegistration => "live-gateways",
-    ControllerRegistration => "live-controllers",
+    NodeRegistration => "live-nodes" {
+        fn is_covered_by(&self, earlier: &Self) -> bool {
+            self.space.differs_only_in_usage(&earlier.space)
+                && *earlier == Self { space: earlier.space.clone(), ..self.clone() }
+        }
+    },
+    GatewayRegistration => "live-gateways" {},
+    ControllerRegistration => "live-controllers" {},
 }
 
 impl Entry for NodeRecord {

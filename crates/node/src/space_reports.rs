@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::store::space::{ReplicaUsage, SpaceReport, SpaceThreshold};
+use mirrorvol_core::store::space::{ReplicaUsage, SpaceReport};
 
 /// The least age of a report before a minor change replaces it.
 const MINOR_CHANGE_INTERVAL: Duration = Duration::from_secs(20);
@@ -15,9 +15,27 @@ const REPLICA_QUIET_PERIOD: Duration = Duration::from_secs(2);
 /// A change is major if it exceeds the replica's usage, or the free space, divided by this.
 const MAJOR_CHANGE_DIVISOR: u64 = 16;
 
-pub(crate) fn have_same_replicas(first: &SpaceReport, second: &SpaceReport) -> bool {
-    let get_identity = |usage: &ReplicaUsage| (usage.volume, usage.is_blank);
-    first.replicas.iter().map(get_identity).eq(second.replicas.iter().map(get_identity))
+/// This many reports in a row can follow the major changes of replicas, and then one in each
+/// `MINOR_CHANGE_INTERVAL`. Every write is a major change to a replica that is nearly empty.
+const MAX_BURST_COUNT: u32 = 4;
+
+/// A token bucket for the reports of one node.
+#[derive(Default)]
+pub(crate) struct ReportBudget {
+    /// The time that the bucket needed to refill after the last report.
+    refill_duration: Duration,
+}
+
+impl ReportBudget {
+    /// Here and below, `age` is that of the last report.
+    pub fn record_report(&mut self, age: Duration) {
+        self.refill_duration = (self.refill_duration.saturating_sub(age) + MINOR_CHANGE_INTERVAL)
+            .min(MINOR_CHANGE_INTERVAL * MAX_BURST_COUNT);
+    }
+
+    fn has_token(&self, age: Duration) -> bool {
+        self.refill_duration <= age + MINOR_CHANGE_INTERVAL * (MAX_BURST_COUNT - 1)
+    }
 }
 
 /// Returns whether `current` must replace `published`, which is `age` old. The node has had its
@@ -27,19 +45,17 @@ pub(crate) fn is_report_due(
     current: &SpaceReport,
     age: Duration,
     quiet_time: Duration,
+    budget: &ReportBudget,
 ) -> bool {
-    let get_level = |report: &SpaceReport| {
-        let thresholds = [SpaceThreshold::NewReplica, SpaceThreshold::Warning];
-        (report.is_full(), thresholds.map(|threshold| report.is_below(threshold)))
-    };
     let is_major_change = |(old, new): (&ReplicaUsage, &ReplicaUsage)| {
         old.used_bytes.abs_diff(new.used_bytes) > old.used_bytes / MAJOR_CHANGE_DIVISOR
     };
-    get_level(published) != get_level(current)
+    !published.has_same_level(current)
         || published.free_bytes.abs_diff(current.free_bytes)
             > current.free_bytes.max(current.margin_bytes) / MAJOR_CHANGE_DIVISOR
-        || if have_same_replicas(published, current) {
-            published.replicas.iter().zip(&current.replicas).any(is_major_change)
+        || if published.has_same_replicas(current) {
+            budget.has_token(age)
+                && published.replicas.iter().zip(&current.replicas).any(is_major_change)
         } else {
             quiet_time >= REPLICA_QUIET_PERIOD
         }
@@ -61,10 +77,27 @@ mod tests {
     fn new_replicas_are_published_after_a_quiet_period_or_the_minor_interval() {
         let current = build_report(10_000, 0);
         let published = SpaceReport { replicas: Vec::new(), ..current.clone() };
-        let is_due = |age, quiet_time| is_report_due(&published, &current, age, quiet_time);
+        let is_due = |age, quiet_time| {
+            is_report_due(&published, &current, age, quiet_time, &ReportBudget::default())
+        };
         assert!(!is_due(REPLICA_QUIET_PERIOD, Duration::ZERO));
         assert!(is_due(REPLICA_QUIET_PERIOD, REPLICA_QUIET_PERIOD));
         assert!(is_due(MINOR_CHANGE_INTERVAL, Duration::ZERO));
+    }
+
+    #[test]
+    fn replica_that_doubles_every_second_is_reported_at_the_minor_interval_after_a_burst() {
+        let (mut budget, mut report_seconds) = (ReportBudget::default(), vec![0]);
+        for second in 1..=45 {
+            let last_second = report_seconds[report_seconds.len() - 1];
+            let [published, current] = [last_second, second].map(|it| build_report(9000, 1 << it));
+            let age = Duration::from_secs(second - last_second);
+            if is_report_due(&published, &current, age, age, &budget) {
+                budget.record_report(age);
+                report_seconds.push(second);
+            }
+        }
+        assert_eq!(report_seconds, [0, 1, 2, 3, 4, 21, 41]);
     }
 
     #[test]
@@ -81,7 +114,7 @@ mod tests {
             let (current, age) =
                 (build_report(free_bytes, used_bytes), Duration::from_secs(age_seconds));
             assert_eq!(
-                is_report_due(&published, &current, age, age),
+                is_report_due(&published, &current, age, age, &ReportBudget::default()),
                 expected,
                 "{current:?}, {age:?}"
             );

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{
-    space_reports::{have_same_replicas, is_report_due},
+    space_reports::{ReportBudget, is_report_due},
     write_stages::WriteStages,
 };
 
@@ -131,22 +131,23 @@ impl Status {
 
     async fn report_space(&self, registration: &Registration<NodeRegistration>) {
         let (mut report_time, mut change_time) = (Instant::now(), Instant::now());
-        let mut previous = SpaceReport::default();
+        let (mut previous, mut budget) = (SpaceReport::default(), ReportBudget::default());
         loop {
             tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
             let space = self.snapshot.lock().space.clone();
-            if !have_same_replicas(&previous, &space) {
+            if !previous.has_same_replicas(&space) {
                 (previous, change_time) = (space.clone(), Instant::now());
             }
             registration.update_value(|value| {
-                if is_report_due(&value.space, &space, report_time.elapsed(), change_time.elapsed())
-                {
+                let age = report_time.elapsed();
+                if is_report_due(&value.space, &space, age, change_time.elapsed(), &budget) {
                     if space.is_full() && !value.space.is_full() {
                         tracing::warn!(
                             space.free_bytes,
                             "the node refuses writes that allocate blocks"
                         );
                     }
+                    budget.record_report(age);
                     (value.space, report_time) = (space, Instant::now());
                 }
             });

@@ -8,7 +8,6 @@ use mirrorvol_core::{
     message::Reply,
     record::{Owner, StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::AddressResolver;
 use mirrorvol_wire::{
     Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
 };
@@ -35,7 +34,7 @@ impl OwnerProcess {
     pub fn create_pool(self: &Arc<Self>, credentials: &Credentials) -> OwnerPool {
         let drivers = Arc::<Drivers>::default();
         self.drivers.lock().push(Arc::downgrade(&drivers));
-        let (resolver, recipients) = (AddressResolver::new(&self.metadata), drivers.clone());
+        let (resolver, recipients) = (self.resolver.clone_for_pool(), drivers.clone());
         let reconnector = self.reconnector.clone();
         let links = LinkPool::new(
             credentials,

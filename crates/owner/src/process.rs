@@ -10,7 +10,7 @@ use mirrorvol_core::{
     id::{Incarnation, Name},
     record::OwnerKind,
 };
-use mirrorvol_metadata::{Client, GatewayLoad};
+use mirrorvol_metadata::{AddressResolver, Client, GatewayLoad};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -42,6 +42,7 @@ pub struct OwnerProcess {
     pub(crate) metadata: Client,
     pub(crate) metrics: Metrics,
     pub(crate) events: EventReporter,
+    pub(crate) resolver: AddressResolver,
     pub(crate) reconnector: Arc<Reconnector>,
     pub(crate) slow_nodes: SlowNodes,
     /// `None` for a controller, which acknowledges no client's write.
@@ -68,6 +69,7 @@ impl OwnerProcess {
             config,
             drivers: Mutex::default(),
             ended_owners: Mutex::default(),
+            resolver: AddressResolver::new(&metadata),
             reconnector: Arc::default(),
             metadata,
             saved_acked_positions,

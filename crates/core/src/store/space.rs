@@ -73,6 +73,23 @@ pub struct SpaceReport {
 }
 
 impl SpaceReport {
+    pub fn has_same_replicas(&self, other: &Self) -> bool {
+        let get_identity = |usage: &ReplicaUsage| (usage.volume, usage.is_blank);
+        self.replicas.iter().map(get_identity).eq(other.replicas.iter().map(get_identity))
+    }
+
+    pub fn has_same_level(&self, other: &Self) -> bool {
+        let get_level = |report: &Self| {
+            let thresholds = [SpaceThreshold::NewReplica, SpaceThreshold::Warning];
+            (report.is_full(), thresholds.map(|threshold| report.is_below(threshold)))
+        };
+        get_level(self) == get_level(other)
+    }
+
+    pub fn differs_only_in_usage(&self, other: &Self) -> bool {
+        self.has_same_replicas(other) && self.has_same_level(other)
+    }
+
     /// Includes the log, and the files of other programs on the same file system.
     pub fn get_used_bytes(&self) -> u64 {
         self.size_bytes.saturating_sub(self.free_bytes)

@@ -17,7 +17,7 @@ use tonic::{Status, codegen::http::uri::PathAndQuery};
 use tonic_prost::ProstCodec;
 
 use super::{
-    add_jitter,
+    add_jitter, align_to_slot,
     messages::{KeyValue, RangeRequest, WATCH_PATH, WatchEvent, WatchResponse},
     subscribers::{Subscribers, Subscription, WatchedKeys},
     transport::{PROBE_KEY, Priority, Transport, require_leader},
@@ -114,7 +114,7 @@ async fn run_stream(
             }
             Some(listings) = audits.next() => {
                 subscribers.compare_listings(listings);
-                audit_time = Instant::now() + AUDIT_INTERVAL;
+                audit_time = align_to_slot(Instant::now() + AUDIT_INTERVAL);
             }
             subscription = subscriptions.recv() => match subscription {
                 Some(subscription) => subscribers.add_subscription(subscription),

@@ -15,7 +15,7 @@ use super::ErrorLog;
 use crate::{
     Error,
     etcd::{
-        add_jitter,
+        add_jitter, align_to_slot,
         messages::{LeaseGrantRequest, LeaseKeepAliveRequest},
         transport::{Priority, Transport},
         watch_stream::build_probe_read,
@@ -81,7 +81,7 @@ pub async fn keep_lease_alive(transport: &Transport, state: &watch::Sender<Lease
                 // sees. It answers no read, which makes the next keep-alive go to another member.
                 let read = transport.read_monotonically(build_probe_read());
                 tokio::select! {
-                    _ = timeout_at(start_time + interval, expiry) => {}
+                    _ = timeout_at(align_to_slot(start_time + interval), expiry) => {}
                     () = read.then(|_| pending()) => {}
                 }
             }

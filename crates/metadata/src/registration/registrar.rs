@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, pin::pin, time::Duration};
 
 use mirrorvol_wire::credentials::{AuthorityName, CertificateSummary};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{
     ErrorLog, Registered,
@@ -23,6 +26,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PREPARATION_AGE: Duration = Duration::from_secs(120);
 
 /// The stored value. Other readers decode it as `T`.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -41,7 +45,7 @@ struct ProcessEntry<T> {
 pub struct Registrar<T, P> {
     client: Client,
     value: watch::Receiver<T>,
-    /// Precedes each write of the entry.
+    /// Precedes each write of the entry, unless the value `is_covered_by` a recently prepared one.
     prepare_write: P,
     name_lock: Option<NameLock>,
     predecessor_lease: LeaseObserver,
@@ -143,9 +147,15 @@ where
         let mut states = self.client.lease.subscribe();
         // Each later write replaces this process's own entry, which a raise of the format has seen.
         let mut guard = needs_write.then(|| self.client.build_registration_guard());
+        let mut prepared: Option<(T, Instant)> = None;
         loop {
             if std::mem::take(&mut needs_write) {
-                (self.prepare_write)(self.client.clone(), entry.value.clone()).await?;
+                if !prepared.as_ref().is_some_and(|(value, time)| {
+                    entry.value.is_covered_by(value) && time.elapsed() < MAX_PREPARATION_AGE
+                }) {
+                    (self.prepare_write)(self.client.clone(), entry.value.clone()).await?;
+                    prepared = Some((entry.value.clone(), Instant::now()));
+                }
                 let (condition, operation) = guard.take().unzip();
                 let conditions =
                     Vec::from_iter(condition.into_iter().chain([Compare::new(&key, revision)]));
