@@ -166,7 +166,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
     let ((engine, batch, mut disks), outcome) = tokio::select! {
         result = try_join(run_drivers(node, drivers, &shutdown), wait_for_shutdown) => result?,
-        () = status.maintain_registration(&registration) => unreachable!("it never returns"),
+        () = status.maintain_registration(&registration, config.capacity_bytes) => unreachable!("it never returns"),
     };
     status.begin_shutdown();
     let checkpoint = spawn_blocking(move || (complete_images(engine, batch, &mut disks), disks));

@@ -14,6 +14,8 @@ const MINOR_CHANGE_INTERVAL: Duration = Duration::from_secs(20);
 const REPLICA_QUIET_PERIOD: Duration = Duration::from_secs(2);
 /// A change is major if it exceeds the replica's usage, or the free space, divided by this.
 const MAJOR_CHANGE_DIVISOR: u64 = 16;
+/// Some file systems' sizes vary with their metadata, by less than the size divided by this.
+const RESIZE_DIVISOR: u64 = 256;
 
 /// This many reports in a row can follow the major changes of replicas, and then one in each
 /// `MINOR_CHANGE_INTERVAL`. Every write is a major change to a replica that is nearly empty.
@@ -51,6 +53,7 @@ pub(crate) fn is_report_due(
         old.used_bytes.abs_diff(new.used_bytes) > old.used_bytes / MAJOR_CHANGE_DIVISOR
     };
     !published.has_same_level(current)
+        || published.size_bytes.abs_diff(current.size_bytes) > published.size_bytes / RESIZE_DIVISOR
         || published.free_bytes.abs_diff(current.free_bytes)
             > current.free_bytes.max(current.margin_bytes) / MAJOR_CHANGE_DIVISOR
         || if published.has_same_replicas(current) {
@@ -98,6 +101,24 @@ mod tests {
             }
         }
         assert_eq!(report_seconds, [0, 1, 2, 3, 4, 21, 41]);
+    }
+
+    #[test]
+    fn new_size_of_the_file_system_is_published_at_once() {
+        let published = SpaceReport { size_bytes: 100_000, ..build_report(50_000, 0) };
+        for (size_bytes, expected) in [(100_100, false), (101_000, true), (99_000, true)] {
+            let current = SpaceReport { size_bytes, ..published.clone() };
+            assert_eq!(
+                is_report_due(
+                    &published,
+                    &current,
+                    Duration::ZERO,
+                    Duration::ZERO,
+                    &ReportBudget::default()
+                ),
+                expected
+            );
+        }
     }
 
     #[test]

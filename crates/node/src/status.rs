@@ -116,8 +116,13 @@ impl Status {
         }
     }
 
-    /// Keeps `registration` and `get_health` up to date. It never returns.
-    pub async fn maintain_registration(&self, registration: &Registration<NodeRegistration>) {
+    /// Keeps `registration` and `get_health` up to date. It never returns. Without a configured
+    /// `capacity_bytes`, the capacity follows the size of the file system.
+    pub async fn maintain_registration(
+        &self,
+        registration: &Registration<NodeRegistration>,
+        capacity_bytes: Option<u64>,
+    ) {
         let record_registration = async {
             registration.wait_until_registered().await;
             self.has_registered.store(true, Ordering::Relaxed);
@@ -125,11 +130,15 @@ impl Status {
         tokio::join!(
             record_registration,
             self.report_disk_errors(registration),
-            self.report_space(registration)
+            self.report_space(registration, capacity_bytes)
         );
     }
 
-    async fn report_space(&self, registration: &Registration<NodeRegistration>) {
+    async fn report_space(
+        &self,
+        registration: &Registration<NodeRegistration>,
+        capacity_bytes: Option<u64>,
+    ) {
         let (mut report_time, mut change_time) = (Instant::now(), Instant::now());
         let (mut previous, mut budget) = (SpaceReport::default(), ReportBudget::default());
         loop {
@@ -148,6 +157,7 @@ impl Status {
                         );
                     }
                     budget.record_report(age);
+                    value.capacity_bytes = capacity_bytes.unwrap_or(space.size_bytes);
                     (value.space, report_time) = (space, Instant::now());
                 }
             });
