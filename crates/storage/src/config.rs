@@ -81,6 +81,7 @@ impl StorageConfig {
             log_bytes: 512 << 10,
             overlay_bytes: 64 << 10,
             table_backlog_bytes: 128,
+            unlogged_installs: true,
             max_excess_backlog_bytes: 32 << 20,
             table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,

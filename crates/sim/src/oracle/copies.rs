@@ -122,6 +122,12 @@ impl Oracle {
         unreadable.is_some_and(|it| it.stamps.iter().all(|&stamp| stamp == Stamp::ZERO))
     }
 
+    /// Returns whether `block` holds whole sectors of writes on `node`, but not those of its checksum.
+    pub(super) fn has_outdated_bytes(&self, node: NodeIndex, block: u64) -> bool {
+        let unreadable = self.nodes[node].damage.unreadable_blocks.get(&block);
+        unreadable.is_some_and(|it| !it.stamps.contains(&Stamp::UNREADABLE))
+    }
+
     /// Returns the bytes of `block` on `node`, if it has a conflict mark there.
     pub fn find_marked_stamp(&self, node: NodeIndex, block: u64) -> Option<Stamp> {
         let unreadable = self.nodes[node].damage.unreadable_blocks.get(&block)?;

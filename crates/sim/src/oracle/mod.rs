@@ -13,6 +13,7 @@ mod register;
 mod replicas;
 mod requests;
 mod snapshots;
+mod unlogged_installs;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -16,7 +16,7 @@ use mirrorvol_core::{
     store::LogIndex,
 };
 
-use super::{DataLoss, Oracle, limits::Stream};
+use super::{DataLoss, Oracle, limits::Stream, unlogged_installs::UnloggedInstalls};
 use crate::{
     content::{BLOCK_SECTORS, Image, Layout, Stamp, list_unreadable_blocks},
     naming::{NodeIndex, get_node_index, get_node_name},
@@ -89,6 +89,7 @@ pub(super) struct ReplicaModel {
     pub faulty_image_blocks: BTreeSet<u64>,
     /// The blocks that a resync has ever copied to this node.
     installed_blocks: BTreeSet<u64>,
+    unlogged_installs: UnloggedInstalls,
     /// A recovery that replays the log over a lost trailer leaves it to the next one to notice.
     has_damaged_trailer: bool,
     /// A promotion has cleared the damage mark without waiting until the damaged file is replaced.
@@ -118,9 +119,12 @@ impl Oracle {
 
     pub fn record_durable_index(&mut self, node: NodeIndex, durable_index: LogIndex) {
         let model = &mut self.nodes[node].replica;
-        while let Some((_, snapshot)) =
+        while let Some((index, snapshot)) =
             model.unsynced.pop_front_if(|(index, _)| *index <= durable_index.0)
         {
+            if snapshot.as_ref().is_none_or(|it| it.replica.summary.resync_epoch.is_none()) {
+                model.unlogged_installs.forget_installs(LogIndex(index));
+            }
             model.durable = snapshot;
         }
     }
@@ -135,8 +139,11 @@ impl Oracle {
         let model = &self.nodes[node].replica;
         model.has_damaged_trailer
             || model.has_unmarked_damage
-            || (model.faulty_image_blocks.intersection(&model.installed_blocks))
-                .any(|&block| self.is_unreadable_hole(node, block))
+            || (model.faulty_image_blocks.intersection(&model.installed_blocks)).any(|&block| {
+                self.is_unreadable_hole(node, block)
+                    || model.unlogged_installs.has_overwritten(block)
+                        && self.has_outdated_bytes(node, block)
+            })
     }
 
     /// Checks what `node` found on its disk when `incarnation` started.
@@ -151,11 +158,16 @@ impl Oracle {
         if is_damaged && self.has_unnoticed_damage(node) {
             self.record_data_loss(node, DataLoss::Detectable);
         }
-        let model = &mut self.nodes[node];
+        let (model, mut torn_blocks) = (&mut self.nodes[node], Vec::new());
         if model.incarnation > model.lost_incarnation {
             let (durable, mut states) = (&model.replica.durable, model.replica.iterate_states());
             let is_expected = states.any(|expected| match (expected, &recovered) {
-                (Some(expected), Some(actual)) => expected.matches_recovery(actual),
+                (Some(expected), Some(actual)) => {
+                    let installs = &model.replica.unlogged_installs;
+                    let (expected, torn) = installs.undo_installs(&self.layout, expected, actual);
+                    torn_blocks = torn;
+                    expected.matches_recovery(actual)
+                }
                 (expected, actual) => expected.is_none() && actual.is_none(),
             });
             let describe = |snapshot: &ReplicaSnapshot| snapshot.describe_state(&self.layout);
@@ -166,13 +178,17 @@ impl Oracle {
                 recovered.as_ref().map(describe),
                 durable.as_deref().map(describe)
             );
+        } else if let Some(actual) = &recovered {
+            torn_blocks = model.replica.unlogged_installs.list_torn_blocks(&self.layout, actual);
         }
         model.incarnation = incarnation;
         model.faults.record_restart();
         model.replica.unsynced.clear();
+        model.replica.unlogged_installs.forget_installs(LogIndex(u64::MAX));
         model.replica.faulty_image_blocks.clear();
         model.replica.has_unmarked_damage &= !is_damaged;
         model.replica.durable = recovered.map(Arc::new);
+        torn_blocks.into_iter().for_each(|block| self.record_corruption(node, block));
         self.record_possible_losses();
         let Some(snapshot) = self.nodes[node].replica.durable.clone() else { return Ok(()) };
 
@@ -221,6 +237,8 @@ impl Oracle {
             return Ok(());
         };
         self.check_overwrite(node, &before, &record)?;
+        let installs = &mut self.nodes[node].replica.unlogged_installs;
+        installs.record_change(&self.layout, index, &record, [&before, &after]);
         if let ReplicaRecord::Install { extents, .. } = &record {
             self.nodes[node].replica.installed_blocks.extend(iterate_blocks(extents));
         }
