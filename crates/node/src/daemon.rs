@@ -89,7 +89,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     if shutdown.run_until_cancelled(upgrade).await.transpose()?.is_none() {
         return Ok(());
     }
-    let (engine, disk) = recover_engine(&config, &credentials, disk).await?;
+    let (engine, disk) = recover_engine(&config, &credentials, &client, disk).await?;
     let _revocation_file = start_revocation_file(&credentials, data_dir.clone());
     let (known_nodes, _known_nodes_task) =
         start_known_nodes(&client, data_dir.clone(), engine.get_disk_id());
@@ -182,11 +182,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 async fn recover_engine(
     config: &Config,
     credentials: &Credentials,
+    client: &Client,
     mut disk: FileDisk,
 ) -> Result<(Engine, FileDisk), Error> {
     let identity =
         NodeIdentity { cluster: credentials.get_cluster_id(), node: config.name.clone() };
-    let storage_config = config.build_storage_config();
+    let mut storage_config = config.build_storage_config();
+    storage_config.active_format = client.get_active_format().clone();
     let seed = u128::from_le_bytes(generate_random_bytes());
     let recovery = spawn_blocking(move || {
         let (engine, report) = Engine::open(&mut disk, storage_config, &identity, seed)?;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use mirrorvol_core::format::{ActiveFormat, Feature, Format};
+
 use crate::buffer::PAGE_BYTES;
 
 /// The smallest log that fits the default `max_append_bytes`.
@@ -11,7 +13,7 @@ pub const MIN_OVERLAY_BYTES: u64 = 1 << 20;
 /// The smallest reserve file that always has room for a write of the largest size.
 const MIN_RESERVE_BYTES: u64 = 1 << 20;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct StorageConfig {
     /// The size of the log in a newly formatted directory. An existing log keeps its size.
     pub log_bytes: u64,
@@ -29,8 +31,8 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
-    /// A resync writes its blocks once. That needs the cluster format 6.
-    pub unlogged_installs: bool,
+    /// The cluster's format. The engine writes nothing that needs a later one.
+    pub active_format: ActiveFormat,
     /// The most log batches that are written concurrently.
     pub commit_depth: usize,
     /// The most checkpoint I/O in flight. It bounds the delay that a checkpoint adds to a commit.
@@ -63,7 +65,7 @@ impl Default for StorageConfig {
             table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
-            unlogged_installs: false,
+            active_format: ActiveFormat::default(),
             commit_depth: 2,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,
@@ -81,7 +83,7 @@ impl StorageConfig {
             log_bytes: 512 << 10,
             overlay_bytes: 64 << 10,
             table_backlog_bytes: 128,
-            unlogged_installs: true,
+            active_format: ActiveFormat::new(Format::NEWEST),
             max_excess_backlog_bytes: 32 << 20,
             table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,
@@ -117,7 +119,7 @@ impl StorageConfig {
     }
 
     pub fn has_unlogged_installs(&self) -> bool {
-        self.unlogged_installs
+        self.active_format.is_enabled(Feature::UnloggedInstalls)
     }
 
     /// Returns the data of unfinished unlogged installs at which a resync waits.

@@ -8,6 +8,7 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::CoordinatorConfig,
+    format::{ActiveFormat, Format},
     lineage::WriteQuorum,
     node::{NodeConfig, Pacing},
     record::{OwnerKind, VolumeRecord},
@@ -120,6 +121,9 @@ pub fn generate_storage_config(rng: &mut Rng) -> StorageConfig {
     StorageConfig {
         overlay_bytes: config.overlay_bytes << [0, 0, 4][rng.usize(..3)],
         commit_depth: rng.usize(1..=3),
+        active_format: ActiveFormat::new(
+            [Format::OLDEST, Format::NEWEST][usize::from(!rng.get_seed().is_multiple_of(5))],
+        ),
         min_apply_bytes_per_second: config.min_apply_bytes_per_second >> [0, 5][rng.usize(..2)],
         ..config
     }

@@ -12,6 +12,7 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
     counter::Sequence,
+    format::{ActiveFormat, Format},
     id::{ClusterId, InstanceId, VolumeId},
     replica::{Content, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel, Write},
     store::{ReadResult, ReadToken, Store, StoreHealth},
@@ -83,6 +84,7 @@ impl EngineTarget {
             table_backlog_bytes: options.table_backlog_kib << 10,
             commit_depth: options.commit_depth,
             apply_window_bytes: options.apply_window_kib << 10,
+            active_format: ActiveFormat::new(Format::NEWEST),
             ..StorageConfig::default()
         };
         let identity = NodeIdentity { cluster: ClusterId(1), node: "bench".parse()? };

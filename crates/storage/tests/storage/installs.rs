@@ -4,6 +4,7 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     counter::Sequence,
+    format::Format,
     id::VolumeId,
     replica::{Content, ReplicaRecord},
     store::Store,
@@ -223,8 +224,10 @@ fn installs_bypass_the_log_only_in_their_format() {
     const BLOCK_COUNT: u64 = 16 << 10;
     for is_enabled in [false, true] {
         let config = StorageConfig { overlay_bytes: 8 << 20, ..build_default_config(32 << 20) };
-        let config = if is_enabled { enable_unlogged_installs(config) } else { config };
         let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+        if is_enabled {
+            store.config.active_format.raise(Format::NEWEST);
+        }
         store.create_replica(VOLUME, BLOCK_COUNT);
         store.append_record(
             VOLUME,

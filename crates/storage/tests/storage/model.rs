@@ -15,6 +15,7 @@ use mirrorvol_core::{
         iterate_blocks,
     },
     digest::{DigestLevel, PAGE_ENTRIES, Page},
+    format::{ActiveFormat, Format},
     id::{ClusterId, InstanceId, VolumeId},
     replica::{Content, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel, Write},
     store::{ReadResult, ReadToken, Store, StoreHealth},
@@ -78,14 +79,14 @@ pub fn build_small_config() -> StorageConfig {
     StorageConfig {
         log_bytes: 192 << 10,
         max_append_bytes: 64 << 10,
-        unlogged_installs: false,
+        active_format: ActiveFormat::default(),
         min_apply_bytes_per_second: UNLIMITED_RATE,
         ..StorageConfig::for_simulation()
     }
 }
 
 pub fn enable_unlogged_installs(config: StorageConfig) -> StorageConfig {
-    StorageConfig { unlogged_installs: true, ..config }
+    StorageConfig { active_format: ActiveFormat::new(Format::NEWEST), ..config }
 }
 
 impl ModelReplica {
