@@ -1,7 +1,7 @@
 //! The exports of explicit attachments. Each has its own Unix socket, or a name on the TCP listener.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, HashMap, HashSet, btree_map::Entry},
     fs::{self, Permissions},
     io,
     os::unix::fs::{FileTypeExt, PermissionsExt},
@@ -18,7 +18,10 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    socket::{GROUP_SOCKET_MODE, SocketError, SocketFile, SocketPath},
+    socket::{
+        GROUP_SOCKET_MODE, InheritedConnection, InheritedListener, SocketError, SocketFile,
+        SocketPath,
+    },
     tcp_endpoint::TcpEndpoint,
 };
 
@@ -63,10 +66,12 @@ impl AttachedExport {
 pub struct AttachmentListener {
     pub socket: SocketFile,
     pub export: Arc<AttachedExport>,
+    pub connections: Vec<InheritedConnection>,
 }
 
 /// The name in the client's certificate, and the export's name.
 type TcpKey = (Option<Name>, String);
+type InheritedSockets = (Option<SocketFile>, Vec<InheritedConnection>);
 type TcpExports = Arc<Mutex<BTreeMap<TcpKey, Arc<AttachedExport>>>>;
 
 pub struct ExportDirectory {
@@ -75,6 +80,8 @@ pub struct ExportDirectory {
     listeners: mpsc::UnboundedSender<AttachmentListener>,
     tcp_endpoint: Option<Arc<TcpEndpoint>>,
     tcp_exports: TcpExports,
+    /// A predecessor's sockets, until their attachments are published or known to have ended.
+    inherited: Mutex<HashMap<AttachmentId, InheritedSockets>>,
 }
 
 impl ExportDirectory {
@@ -83,13 +90,32 @@ impl ExportDirectory {
     pub fn open(
         nbd_socket: Option<&Path>,
         tcp_endpoint: Option<Arc<TcpEndpoint>>,
+        inherited: impl Iterator<Item = (AttachmentId, InheritedListener)>,
     ) -> Result<(Self, mpsc::UnboundedReceiver<AttachmentListener>), SocketError> {
-        let path = nbd_socket.map(|socket| {
-            prepare_directory(socket).map_err(|cause| SocketError::Io(socket.to_owned(), cause))
+        let mut adopted = HashMap::new();
+        let path = nbd_socket.map(|nbd_socket| {
+            let prepare = || {
+                let directory = std::path::absolute(nbd_socket.with_added_extension("d"))?;
+                let mut kept_paths = HashSet::new();
+                for (id, InheritedListener { socket, connections }) in inherited {
+                    let path = get_socket_path(&directory, id);
+                    let socket = socket.and_then(|it| SocketFile::from_inherited(&path, it));
+                    kept_paths.extend(socket.is_some().then_some(path));
+                    adopted.insert(id, (socket, connections));
+                }
+                prepare_directory(&directory, &kept_paths).map(|()| directory)
+            };
+            prepare().map_err(|cause| SocketError::Io(nbd_socket.to_owned(), cause))
         });
         let (listeners, receiver) = mpsc::unbounded_channel();
         let (socket_directory, tcp_exports) = (path.transpose()?, TcpExports::default());
-        Ok((Self { socket_directory, listeners, tcp_endpoint, tcp_exports }, receiver))
+        let inherited = Mutex::new(adopted);
+        Ok((Self { socket_directory, listeners, tcp_endpoint, tcp_exports, inherited }, receiver))
+    }
+
+    /// Closes the inherited sockets whose attachments have not been published.
+    pub fn close_inherited_sockets(&self) {
+        self.inherited.lock().clear();
     }
 
     pub fn get_socket_directory(&self) -> Option<&Path> {
@@ -127,12 +153,20 @@ impl ExportDirectory {
         let directory = self.socket_directory.as_ref();
         let directory =
             directory.ok_or("it has no nbd_socket; set that, or use --protocol nbd-tcp")?;
-        let path = directory.join(format!("{}.sock", export.attachment.id));
+        let path = get_socket_path(directory, export.attachment.id);
         let mode = owner_uid.map_or(GROUP_SOCKET_MODE, |_| OWNED_SOCKET_MODE);
-        let mut socket =
-            SocketFile::bind_unlisted(&path, mode).await.map_err(|error| error.to_string())?;
+        let (socket, connections) =
+            self.inherited.lock().remove(&export.attachment.id).unwrap_or_default();
+        // `volume attach --id` may have given the id another owner.
+        let set_mode = |_: &_| fs::set_permissions(&path, Permissions::from_mode(mode)).is_ok();
+        let mut socket = match socket.filter(set_mode) {
+            Some(socket) => socket,
+            None => SocketFile::bind_unlisted(&path, mode).await.map_err(|it| it.to_string())?,
+        };
         let route = Route::Socket { _file: socket.path.take() };
-        self.listeners.send(AttachmentListener { socket, export: export.clone() }).ok();
+        self.listeners
+            .send(AttachmentListener { socket, export: export.clone(), connections })
+            .ok();
         Ok((path.to_string_lossy().into_owned(), route))
     }
 
@@ -154,18 +188,21 @@ impl ExportDirectory {
     }
 }
 
+fn get_socket_path(directory: &Path, id: AttachmentId) -> PathBuf {
+    directory.join(format!("{id}.sock"))
+}
+
 /// Creates `NBD_SOCKET.d`, and removes the sockets that a killed gateway left in it.
-fn prepare_directory(nbd_socket: &Path) -> io::Result<PathBuf> {
-    let directory = std::path::absolute(nbd_socket.with_added_extension("d"))?;
-    fs::create_dir_all(&directory)?;
-    fs::set_permissions(&directory, Permissions::from_mode(DIRECTORY_MODE))?;
-    for entry in fs::read_dir(&directory)? {
+fn prepare_directory(directory: &Path, kept_paths: &HashSet<PathBuf>) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE))?;
+    for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        if entry.file_type()?.is_socket() {
+        if entry.file_type()?.is_socket() && !kept_paths.contains(&entry.path()) {
             fs::remove_file(entry.path())?;
         }
     }
-    Ok(directory)
+    Ok(())
 }
 
 enum Route {

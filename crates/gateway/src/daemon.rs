@@ -38,6 +38,13 @@ use crate::{
     host_table::{HostTable, HostTableError},
     listener::Acceptor,
     provider::ExportScope,
+    restart::{
+        format::FixedSettings,
+        predecessor::{bind_control_socket, serve_requests},
+        successor::{InheritedSockets, Predecessor, Requester},
+        suspender::Suspender,
+    },
+    restoration::{group_sockets, restore_volume_connections},
     snapshot_bindings::SnapshotReaders,
     snapshot_sockets::follow_snapshot_attachments,
     socket::{GROUP_SOCKET_MODE, SocketError, SocketFile},
@@ -47,6 +54,7 @@ use crate::{
 
 /// Without etcd the gateway reports readiness after this long, so that the host finishes booting.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
+const PUBLICATION_DELAY: Duration = Duration::from_secs(1);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// More shards raise the peak rate, and cost CPU time below it. See `journal/shards.md`.
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
@@ -66,6 +74,8 @@ pub enum Error {
          other gateway uses"
     )]
     StateDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot replace the running gateway: {0}")]
+    Restart(io::Error),
     #[error(transparent)]
     SavedAckedPositions(io::Error),
     #[error(transparent)]
@@ -101,6 +111,9 @@ pub struct Gateway {
     /// Closed and empty once the attachments that existed at the start are exported,
     /// and the first attempt to publish the saved acked positions has ended.
     pub initial_reads: TaskTracker,
+    /// Empty once the volumes of the inherited connections are taken over.
+    initial_takeovers: TaskTracker,
+    pub suspender: Suspender,
     /// The connections and volumes. They end after `shutdown` is cancelled.
     pub tasks: TaskTracker,
     pub shutdown: CancellationToken,
@@ -108,12 +121,47 @@ pub struct Gateway {
 
 /// Serves NBD clients until `shutdown` is cancelled, then releases all volumes.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
-    config.find_problem().map_or(Ok(()), |problem| Err(Error::InvalidConfig(problem)))?;
-    let credentials = Credentials::load_for(&config.credentials_dir, Role::Gateway, &config.name)?;
+    let mut predecessor = Predecessor::find_process().map_err(Error::Restart)?;
+    let prepare_start = async {
+        config.find_problem().map_or(Ok(()), |problem| Err(Error::InvalidConfig(problem)))?;
+        let credentials =
+            Credentials::load_for(&config.credentials_dir, Role::Gateway, &config.name)?;
+        let metadata = Client::new(&config.etcd_endpoints, &credentials)?;
+        metadata.load_format(config.resolve_state_dir())?;
+        let inheritance = match &mut predecessor {
+            Some(it) => Some(it.receive_sockets(&config, &metadata).await.map_err(Error::Restart)?),
+            None => None,
+        };
+        Ok::<_, Error>((credentials, metadata, inheritance))
+    };
+    let Some(result) = shutdown.run_until_cancelled(prepare_start).await else { return Ok(()) };
+    if let (Err(error), Some(mut predecessor)) = (&result, predecessor) {
+        predecessor.report_failure(error.to_string()).await;
+    }
+    let (credentials, metadata, inheritance) = result?;
+    let (sockets, requester) = inheritance.unzip();
+    serve_clients(config, credentials, metadata, sockets.unwrap_or_default(), requester, shutdown)
+        .await
+}
+
+async fn serve_clients(
+    config: Config,
+    credentials: Credentials,
+    metadata: Client,
+    inherited_sockets: InheritedSockets,
+    requester: Option<Requester>,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    let (mut inherited_listeners, volume_sockets) = group_sockets(inherited_sockets);
+    let shared_listener = inherited_listeners.remove(&None).unwrap_or_default();
     // Binding comes first: a second process must fail before it replaces the first's registration.
-    let (mut socket, mut tcp_listener, mut endpoint) = (None, None, None);
+    let (mut socket, mut control_socket, mut tcp_listener, mut endpoint) = (None, None, None, None);
     if let Some(path) = &config.nbd_socket {
-        socket = Some(SocketFile::bind(path, GROUP_SOCKET_MODE).await?);
+        socket = match shared_listener.socket.and_then(|it| SocketFile::from_inherited(path, it)) {
+            None => Some(SocketFile::bind(path, GROUP_SOCKET_MODE).await?),
+            inherited => inherited,
+        };
+        control_socket = bind_control_socket(path).await;
         tracing::info!(?path, "listening for NBD clients");
     }
     if let Some(address) = config.nbd_address {
@@ -126,17 +174,22 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 
     let tcp_endpoint = tcp_listener.as_ref().map(|(_, endpoint)| endpoint.clone());
+    let inherited_listeners =
+        inherited_listeners.into_iter().filter_map(|(id, it)| Some((id?, it)));
     let (export_directory, listeners) =
-        ExportDirectory::open(config.nbd_socket.as_deref(), tcp_endpoint)?;
+        ExportDirectory::open(config.nbd_socket.as_deref(), tcp_endpoint, inherited_listeners)?;
     let mut registry = Registry::default();
     let gateway = Arc::new(Gateway::start(
         &config,
         &credentials,
+        metadata,
         &mut registry,
         export_directory,
         shutdown.clone(),
     )?);
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
+    restore_volume_connections(&acceptor, volume_sockets, gateway.initial_takeovers.token()).await;
+    gateway.initial_takeovers.close();
     let mut services = JoinSet::new();
     services.spawn(gateway.owners.report_volume_loads(&mut registry));
     services.spawn(gateway.saved_acked_positions.clone().copy_periodically());
@@ -146,9 +199,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     services.spawn(follow_index(gateway.clone()));
     services.spawn(acceptor.clone().accept_attached(listeners));
     if let Some(socket) = socket {
-        services
-            .spawn(acceptor.clone().accept_unix(socket, ExportScope::AllVolumes(Arc::default())));
+        let scope = ExportScope::AllVolumes(Arc::default());
+        services.spawn(acceptor.clone().accept_unix(socket, scope, shared_listener.connections));
         services.spawn(gateway.clone().sweep_host_table());
+    }
+    if let Some(socket) = control_socket {
+        services.spawn(serve_requests(gateway.clone(), socket, FixedSettings::new(&config)));
     }
     if let Some((listener, endpoint)) = tcp_listener {
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
@@ -159,7 +215,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         services.spawn(endpoint.serve(registry, move || gateway.get_health(), shutdown.clone()));
     }
     services.spawn(gateway.clone().report_load());
-    services.spawn(gateway.clone().report_readiness());
+    services.spawn(gateway.clone().report_readiness(requester));
+    services.spawn(gateway.clone().close_detached_sockets());
 
     let result = gateway.registration.wait_for_shutdown(&shutdown).await;
     services.shutdown().await;
@@ -204,6 +261,7 @@ impl Gateway {
     fn start(
         config: &Config,
         credentials: &Credentials,
+        metadata: Client,
         registry: &mut Registry,
         export_directory: ExportDirectory,
         shutdown: CancellationToken,
@@ -224,8 +282,6 @@ impl Gateway {
             )
             .map_err(Error::SavedAckedPositions)?,
         );
-        let metadata = Client::new(&config.etcd_endpoints, credentials)?;
-        metadata.load_format(config.resolve_state_dir())?;
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let acked_position_file_id = Some(saved_acked_positions.get_file_id());
@@ -254,7 +310,7 @@ impl Gateway {
             client_certificates: Vec::new(),
             acked_position_file_id,
         });
-        let (volumes, initial_reads, tasks) = Default::default();
+        let (volumes, initial_reads, initial_takeovers, suspender, tasks) = Default::default();
         Ok(Self {
             name,
             metadata,
@@ -269,6 +325,8 @@ impl Gateway {
             snapshot_readers: SnapshotReaders::default(),
             _state_dir_lock: state_dir_lock,
             initial_reads,
+            initial_takeovers,
+            suspender,
             tasks,
             shutdown,
         })
@@ -285,7 +343,7 @@ impl Gateway {
         self.get_host_table().sweep_periodically(has_task).await;
     }
 
-    fn get_health(&self) -> Health {
+    pub fn get_health(&self) -> Health {
         if let Some(error) = self.metadata.get_format_error() {
             Err(error.to_string())
         } else if !self.registration.is_etcd_reachable() {
@@ -302,18 +360,36 @@ impl Gateway {
     /// Delays readiness, so that no other gateway starts to serve old data once this one is ready.
     async fn publish_saved_acked_positions(self: Arc<Self>, _initial_read: TaskTrackerToken) {
         self.registration.wait_until_registered().await;
+        // Its swaps would conflict with those of the takeovers, which read the positions themselves.
+        timeout(PUBLICATION_DELAY, self.initial_takeovers.wait()).await.ok();
         self.owners.publish_saved_acked_positions().await;
     }
 
     /// The attachments' sockets exist only once the gateway has read them from etcd.
-    async fn report_readiness(self: Arc<Self>) {
+    async fn report_readiness(self: Arc<Self>, requester: Option<Requester>) {
         let wait_until_healthy = async {
+            self.initial_takeovers.wait().await;
             while self.get_health().is_err() {
                 tokio::time::sleep(READINESS_POLL_INTERVAL).await;
             }
         };
-        timeout(READINESS_TIMEOUT, wait_until_healthy).await.ok();
+        let result = timeout(READINESS_TIMEOUT, wait_until_healthy).await;
         notify_ready();
+        let describe_delay = |_| {
+            let cause = self.get_health().err().unwrap_or("a takeover has not finished".into());
+            format!(
+                "the new process has the connections, but is not ready after {READINESS_TIMEOUT:?} \
+                 ({cause}): leave it running, and see `mirrorvol cluster status`"
+            )
+        };
+        if let Some(requester) = requester {
+            requester.report_result(result.map_err(describe_delay)).await;
+        }
+    }
+
+    async fn close_detached_sockets(self: Arc<Self>) {
+        self.initial_reads.wait().await;
+        self.export_directory.close_inherited_sockets();
     }
 
     /// An idle gateway's load does not change, so it writes nothing.

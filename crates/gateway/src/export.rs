@@ -18,7 +18,10 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
-use crate::{quota::VolumeCharge, snapshot_export::SnapshotExport, volume::VolumeConnection};
+use crate::{
+    quota::VolumeCharge, restart::suspender::Suspender, snapshot_export::SnapshotExport,
+    volume::VolumeConnection,
+};
 
 /// How soon a throttled connection notices new limits, or that its client is gone.
 const MAX_THROTTLE_SLEEP: Duration = Duration::from_millis(100);
@@ -68,11 +71,17 @@ pub struct VolumeExport {
     record: watch::Receiver<Option<Arc<VolumeRecord>>>,
     /// The size that the client was told.
     size_bytes: u64,
+    suspender: Suspender,
 }
 
 impl VolumeExport {
-    pub fn new(name: Name, opened: Arc<VolumeConnection>, size_bytes: u64) -> Self {
-        Self { name, record: opened.volume.record.subscribe(), opened, size_bytes }
+    pub fn new(
+        name: Name,
+        opened: Arc<VolumeConnection>,
+        size_bytes: u64,
+        suspender: Suspender,
+    ) -> Self {
+        Self { name, record: opened.volume.record.subscribe(), opened, size_bytes, suspender }
     }
 
     /// Returns the runtime of the volume's shard.
@@ -97,7 +106,10 @@ impl VolumeExport {
         let count = if limits == IoLimits::default() {
             batch.len()
         } else {
-            self.wait_for_admission(batch).await
+            // A restart waits for the batch, and all clients wait for the restart.
+            let suspension_request = self.suspender.create_request_token();
+            let admission = suspension_request.run_until_cancelled(self.wait_for_admission(batch));
+            admission.await.unwrap_or(batch.len())
         };
         let requests = batch.drain(..count).map(|it| (it.tag, it.request));
         if count > 0 && !volume.clients.submit_batch(connection.id, requests) {

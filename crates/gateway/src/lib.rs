@@ -15,13 +15,17 @@ mod process;
 mod provider;
 mod quota;
 mod refusal;
+mod restart;
+mod restoration;
 mod snapshot_bindings;
 mod snapshot_export;
 mod snapshot_sockets;
 mod socket;
+mod suspension;
 mod tcp_endpoint;
 mod volume;
 mod volume_list;
 
 pub use config::{Config, TlsMode};
 pub use daemon::{Error, run};
+pub use restart::request::{RestartError, restart_gateway};

@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_nbd::{ConnectionError, Server, Stream, TlsOffer};
+use mirrorvol_nbd::{
+    ConnectionError, NegotiatedConnection, ReplyQueue, Server, Stream, TlsOffer,
+    state::ConnectionState,
+};
 use mirrorvol_wire::ConnectionSource;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
@@ -24,16 +27,26 @@ use crate::{
     attached_exports::AttachmentListener,
     connection::Transport,
     daemon::Gateway,
+    export::GatewayExport,
     provider::{ExportScope, VolumeProvider},
     quota::Quotas,
-    socket::SocketFile,
+    restart::{
+        format::{SnapshotState, SocketRole, SocketState},
+        suspender::Report,
+    },
+    socket::{ACCEPT_RETRY_DELAY, InheritedConnection, SocketFile},
     tcp_endpoint::TcpEndpoint,
 };
 
-/// An accept fails for as long as the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Where the service of a connection begins.
+pub enum ConnectionStart {
+    /// A new connection has no state.
+    Negotiation(Option<TlsOffer>, Option<ConnectionState>),
+    Volume(Box<GatewayExport>, Arc<ReplyQueue>, ConnectionState),
+    Snapshot(SnapshotState, ConnectionState),
+}
 
-trait ClientSocket: Stream + AsFd + Sized + 'static {
+pub trait ClientSocket: Stream + Sync + AsFd + Sized + 'static {
     /// Adds `descriptor` to the epoll set of the calling runtime.
     fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self>;
 }
@@ -51,7 +64,7 @@ impl ClientSocket for TcpStream {
 }
 
 pub struct Acceptor {
-    gateway: Arc<Gateway>,
+    pub gateway: Arc<Gateway>,
     server: Server,
     quotas: Arc<Quotas>,
     open_connections: Gauge,
@@ -75,36 +88,73 @@ impl Acceptor {
         mut listeners: mpsc::UnboundedReceiver<AttachmentListener>,
     ) {
         let mut tasks = JoinSet::new();
-        while let Some(AttachmentListener { socket, export }) = listeners.recv().await {
+        while let Some(AttachmentListener { socket, export, connections }) = listeners.recv().await
+        {
             let removal = export.removal.clone();
-            let service = self.clone().accept_unix(socket, ExportScope::Attachment(export));
+            let service =
+                self.clone().accept_unix(socket, ExportScope::Attachment(export), connections);
             tasks.spawn(removal.run_until_cancelled_owned(service));
             while tasks.try_join_next().is_some() {}
         }
     }
 
-    pub async fn accept_unix(self: Arc<Self>, socket: SocketFile, scope: ExportScope) {
-        loop {
-            let result = async {
-                let (stream, _) = socket.listener.accept().await?;
-                let credentials = stream.peer_cred()?;
-                let (peer, uid) = (ConnectionSource::Process(credentials.pid()), credentials.uid());
-                if let ExportScope::Attachment(export) = &scope
-                    && !export.is_user_allowed(uid)
+    /// Continues the `inherited` connections first.
+    pub fn accept_unix(
+        self: Arc<Self>,
+        socket: SocketFile,
+        scope: ExportScope,
+        inherited: Vec<InheritedConnection>,
+    ) -> impl Future<Output = ()> {
+        let participant = self.gateway.suspender.add_participant("a listener".into());
+        let attachment = scope.get_attached_export().map(|export| export.attachment.id);
+        let state = SocketState { attachment, role: SocketRole::Listener { inode: socket.inode } };
+        async move {
+            // The file must last as long as the listener.
+            let SocketFile { listener, path: _path, .. } = { socket };
+            for (descriptor, snapshot, state) in inherited {
+                let start = match snapshot {
+                    Some(snapshot) => ConnectionStart::Snapshot(snapshot, state),
+                    None => ConnectionStart::Negotiation(None, Some(state)),
+                };
+                let result = async {
+                    let stream = UnixStream::register_descriptor(descriptor)?;
+                    self.start_unix_connection(stream, &scope, start).await
+                };
+                handle_accept_result(result.await).await;
+            }
+            loop {
+                let suspension_request = self.gateway.suspender.create_request_token();
+                while let Some(accepted) =
+                    suspension_request.run_until_cancelled(listener.accept()).await
                 {
-                    self.failed_connections.inc();
-                    tracing::warn!(
-                        ?peer,
-                        uid,
-                        "refused a user that does not own {}",
-                        export.attachment
-                    );
-                    return Ok(());
+                    let start = ConnectionStart::Negotiation(None, None);
+                    let result =
+                        async { self.start_unix_connection(accepted?.0, &scope, start).await };
+                    handle_accept_result(result.await).await;
                 }
-                self.start_connection(stream, peer, Transport::Unix, None, scope.clone()).await
-            };
-            handle_accept_result(result.await).await;
+                let report = match listener.as_fd().try_clone_to_owned() {
+                    Ok(descriptor) => Report::Suspended(descriptor.into(), state.clone().into()),
+                    Err(error) => Report::Refused(format!("cannot duplicate a listener ({error})")),
+                };
+                participant.report_state(report).await;
+            }
         }
+    }
+
+    async fn start_unix_connection(
+        self: &Arc<Self>,
+        stream: UnixStream,
+        scope: &ExportScope,
+        start: ConnectionStart,
+    ) -> io::Result<()> {
+        let credentials = stream.peer_cred()?;
+        let (peer, uid) = (ConnectionSource::Process(credentials.pid()), credentials.uid());
+        if let Some(export) = scope.get_attached_export().filter(|it| !it.is_user_allowed(uid)) {
+            self.failed_connections.inc();
+            tracing::warn!(?peer, uid, "refused a user that does not own {}", export.attachment);
+            return Ok(());
+        }
+        self.start_connection(stream, peer, Transport::Unix, scope.clone(), start).await
     }
 
     pub async fn accept_tcp(
@@ -120,7 +170,8 @@ impl Acceptor {
                 configure_tcp_stream(&stream, tcp_timeout)?;
                 let peer = ConnectionSource::Address(address.ip());
                 let tls = endpoint.select_tls_offer(&stream);
-                self.start_connection(stream, peer, transport, tls, ExportScope::OwnAttachments)
+                let start = ConnectionStart::Negotiation(tls, None);
+                self.start_connection(stream, peer, transport, ExportScope::OwnAttachments, start)
                     .await
             };
             handle_accept_result(result.await).await;
@@ -132,32 +183,56 @@ impl Acceptor {
         stream: impl ClientSocket,
         peer: ConnectionSource,
         transport: Transport,
-        tls: Option<TlsOffer>,
         scope: ExportScope,
+        start: ConnectionStart,
     ) -> io::Result<()> {
+        if let Some(provider) = self.create_provider(&stream, peer, transport, Some(scope)).await? {
+            self.spawn_connection(stream, provider, start);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the connection is refused.
+    pub async fn create_provider(
+        &self,
+        stream: &(impl AsFd + Sync),
+        peer: ConnectionSource,
+        transport: Transport,
+        scope: Option<ExportScope>,
+    ) -> io::Result<Option<VolumeProvider>> {
+        let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
         let Some(quota) = self.quotas.admit_connection(peer).await else {
             self.failed_connections.inc();
             tracing::warn!(?peer, "refused an NBD connection: max_connections is reached");
-            return Ok(());
+            return Ok(None);
         };
-        let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
-        let (gateway, (certificate, certificate_summary, opened)) =
-            (self.gateway.clone(), Default::default());
-        let provider = VolumeProvider {
-            gateway,
+        let add_participant = || self.gateway.suspender.add_participant(format!("{peer:?}"));
+        let (certificate, certificate_summary, opened, opened_snapshot) = Default::default();
+        Ok(Some(VolumeProvider {
+            gateway: self.gateway.clone(),
             socket,
             peer,
             transport,
             quota,
             scope,
+            participant: (transport == Transport::Unix).then(add_participant),
             certificate,
             certificate_summary,
             opened,
-        };
-        let acceptor = self.clone();
+            opened_snapshot,
+        }))
+    }
+
+    pub fn spawn_connection(
+        self: &Arc<Self>,
+        stream: impl ClientSocket,
+        provider: VolumeProvider,
+        start: ConnectionStart,
+    ) {
+        let (acceptor, peer, provider) = (self.clone(), provider.peer, Arc::new(provider));
         self.gateway.tasks.spawn(async move {
             acceptor.open_connections.inc();
-            let service = acceptor.clone().serve_connection(stream, tls.as_ref(), &provider);
+            let service = acceptor.clone().serve_connection(stream, start, provider.clone());
             let service = async {
                 tokio::select! {
                     biased;
@@ -167,7 +242,7 @@ impl Acceptor {
             };
             let service = provider.quota.slot.run_until_evicted(service);
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
-            if let (Some(opened), Some(result)) = (provider.opened.get(), &result) {
+            if let (Some((_, opened)), Some(result)) = (provider.opened.get(), &result) {
                 opened.connection.note_result(result);
             }
             if let Some(Err(error)) = result {
@@ -175,23 +250,34 @@ impl Acceptor {
             }
             acceptor.open_connections.dec();
         });
-        Ok(())
     }
 
     async fn serve_connection<S: ClientSocket>(
         self: Arc<Self>,
         socket: S,
-        tls: Option<&TlsOffer>,
-        provider: &VolumeProvider,
+        start: ConnectionStart,
+        provider: Arc<VolumeProvider>,
     ) -> Result<(), ConnectionError> {
-        let Some(mut connection) = Server::negotiate_export(socket, tls, provider).await? else {
-            return Ok(());
+        let connection = match start {
+            ConnectionStart::Negotiation(tls, state) => {
+                Server::negotiate_export(socket, state, tls.as_ref(), &*provider, &*provider)
+                    .await?
+            }
+            ConnectionStart::Volume(export, replies, state) => {
+                NegotiatedConnection::restore(socket, state, *export, replies)
+            }
+            ConnectionStart::Snapshot(snapshot, state) => {
+                let replies = Arc::new(ReplyQueue::default());
+                let export = provider.restore_snapshot(snapshot, replies.clone()).await?;
+                NegotiatedConnection::restore(socket, state, export, replies)
+            }
         };
+        let Some(mut connection) = connection else { return Ok(()) };
         let runtime = connection.get_export().get_runtime().clone();
         let transmission = runtime.spawn(async move {
             let socket = connection.get_socket_mut();
             *socket = S::register_descriptor(socket.as_fd().try_clone_to_owned()?)?;
-            self.server.serve_connection(connection).await
+            self.server.serve_connection(connection, &*provider).await
         });
         AbortOnDropHandle::new(transmission).await.map_err(io::Error::from)?
     }

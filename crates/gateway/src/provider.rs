@@ -8,8 +8,8 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{
-        self, Access, AttachmentState, Client, OpenRequest, Principal, ProcessIdentity,
-        WriterScope, check_selection,
+        self, Access, AttachmentState, Client, ClientConnection, OpenRequest, Principal,
+        ProcessIdentity, WriterScope, check_selection,
     },
     id::{AttachmentId, Name, VolumeId},
     record::VolumeRecord,
@@ -20,7 +20,10 @@ use mirrorvol_wire::{
     ConnectionSource, Identity, Role,
     credentials::{CertificateSummary, generate_random_bytes},
 };
-use tokio::{sync::SetOnce, time::timeout};
+use tokio::{
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
 
 use crate::{
     attached_exports::AttachedExport,
@@ -29,10 +32,11 @@ use crate::{
     daemon::Gateway,
     export::{GatewayExport, VolumeExport},
     process::{identify_peer, identify_process},
-    quota::ConnectionQuota,
+    quota::{ConnectionQuota, VolumeCharge},
     refusal::{
         describe_missing_tcp_export, describe_missing_volume, describe_refusal, explain_refusal,
     },
+    restart::{format::SnapshotState, suspender::Participant},
     snapshot_bindings::BoundConnection,
     snapshot_export::{FoundSnapshot, SnapshotExport},
     volume::VolumeConnection,
@@ -41,6 +45,7 @@ use crate::{
 
 /// Bounds a TCP client's wait for a gateway that has just started.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
+const RESTORATION_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The exports that a listening socket offers.
 #[derive(Clone)]
@@ -50,6 +55,13 @@ pub enum ExportScope {
     Attachment(Arc<AttachedExport>),
     /// The TCP attachments of the client's certificate.
     OwnAttachments,
+}
+
+impl ExportScope {
+    /// Returns the export whose own socket this is.
+    pub fn get_attached_export(&self) -> Option<&Arc<AttachedExport>> {
+        if let Self::Attachment(export) = self { Some(export) } else { None }
+    }
 }
 
 /// What an export name selects.
@@ -75,13 +87,17 @@ pub struct VolumeProvider {
     pub peer: ConnectionSource,
     pub transport: Transport,
     pub quota: ConnectionQuota,
-    pub scope: ExportScope,
+    /// `None` for a restored connection to a volume, which selects nothing.
+    pub scope: Option<ExportScope>,
+    /// `None` for TCP, whose clients reconnect after a restart.
+    pub participant: Option<Participant>,
     /// The name in the client's certificate.
     pub certificate: OnceLock<Name>,
     /// With the `ROLE/NAME` in that certificate.
     pub certificate_summary: SetOnce<(CertificateSummary, String)>,
     /// Outlives the export, so that the volume's task learns why the connection ended.
-    pub opened: OnceLock<Arc<VolumeConnection>>,
+    pub opened: OnceLock<(Name, Arc<VolumeConnection>)>,
+    pub opened_snapshot: OnceLock<SnapshotState>,
 }
 
 fn split_volume_id(export_name: &str) -> Result<(Option<VolumeId>, &str), Refusal> {
@@ -102,9 +118,13 @@ fn parse_plain_name(text: &str) -> Result<(Name, Option<Name>), Refusal> {
 }
 
 impl VolumeProvider {
+    fn get_scope(&self) -> &ExportScope {
+        self.scope.as_ref().expect("the connection is negotiating")
+    }
+
     async fn select_export(&self, export_name: &str) -> Result<Selection, Refusal> {
         let (expected_id, name) = split_volume_id(export_name)?;
-        let attached = match &self.scope {
+        let attached = match self.get_scope() {
             ExportScope::AllVolumes(_) => {
                 let (volume, snapshot) = parse_plain_name(name)?;
                 return Ok(Selection { volume, snapshot, attached: None, expected_id });
@@ -197,19 +217,84 @@ impl VolumeProvider {
         bitmap_names: &[String],
         connection: Connection,
     ) -> Result<(ExportInfo, GatewayExport), Refusal> {
-        let (snapshot, gateway) = (found.snapshot.clone(), &self.gateway);
-        let removal = selection.attached.as_ref().map(|it| it.removal.clone()).unwrap_or_default();
-        let mut export = SnapshotExport::new(gateway, found, bitmap_names, connection, removal)?;
-        let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
         // An attachment reaches only one snapshot, so it needs no binding.
-        if selection.attached.is_none() {
-            let process = self.identify_process(&selection.volume).await?;
-            let name = SnapshotName { volume: selection.volume, snapshot: snapshot.name };
-            export.binding =
-                Some(BoundConnection::bind_process(gateway, &name, snapshot.id, process)?);
+        let process = match selection.attached {
+            Some(_) => None,
+            None => Some(self.identify_process(&selection.volume).await?.into()),
+        };
+        let earlier_snapshots = found.list_earlier_snapshots();
+        let find_base_id = |name: &String| {
+            let base = earlier_snapshots.iter().find(|base| base.name.as_str() == name);
+            base.map(|base| base.id)
+                .ok_or_else(|| Refusal::NotFound(format!("snapshot {name} was deleted")))
+        };
+        let state = SnapshotState {
+            volume: selection.volume,
+            volume_id: found.record.volume.id,
+            name: found.snapshot.name.clone(),
+            id: found.snapshot.id,
+            base_ids: bitmap_names.iter().map(find_base_id).collect::<Result<_, _>>()?,
+            process,
+            has_interruption: false,
+        };
+        let info = self.build_info(found.snapshot.size_bytes, true);
+        Ok((info, self.export_snapshot(state, found, selection.attached, connection, None)?))
+    }
+
+    /// Waits for etcd for as long as the client does.
+    pub async fn restore_snapshot(
+        &self,
+        state: SnapshotState,
+        replies: Arc<ReplyQueue>,
+    ) -> Result<GatewayExport, Refusal> {
+        let connection = Connection::new(self.socket.clone(), self.transport, replies);
+        let attached = self.get_scope().get_attached_export().cloned();
+        let selection = Selection {
+            volume: state.volume.clone(),
+            snapshot: Some(state.name.clone()),
+            attached: attached.clone(),
+            expected_id: None,
+        };
+        let found = loop {
+            match self.find_snapshot(&selection).await {
+                Err(Refusal::Denied(_)) if !connection.is_disconnected() => {}
+                result => break result?.expect("the selection is a snapshot"),
+            }
+            sleep(RESTORATION_RETRY_DELAY).await;
+        };
+        if (found.record.volume.id, found.snapshot.id) != (state.volume_id, state.id)
+            || attached.as_ref().is_some_and(|export| export.snapshot.is_none())
+        {
+            return Err(Refusal::NotFound(format!("snapshot {} was replaced", state.name)));
         }
-        let info = self.build_info(snapshot.size_bytes, true);
-        Ok((info, GatewayExport::Snapshot { export, _charge: charge }))
+        let was_interrupted = Some(state.has_interruption);
+        self.export_snapshot(state, found, attached, connection, was_interrupted)
+    }
+
+    fn export_snapshot(
+        &self,
+        state: SnapshotState,
+        found: FoundSnapshot,
+        attached: Option<Arc<AttachedExport>>,
+        connection: Connection,
+        was_interrupted: Option<bool>,
+    ) -> Result<GatewayExport, Refusal> {
+        let (gateway, name) = (&self.gateway, state.get_full_name());
+        let removal = attached.map(|it| it.removal.clone()).unwrap_or_default();
+        let mut export = SnapshotExport::new(gateway, found, &state.base_ids, connection, removal)?;
+        let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
+        if let Some(process) = state.process.clone().map(ProcessIdentity::from) {
+            export.binding = Some(BoundConnection::bind_process(
+                gateway,
+                &name,
+                state.id,
+                process,
+                was_interrupted,
+            )?);
+        }
+        self.participant.iter().for_each(|it| it.set_description(format!("snapshot {name}")));
+        self.opened_snapshot.get_or_init(|| state);
+        Ok(GatewayExport::Snapshot { export, _charge: charge })
     }
 
     async fn open_volume(
@@ -229,9 +314,30 @@ impl VolumeProvider {
         let (opened, volume) =
             VolumeConnection::open_volume(&self.gateway, &name, connection.into(), request).await?;
         let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
-        let opened = self.opened.get_or_init(|| opened.into()).clone();
-        let export = VolumeExport::new(name, opened, volume.size_bytes);
-        Ok((info, GatewayExport::Volume { export, _charge: charge }))
+        Ok((info, self.export_volume(name, opened, volume.size_bytes, charge)))
+    }
+
+    pub fn restore_volume(
+        &self,
+        name: Name,
+        opened: VolumeConnection,
+        size_bytes: u64,
+    ) -> Result<GatewayExport, Refusal> {
+        let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;
+        Ok(self.export_volume(name, opened, size_bytes, charge))
+    }
+
+    fn export_volume(
+        &self,
+        name: Name,
+        opened: VolumeConnection,
+        size_bytes: u64,
+        charge: VolumeCharge,
+    ) -> GatewayExport {
+        self.participant.iter().for_each(|it| it.set_description(format!("volume {name}")));
+        let (name, opened) = self.opened.get_or_init(|| (name, opened.into())).clone();
+        let export = VolumeExport::new(name, opened, size_bytes, self.gateway.suspender.clone());
+        GatewayExport::Volume { export, _charge: charge }
     }
 
     fn build_info(&self, size_bytes: u64, is_read_only: bool) -> ExportInfo {
@@ -278,7 +384,7 @@ impl ExportProvider for VolumeProvider {
     }
 
     async fn list_exports(&self) -> Result<Arc<[String]>, Refusal> {
-        match &self.scope {
+        match self.get_scope() {
             ExportScope::AllVolumes(list) => list.list_names(&self.gateway.metadata).await,
             ExportScope::Attachment(export) => Ok([export.format_name()].into()),
             ExportScope::OwnAttachments => {

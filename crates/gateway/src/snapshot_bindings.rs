@@ -34,13 +34,21 @@ pub struct BoundConnection {
     is_finished: bool,
 }
 
+/// Returns whether the binding of `process` for `name` may have to outlast its open connections.
+pub fn has_interruption(gateway: &Gateway, name: &SnapshotName, process: ProcessIdentity) -> bool {
+    let readers = gateway.snapshot_readers.lock();
+    readers.get(&(name.to_string(), process)).is_none_or(|open| open.has_interruption)
+}
+
 impl BoundConnection {
-    /// Refuses a process to which `name` means another snapshot than `snapshot_id`.
+    /// Refuses a process to which `name` means another snapshot than `snapshot_id`. For a restored
+    /// connection, `was_interrupted` is the predecessor's result of `has_interruption`.
     pub fn bind_process(
         gateway: &Arc<Gateway>,
         name: &SnapshotName,
         snapshot_id: SnapshotId,
         process: ProcessIdentity,
+        was_interrupted: Option<bool>,
     ) -> Result<Self, Refusal> {
         let (name, id, table) =
             (name.to_string(), AttachmentId(snapshot_id.0), gateway.get_host_table());
@@ -65,8 +73,11 @@ impl BoundConnection {
             )));
         }
         table.add_binding(&name, &binding).map_err(|error| refuse_client(&error))?;
-        let initial = OpenConnections { count: 0, has_interruption: stored.contains(&binding) };
-        readers.entry((name.clone(), process)).or_insert(initial).count += 1;
+        let has_interruption = was_interrupted.is_none() && stored.contains(&binding);
+        let initial = OpenConnections { count: 0, has_interruption };
+        let open = readers.entry((name.clone(), process)).or_insert(initial);
+        open.count += 1;
+        open.has_interruption |= was_interrupted == Some(true);
         Ok(Self { gateway: gateway.clone(), name, binding, is_finished: false })
     }
 

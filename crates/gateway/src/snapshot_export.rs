@@ -15,7 +15,7 @@ use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS, cover_bytes},
     coordinator::{AllocationRun, IoError, IoReply, IoRequest},
-    id::{Name, VolumeId},
+    id::{Name, SnapshotId, VolumeId},
     record::{Availability, VolumeRecord},
     snapshot::{
         Snapshot, SnapshotError, SnapshotName, SnapshotRead, SnapshotReadError, SnapshotScan,
@@ -106,18 +106,18 @@ impl SnapshotExport {
     pub fn new(
         gateway: &Gateway,
         found: FoundSnapshot,
-        bitmap_names: &[String],
+        base_ids: &[SnapshotId],
         connection: Connection,
         removal: CancellationToken,
     ) -> Result<Self, Refusal> {
         let earlier_snapshots = found.list_earlier_snapshots();
-        let select_bitmap = |name: &String| {
-            let base = earlier_snapshots.iter().find(|base| base.name.as_str() == name);
+        let select_bitmap = |id: &SnapshotId| {
+            let base = earlier_snapshots.iter().find(|base| base.id == *id);
             let base =
-                base.ok_or_else(|| Refusal::NotFound(format!("snapshot {name} was deleted")))?;
+                base.ok_or_else(|| Refusal::NotFound(format!("snapshot {id} was deleted")))?;
             Ok(BlockStatus { base: Some(base.clone()), ..Default::default() }.into())
         };
-        let dirty_bitmaps = bitmap_names.iter().map(select_bitmap).collect::<Result<_, _>>()?;
+        let dirty_bitmaps = base_ids.iter().map(select_bitmap).collect::<Result<_, _>>()?;
         let shard = gateway.shards.assign_shard();
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);

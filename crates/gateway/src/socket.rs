@@ -3,16 +3,25 @@
 use std::{
     fs::{self, Permissions},
     io::{self, ErrorKind},
-    os::unix::{
-        fs::{FileTypeExt, PermissionsExt},
-        net::SocketAddr,
+    os::{
+        fd::OwnedFd,
+        unix::{
+            fs::{FileTypeExt, MetadataExt, PermissionsExt},
+            net::SocketAddr,
+        },
     },
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
 };
 
+use mirrorvol_nbd::state::ConnectionState;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
+use crate::restart::format::SnapshotState;
+
+/// An accept fails for as long as the process has no free file descriptor.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The owner and its group can connect.
 pub const GROUP_SOCKET_MODE: u32 = 0o660;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -32,11 +41,31 @@ pub struct SocketPath(PathBuf);
 
 pub struct SocketFile {
     pub listener: UnixListener,
+    /// That of the file.
+    pub inode: u64,
     /// `None` once the caller has taken over the removal of the file.
     pub path: Option<SocketPath>,
 }
 
+/// A connection that has selected no export yet, or that snapshot.
+pub type InheritedConnection = (OwnedFd, Option<SnapshotState>, ConnectionState);
+
+/// What a predecessor has passed on for one socket file.
+#[derive(Default)]
+pub struct InheritedListener {
+    /// With the inode of its file.
+    pub socket: Option<(OwnedFd, u64)>,
+    pub connections: Vec<InheritedConnection>,
+}
+
 impl SocketFile {
+    /// Returns `None` unless `path` is still the file of `socket`.
+    pub fn from_inherited(path: &Path, (socket, inode): (OwnedFd, u64)) -> Option<Self> {
+        fs::symlink_metadata(path).ok().filter(|metadata| metadata.ino() == inode)?;
+        let listener = UnixListener::from_std(socket.into()).ok()?;
+        Some(Self { listener, inode, path: Some(SocketPath(path.to_owned())) })
+    }
+
     /// Like `bind`, and keeps the file's name out of `/proc/net/unix`, which every user can read.
     /// That table shows the name at the time of the `bind` call.
     pub async fn bind_unlisted(path: &Path, mode: u32) -> Result<Self, SocketError> {
@@ -75,7 +104,8 @@ impl SocketFile {
         // Nobody can connect before `listen`, so the mode that the umask gave is never usable.
         fs::set_permissions(path, Permissions::from_mode(mode)).map_err(wrap_error)?;
         let listener = socket.listen(LISTEN_BACKLOG).map_err(wrap_error)?;
-        Ok(Self { listener, path: Some(SocketPath(path.to_owned())) })
+        let inode = fs::symlink_metadata(path).map_err(wrap_error)?.ino();
+        Ok(Self { listener, inode, path: Some(SocketPath(path.to_owned())) })
     }
 }
 

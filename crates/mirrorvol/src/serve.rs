@@ -28,6 +28,10 @@ pub enum Command {
     Gateway(Options<mirrorvol_gateway::Config>),
     /// Place and repair replicas, and serve the HTTP API and the web page
     Controller(Options<mirrorvol_controller::Config>),
+    /// Replace the running gateway by this program, and keep its clients' Unix connections
+    ///
+    /// The new process gets the running one's arguments, and reads its configuration file again.
+    ReloadGateway(ConfigOptions<mirrorvol_gateway::Config>),
 }
 
 #[derive(clap::Args)]
@@ -84,7 +88,14 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Node(options) => serve_daemon(options),
         Command::Gateway(options) => serve_daemon(options),
         Command::Controller(options) => serve_daemon(options),
+        Command::ReloadGateway(options) => reload_gateway(options.load_config()?),
     }
+}
+
+fn reload_gateway(config: mirrorvol_gateway::Config) -> Result<()> {
+    let socket = config.nbd_socket.context("the gateway has no nbd_socket: stop and start it")?;
+    let restart = mirrorvol_gateway::restart_gateway(&socket, std::env::current_exe()?, |_| {});
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(restart)?)
 }
 
 fn serve_daemon<T: DaemonConfig>(options: Options<T>) -> Result<()> {

@@ -2,7 +2,11 @@
 
 use std::ops::Range;
 
-use crate::{memory::SEGMENT_BYTES, negotiation::SessionParameters, protocol::*};
+use crate::{
+    memory::SEGMENT_BYTES,
+    protocol::*,
+    state::{CommandError, SessionParameters},
+};
 
 /// A valid command. Its range is within the export.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,13 +25,6 @@ pub enum Command {
     /// A flush, or a command on an empty range.
     NoOperation,
     Disconnect,
-}
-
-/// The error reply to one command.
-#[derive(Clone, Debug, PartialEq)]
-pub struct CommandError {
-    pub code: u32,
-    pub message: String,
 }
 
 pub fn validate_command(

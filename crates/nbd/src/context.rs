@@ -1,6 +1,9 @@
 //! Metadata contexts: which ones an export offers, and which ones a client has selected.
 
-use crate::protocol::{BASE_ALLOCATION, BASE_ALLOCATION_ID};
+use crate::{
+    protocol::{BASE_ALLOCATION, BASE_ALLOCATION_ID},
+    state::ContextSelection,
+};
 
 /// QEMU's extension. The name of a bitmap follows.
 const DIRTY_BITMAP_PREFIX: &str = "qemu:dirty-bitmap:";
@@ -16,13 +19,6 @@ pub struct ContextQueries<'a> {
     pub queries: Vec<&'a str>,
     /// In a listing, a query that ends with a colon matches by prefix, and no query matches all.
     pub is_listing: bool,
-}
-
-#[derive(Default)]
-pub struct ContextSelection {
-    pub export_name: String,
-    pub has_allocation: bool,
-    pub bitmap_names: Vec<String>,
 }
 
 impl ContextQueries<'_> {
@@ -46,7 +42,7 @@ impl ContextQueries<'_> {
 
 impl ContextSelection {
     /// Yields each context's id and name.
-    pub fn list_contexts(&self) -> impl Iterator<Item = (u32, String)> {
+    pub(crate) fn list_contexts(&self) -> impl Iterator<Item = (u32, String)> {
         let allocation = self.has_allocation.then(|| (BASE_ALLOCATION_ID, BASE_ALLOCATION.into()));
         let bitmaps = (self.bitmap_names.iter().enumerate()).map(|(index, name)| {
             (get_context_id(Some(index)), format!("{DIRTY_BITMAP_PREFIX}{name}"))

@@ -13,6 +13,8 @@ mod option;
 pub mod protocol;
 mod reply;
 mod server;
+pub mod state;
+mod suspension;
 mod transmission;
 
 pub use error::ConnectionError;
@@ -20,4 +22,5 @@ pub use export::{Export, ExportInfo, ExportProvider, Refusal, Submission};
 pub use negotiation::{NegotiatedConnection, Stream, TlsOffer};
 pub use reply::{MAX_EXTENT_COUNT, ReplyQueue};
 pub use server::Server;
+pub use suspension::Suspension;
 pub use tokio_rustls::TlsAcceptor;

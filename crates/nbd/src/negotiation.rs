@@ -4,19 +4,26 @@
 
 use std::sync::Arc;
 
+use bytes::{BufMut, Bytes};
 use mirrorvol_core::block::BLOCK_BYTES;
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::either::Either;
-use zerocopy::{FromZeros, IntoBytes};
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::{
     ConnectionError, ExportInfo, ExportProvider, Refusal, ReplyQueue,
-    context::{ContextQueries, ContextSelection},
+    context::ContextQueries,
     option::{ClientOption, MAX_OPTION_BYTES, OptionError, decode_option},
     protocol::*,
+    state::{
+        ConnectionState, ContextSelection, NegotiationState, Phase, SessionParameters,
+        TransmissionState,
+    },
+    suspension::{SuspendableStream, Suspension},
 };
 
+const SERVER_FLAGS: u16 = FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES;
 /// The longest string that the protocol allows.
 const MAX_STRING_BYTES: usize = 4096;
 /// Bounds the encoded replies that a client can leave unread.
@@ -34,35 +41,47 @@ pub struct TlsOffer {
     pub is_required: bool,
 }
 
-/// What the negotiation has settled.
-#[derive(Clone, Copy, Debug)]
-pub struct SessionParameters {
-    pub size_bytes: u64,
-    pub is_read_only: bool,
-    pub has_structured_replies: bool,
-    pub has_allocation_context: bool,
-    pub bitmap_count: usize,
-}
-
 pub struct NegotiatedExport<E> {
     pub export: E,
     pub replies: Arc<ReplyQueue>,
-    pub parameters: SessionParameters,
+    pub state: TransmissionState,
+    /// Precedes the bytes in the socket.
+    pub input: Bytes,
+}
+
+pub type ClientStream<S> = Either<SuspendableStream<S>, Box<TlsStream<SuspendableStream<S>>>>;
+
+/// Returns the stream below any TLS layer.
+pub fn get_plain_stream<S>(stream: &mut ClientStream<S>) -> &mut SuspendableStream<S> {
+    match stream {
+        Either::Left(stream) => stream,
+        Either::Right(stream) => stream.get_mut().0,
+    }
 }
 
 /// A connection whose client has selected an export.
 pub struct NegotiatedConnection<S, E> {
-    pub(crate) stream: Either<S, Box<TlsStream<S>>>,
+    pub(crate) stream: ClientStream<S>,
     pub(crate) session: NegotiatedExport<E>,
 }
 
 impl<S, E> NegotiatedConnection<S, E> {
+    /// Continues a connection that was suspended in `Phase::Transmission`. `export` reports its
+    /// results to `replies`.
+    pub fn restore(
+        socket: S,
+        ConnectionState { phase, input, output }: ConnectionState,
+        export: E,
+        replies: Arc<ReplyQueue>,
+    ) -> Option<Self> {
+        let Phase::Transmission(state) = phase else { return None };
+        let stream = Either::Left(SuspendableStream::new(socket, &output));
+        Some(Self { stream, session: NegotiatedExport { export, replies, state, input } })
+    }
+
     /// Returns the socket below any TLS layer.
     pub fn get_socket_mut(&mut self) -> &mut S {
-        match &mut self.stream {
-            Either::Left(socket) => socket,
-            Either::Right(stream) => stream.get_mut().0,
-        }
+        &mut get_plain_stream(&mut self.stream).socket
     }
 
     pub fn get_export(&self) -> &E {
@@ -86,44 +105,53 @@ enum TlsState {
     Active,
 }
 
-/// Returns `None` if the client aborts.
+/// Returns `None` if the client aborts. A new connection has no `suspended` state.
 pub async fn negotiate_session<S: Stream, P: ExportProvider>(
     socket: S,
+    suspended: Option<ConnectionState>,
     tls: Option<&TlsOffer>,
     provider: &P,
+    suspension: &impl Suspension,
 ) -> Result<Option<NegotiatedConnection<S, P::Export>>, ConnectionError> {
-    let mut stream = Either::Left(socket);
-    let client_flags = exchange_flags(&mut stream).await?;
-    // The specification forbids TLS without fixed newstyle negotiation.
-    let tls_state =
-        match (tls.map(|it| it.is_required), client_flags & u32::from(FLAG_FIXED_NEWSTYLE)) {
-            (Some(true), 0) => return Err(ConnectionError::TlsRequired),
-            (None, _) | (Some(false), 0) => TlsState::Unavailable,
-            (Some(false), _) => TlsState::Optional,
-            (Some(true), _) => TlsState::Required,
-        };
-    let mut negotiation = Negotiation {
-        provider,
-        needs_padding: client_flags & u32::from(FLAG_NO_ZEROES) == 0,
-        tls_state,
-        has_structured_replies: false,
-        contexts: ContextSelection::default(),
-        output: Vec::new(),
+    let ConnectionState { phase, input, output } = suspended.unwrap_or_else(build_initial_state);
+    let Phase::Negotiation(state) = phase else { panic!("the negotiation has ended") };
+    let mut stream = Either::Left(SuspendableStream::new(socket, &output));
+    let tls_state = match tls.map(|it| it.is_required) {
+        None => TlsState::Unavailable,
+        Some(false) => TlsState::Optional,
+        Some(true) => TlsState::Required,
     };
+    let mut negotiation = Negotiation { provider, tls_state, state, output: Vec::new() };
+    // The present message. It stays here until it has been handled.
+    let mut input = Vec::from(input);
     loop {
-        let (option, data) = read_option(&mut stream).await?;
-        let step = negotiation.handle_option(option, data.as_deref()).await?;
+        let request = get_plain_stream(&mut stream).follow_suspension(suspension);
+        stream.flush().await?;
+        let step = negotiation.handle_message(&mut stream, &mut input);
+        let Some(step) = request.run_until_cancelled(step).await.transpose()? else {
+            let phase = Phase::Negotiation(negotiation.state.clone());
+            let output = get_plain_stream(&mut stream).copy_unsent();
+            let state = ConnectionState { phase, input: input.clone().into(), output };
+            suspension.hold_connection(state).await;
+            continue;
+        };
+        input.clear();
         negotiation.send_output(&mut stream).await?;
         match step {
             NextStep::ReadOption => {}
             NextStep::SendList(names) => negotiation.send_list(&mut stream, &names).await?,
-            NextStep::Abort => return Ok(stream.shutdown().await.map(|()| None)?),
+            // The client need not wait for the reply, so a suspension may drop it.
+            NextStep::Abort => {
+                request.run_until_cancelled(stream.shutdown()).await.transpose()?;
+                return Ok(None);
+            }
             NextStep::StartTls => {
                 let Either::Left(socket) = stream else { unreachable!("TLS starts only once") };
                 let handshake = tls.expect("TLS is offered").acceptor.accept(socket).await;
                 let tls_stream = handshake.map_err(ConnectionError::TlsHandshake)?;
                 // The specification discards what was negotiated in plaintext.
-                (negotiation.has_structured_replies, negotiation.contexts) = Default::default();
+                let client_flags = negotiation.state.client_flags;
+                negotiation.state = NegotiationState { client_flags, ..Default::default() };
                 negotiation.tls_state = match provider.authorize_client(tls_stream.get_ref().1) {
                     Ok(()) => TlsState::Active,
                     Err(refusal) => TlsState::Unauthorized(refusal),
@@ -137,50 +165,88 @@ pub async fn negotiate_session<S: Stream, P: ExportProvider>(
     }
 }
 
-/// Sends the greeting and returns the client's flags.
-async fn exchange_flags(stream: &mut impl Stream) -> Result<u32, ConnectionError> {
-    let flags = FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES;
+fn build_initial_state() -> ConnectionState {
     let greeting = Greeting {
         init_magic: INIT_MAGIC.into(),
         option_magic: OPTION_MAGIC.into(),
-        flags: flags.into(),
+        flags: SERVER_FLAGS.into(),
     };
-    stream.write_all(greeting.as_bytes()).await?;
-    let client_flags = stream.read_u32().await?;
-    if client_flags & !u32::from(flags) != 0 {
-        return Err(ConnectionError::UnknownClientFlags(client_flags));
-    }
-    Ok(client_flags)
+    let (phase, input) = (Phase::Negotiation(NegotiationState::default()), Bytes::new());
+    ConnectionState { phase, input, output: Bytes::copy_from_slice(greeting.as_bytes()) }
 }
 
-/// Returns the option and, unless it is too long, its data.
-async fn read_option(stream: &mut impl Stream) -> Result<(u32, Option<Vec<u8>>), ConnectionError> {
-    let mut header = OptionHeader::new_zeroed();
-    stream.read_exact(header.as_mut_bytes()).await?;
+/// Reads until `input` has `length` bytes. A cancellation loses none.
+async fn fill_input(
+    stream: &mut impl Stream,
+    input: &mut Vec<u8>,
+    length: usize,
+) -> io::Result<()> {
+    while let missing_length @ 1.. = length.saturating_sub(input.len()) {
+        input.reserve(missing_length);
+        if stream.read_buf(&mut input.limit(missing_length)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}
+
+/// Returns the option and, unless it is too long, its data. A cancellation loses nothing.
+async fn read_option<'a>(
+    stream: &mut impl Stream,
+    input: &'a mut Vec<u8>,
+) -> Result<(u32, Option<&'a [u8]>), ConnectionError> {
+    const HEADER_BYTES: usize = size_of::<OptionHeader>();
+    fill_input(stream, input, HEADER_BYTES).await?;
+    let (mut header, _) = OptionHeader::read_from_prefix(input).expect("it is buffered");
     if header.magic != OPTION_MAGIC {
         let actual = header.magic.get();
         return Err(ConnectionError::InvalidMagic { expected: OPTION_MAGIC, actual });
     }
-    let length = header.length.get();
-    if length > MAX_OPTION_BYTES {
-        io::copy(&mut stream.take(length.into()), &mut io::sink()).await?;
-        return Ok((header.option.get(), None));
+    // Each pass discards data, and leaves a shorter option that is still too long.
+    while header.length > 2 * MAX_OPTION_BYTES {
+        fill_input(stream, input, HEADER_BYTES + MAX_OPTION_BYTES as usize).await?;
+        header.length -= MAX_OPTION_BYTES;
+        *input = header.as_bytes().into();
     }
-    let mut data = vec![0; length as usize];
-    stream.read_exact(&mut data).await?;
-    Ok((header.option.get(), Some(data)))
+    fill_input(stream, input, HEADER_BYTES + header.length.get() as usize).await?;
+    let data = (header.length <= MAX_OPTION_BYTES).then_some(&input[HEADER_BYTES..]);
+    Ok((header.option.get(), data))
 }
 
 struct Negotiation<'a, P> {
     provider: &'a P,
-    needs_padding: bool,
     tls_state: TlsState,
-    has_structured_replies: bool,
-    contexts: ContextSelection,
+    state: NegotiationState,
     output: Vec<u8>,
 }
 
 impl<P: ExportProvider> Negotiation<'_, P> {
+    /// Reads and handles the client's flags or an option. After a cancellation, it can be repeated.
+    async fn handle_message(
+        &mut self,
+        stream: &mut impl Stream,
+        input: &mut Vec<u8>,
+    ) -> Result<NextStep<P::Export>, ConnectionError> {
+        if self.state.client_flags.is_some() {
+            let (option, data) = read_option(stream, input).await?;
+            return self.handle_option(option, data).await;
+        }
+        fill_input(stream, input, size_of::<u32>()).await?;
+        let client_flags = u32::from_be_bytes(*input.first_chunk().expect("it is buffered"));
+        if client_flags & !u32::from(SERVER_FLAGS) != 0 {
+            return Err(ConnectionError::UnknownClientFlags(client_flags));
+        }
+        // The specification forbids TLS without fixed newstyle negotiation.
+        if client_flags & u32::from(FLAG_FIXED_NEWSTYLE) == 0 {
+            if let TlsState::Required = self.tls_state {
+                return Err(ConnectionError::TlsRequired);
+            }
+            self.tls_state = TlsState::Unavailable;
+        }
+        self.state.client_flags = Some(client_flags);
+        Ok(NextStep::ReadOption)
+    }
+
     async fn send_output(&mut self, stream: &mut impl Stream) -> io::Result<()> {
         stream.write_all(&std::mem::take(&mut self.output)).await?;
         stream.flush().await
@@ -235,7 +301,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         let name = String::from_utf8_lossy(name.ok_or(ConnectionError::NameTooLong)?);
         let (info, session) = self.open_session(&name).await?;
         self.output.extend(self.build_details(info).as_bytes());
-        if self.needs_padding {
+        if self.state.client_flags.is_some_and(|it| it & u32::from(FLAG_NO_ZEROES) == 0) {
             self.output.extend(EXPORT_NAME_PADDING);
         }
         Ok(session)
@@ -255,7 +321,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         }
         if option == OPT_SET_META_CONTEXT {
             // Even an invalid request replaces the earlier selection.
-            self.contexts = ContextSelection::default();
+            self.state.contexts = ContextSelection::default();
         }
         match decode_option(option, data)? {
             ClientOption::Abort => return Ok(NextStep::Abort),
@@ -278,7 +344,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
                 self.push_info(option, info);
                 return Ok(NextStep::Transmit(session));
             }
-            ClientOption::StructuredReply => self.has_structured_replies = true,
+            ClientOption::StructuredReply => self.state.has_structured_replies = true,
             ClientOption::MetaContext(queries) => self.answer_queries(option, queries).await?,
         }
         Ok(NextStep::ReadOption)
@@ -289,7 +355,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         option: u32,
         queries: ContextQueries<'_>,
     ) -> Result<(), OptionError> {
-        if !queries.is_listing && !self.has_structured_replies {
+        if !queries.is_listing && !self.state.has_structured_replies {
             return Err(OptionError::StructuredRepliesRequired);
         }
         let selection = queries.select_contexts(match queries.may_match_bitmaps() {
@@ -301,7 +367,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             self.push_reply(option, REP_META_CONTEXT, &[&id.to_be_bytes(), name.as_bytes()]);
         }
         if !queries.is_listing {
-            self.contexts = selection;
+            self.state.contexts = selection;
         }
         Ok(())
     }
@@ -311,17 +377,18 @@ impl<P: ExportProvider> Negotiation<'_, P> {
         name: &str,
     ) -> Result<(ExportInfo, NegotiatedExport<P::Export>), Refusal> {
         let replies = Arc::new(ReplyQueue::default());
-        let has_selection = self.contexts.export_name == name;
-        let bitmap_names = if has_selection { &self.contexts.bitmap_names[..] } else { &[] };
+        let has_selection = self.state.contexts.export_name == name;
+        let bitmap_names = if has_selection { &self.state.contexts.bitmap_names[..] } else { &[] };
         let (info, export) = self.provider.open_export(name, bitmap_names, replies.clone()).await?;
         let parameters = SessionParameters {
             size_bytes: info.size_bytes,
             is_read_only: info.is_read_only,
-            has_structured_replies: self.has_structured_replies,
-            has_allocation_context: has_selection && self.contexts.has_allocation,
+            has_structured_replies: self.state.has_structured_replies,
+            has_allocation_context: has_selection && self.state.contexts.has_allocation,
             bitmap_count: bitmap_names.len(),
         };
-        Ok((info, NegotiatedExport { export, replies, parameters }))
+        let state = TransmissionState { parameters, has_writes: false, next_error: None };
+        Ok((info, NegotiatedExport { export, replies, state, input: Bytes::new() }))
     }
 
     fn build_details(&self, info: ExportInfo) -> ExportDetails {
@@ -330,7 +397,7 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             true => FLAG_READ_ONLY,
             false => FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO,
         };
-        if self.has_structured_replies {
+        if self.state.has_structured_replies {
             flags |= FLAG_SEND_DF;
         }
         if info.can_multi_conn {

@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 use zerocopy::IntoBytes;
 
 use crate::{
-    ConnectionError, command::CommandError, context::get_context_id,
-    memory::REQUEST_OVERHEAD_BYTES, protocol::*,
+    ConnectionError, context::get_context_id, memory::REQUEST_OVERHEAD_BYTES, protocol::*,
+    state::CommandError,
 };
 
 /// Shorter data is copied. It is a slice of a larger receive buffer, which a client that does not
@@ -60,6 +60,10 @@ pub struct SegmentGroup {
 impl SegmentGroup {
     pub fn new(request_count: usize) -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self { remaining_count: request_count, error: None }))
+    }
+
+    pub fn take_error(&mut self) -> Option<CommandError> {
+        self.error.take()
     }
 }
 

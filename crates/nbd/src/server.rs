@@ -5,8 +5,9 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 use crate::{
-    ConnectionError, Export, ExportProvider, NegotiatedConnection, Stream, TlsOffer,
-    memory::MemoryPool, negotiation::negotiate_session, transmission::serve_commands,
+    ConnectionError, Export, ExportProvider, NegotiatedConnection, Stream, Suspension, TlsOffer,
+    memory::MemoryPool, negotiation::negotiate_session, state::ConnectionState,
+    transmission::serve_commands,
 };
 
 const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -18,13 +19,17 @@ pub struct Server {
 }
 
 impl Server {
-    /// Returns `None` if the client aborts.
+    /// Returns `None` if the client aborts. `suspended` is `None` for a new connection, and otherwise
+    /// in `Phase::Negotiation`.
     pub async fn negotiate_export<S: Stream, P: ExportProvider>(
         socket: S,
+        suspended: Option<ConnectionState>,
         tls: Option<&TlsOffer>,
         provider: &P,
+        suspension: &impl Suspension,
     ) -> Result<Option<NegotiatedConnection<S, P::Export>>, ConnectionError> {
-        timeout(NEGOTIATION_TIMEOUT, negotiate_session(socket, tls, provider))
+        let negotiation = negotiate_session(socket, suspended, tls, provider, suspension);
+        timeout(NEGOTIATION_TIMEOUT, negotiation)
             .await
             .map_err(|_| ConnectionError::NegotiationTimeout(NEGOTIATION_TIMEOUT))?
     }
@@ -32,11 +37,12 @@ impl Server {
     /// Returns when the connection has ended. It may run on another thread than the negotiation.
     pub async fn serve_connection(
         &self,
-        connection: NegotiatedConnection<impl Stream + 'static, impl Export>,
+        connection: NegotiatedConnection<impl Stream, impl Export>,
+        suspension: &impl Suspension,
     ) -> Result<(), ConnectionError> {
         let NegotiatedConnection { stream, session } = connection;
         let window = self.memory.open_window(session.export.get_volume_name());
-        serve_commands(Box::new(stream), session, &window).await
+        serve_commands(stream, session, &window, suspension).await
     }
 
     /// Returns the memory that is reserved for outstanding commands.

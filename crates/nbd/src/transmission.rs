@@ -2,27 +2,33 @@
 //!
 //! The reader decodes everything that one socket read returned and submits it as one batch. It
 //! submits that batch before it waits for anything else, since the wait may depend on its replies.
+//!
+//! A suspension stops the reader before a command, or within a write's payload. It then puts the
+//! rest of that write back into its buffer, as a shorter command with the same cookie.
 
-use std::{io::IoSlice, ops::Range, pin::pin, time::Duration};
+use std::{io::IoSlice, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mirrorvol_core::{
     block::{BLOCK_BYTES, BLOCK_LENGTH},
     coordinator::IoRequest,
 };
+use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     time::timeout,
 };
-use zerocopy::FromBytes;
+use tokio_util::sync::CancellationToken;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::{
-    ConnectionError, Export, ReplyQueue, Submission,
-    command::{Command, CommandError, split_range, validate_command},
+    ConnectionError, Export, ReplyQueue, Submission, Suspension,
+    command::{Command, split_range, validate_command},
     memory::{REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window},
-    negotiation::{NegotiatedExport, SessionParameters, Stream},
+    negotiation::{ClientStream, NegotiatedExport, Stream, get_plain_stream},
     protocol::*,
     reply::{MAX_EXTENT_COUNT, PendingRequest, ReplyBatch, ReplyFormat, RequestPart, SegmentGroup},
+    state::{CommandError, ConnectionState, Phase, TransmissionState},
 };
 
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
@@ -33,39 +39,55 @@ const MAX_BUFFERED_PAYLOAD_BYTES: usize = 32 << 10;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// What a read of the socket fails with once a suspension is requested.
+const SUSPENDED: io::ErrorKind = io::ErrorKind::Interrupted;
+
 /// Serves commands until the client disconnects.
-pub async fn serve_commands<E: Export>(
-    stream: Box<dyn Stream>,
-    session: NegotiatedExport<E>,
+pub async fn serve_commands(
+    mut stream: ClientStream<impl Stream>,
+    session: NegotiatedExport<impl Export>,
     window: &Window<'_>,
+    suspension: &impl Suspension,
 ) -> Result<(), ConnectionError> {
-    let NegotiatedExport { export, replies, parameters, .. } = session;
-    let (input, mut output) = io::split(stream);
-    let reader = CommandReader {
-        input,
-        buffer: BytesMut::with_capacity(INPUT_BUFFER_BYTES),
-        export,
-        batch: Vec::new(),
-        batch_bytes: 0,
-        replies: &replies,
-        window,
-        parameters,
-    };
-    tokio::select! {
-        result = reader.read_commands() => result?,
-        Err(error) = write_replies(&mut output, &replies, window) => return Err(error),
+    let NegotiatedExport { mut export, replies, mut state, mut input } = session;
+    loop {
+        let suspension_request = get_plain_stream(&mut stream).follow_suspension(suspension);
+        let (read_half, mut output) = io::split(&mut stream as &mut dyn Stream);
+        let mut buffer = BytesMut::with_capacity(INPUT_BUFFER_BYTES);
+        buffer.extend_from_slice(&std::mem::take(&mut input));
+        let reader = CommandReader {
+            input: read_half,
+            buffer,
+            export: &mut export,
+            batch: Vec::new(),
+            batch_bytes: 0,
+            replies: &replies,
+            window,
+            state: &mut state,
+            suspension_request,
+            interrupted_group: None,
+        };
+        // The writer releases this once it has sent what the last suspension left.
+        assert!(window.try_reserve(REQUEST_OVERHEAD_BYTES), "the window is empty");
+        let unread = tokio::select! {
+            result = reader.read_commands() => result?,
+            Err(error) = write_replies(&mut output, &replies, window) => return Err(error),
+        };
+        let Some(unread) = unread else { return Ok(output.shutdown().await?) };
+        input = unread;
+        let phase = Phase::Transmission(state.clone());
+        let output = get_plain_stream(&mut stream).copy_unsent();
+        suspension.hold_connection(ConnectionState { phase, input: input.clone(), output }).await;
     }
-    Ok(output.shutdown().await?)
 }
 
 async fn write_replies(
-    output: &mut WriteHalf<Box<dyn Stream>>,
+    output: &mut WriteHalf<&mut dyn Stream>,
     replies: &ReplyQueue,
     window: &Window<'_>,
 ) -> Result<std::convert::Infallible, ConnectionError> {
-    let mut batch = ReplyBatch::default();
+    let mut batch = ReplyBatch { buffers: Vec::new(), charged_bytes: REQUEST_OVERHEAD_BYTES };
     loop {
-        replies.take_batch(&mut batch).await?;
         {
             let mut write = pin!(write_buffers(output, &batch.buffers));
             loop {
@@ -77,11 +99,12 @@ async fn write_replies(
         }
         batch.buffers.clear();
         window.release_bytes(std::mem::take(&mut batch.charged_bytes));
+        replies.take_batch(&mut batch).await?;
     }
 }
 
 async fn write_buffers(
-    output: &mut WriteHalf<Box<dyn Stream>>,
+    output: &mut WriteHalf<&mut dyn Stream>,
     buffers: &[Bytes],
 ) -> io::Result<()> {
     if let [buffer] = buffers {
@@ -100,35 +123,74 @@ async fn write_buffers(
 }
 
 struct CommandReader<'a, E> {
-    input: ReadHalf<Box<dyn Stream>>,
+    input: ReadHalf<&'a mut dyn Stream>,
     buffer: BytesMut,
-    export: E,
+    export: &'a mut E,
     batch: Vec<Submission>,
     /// The memory that is reserved for `batch`.
     batch_bytes: usize,
     replies: &'a ReplyQueue,
     window: &'a Window<'a>,
-    parameters: SessionParameters,
+    state: &'a mut TransmissionState,
+    suspension_request: CancellationToken,
+    /// The submitted segments of the write within which the reader was suspended.
+    interrupted_group: Option<Arc<Mutex<SegmentGroup>>>,
 }
 
 impl<E: Export> CommandReader<'_, E> {
-    /// Returns `Ok` once every command before `CMD_DISC` is answered.
-    async fn read_commands(mut self) -> Result<(), ConnectionError> {
-        let mut has_writes = false;
-        loop {
+    /// Returns `Ok` once every command that it has started is answered: with the unread input after
+    /// a suspension, and with `None` after `CMD_DISC`.
+    async fn read_commands(mut self) -> Result<Option<Bytes>, ConnectionError> {
+        match self.start_commands().await {
+            Ok(disconnect_header) => {
+                self.export.note_disconnect_command(self.state.has_writes);
+                self.wait_for(self.window.wait_until_empty()).await;
+                // Only a suspension empties the window without sending its replies.
+                if !self.suspension_request.is_cancelled() {
+                    return Ok(None);
+                }
+                self.unread_bytes(disconnect_header.as_bytes());
+            }
+            Err(ConnectionError::Io(error)) if error.kind() == SUSPENDED => {
+                self.wait_for(self.window.wait_until_empty()).await;
+                if let Some(group) = &self.interrupted_group {
+                    self.state.next_error = group.lock().take_error();
+                }
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(Some(self.buffer.freeze()))
+    }
+
+    /// Returns the header of `CMD_DISC`.
+    async fn start_commands(&mut self) -> Result<RequestHeader, ConnectionError> {
+        while !self.suspension_request.is_cancelled() {
             let header = self.read_header().await?;
-            let command = validate_command(&header, self.parameters);
-            has_writes |= matches!(command, Ok(Command::Write | Command::WriteZeros { .. }));
+            let command = match self.state.next_error.take() {
+                Some(error) => Err(error),
+                None => validate_command(&header, self.state.parameters),
+            };
+            self.state.has_writes |=
+                matches!(command, Ok(Command::Write | Command::WriteZeros { .. }));
             match command {
-                Ok(Command::Disconnect) => break,
+                Ok(Command::Disconnect) => return Ok(header),
                 Ok(Command::NoOperation) => self.answer_command(&header, None).await?,
                 Ok(command) => self.start_command(&header, command).await?,
                 Err(error) => self.answer_command(&header, Some(error)).await?,
             }
         }
-        self.export.note_disconnect_command(has_writes);
-        self.wait_for(self.window.wait_until_empty()).await;
-        Ok(())
+        Err(io::Error::from(SUSPENDED).into())
+    }
+
+    fn unread_bytes(&mut self, bytes: &[u8]) {
+        self.buffer = [bytes, &self.buffer].concat()[..].into();
+    }
+
+    /// Puts back the write of `header`, without the first `consumed_bytes` of its payload.
+    fn unread_write(&mut self, header: &RequestHeader, consumed_bytes: u32) {
+        let offset = header.offset.get().wrapping_add(consumed_bytes.into()).into();
+        let length = (header.length.get() - consumed_bytes).into();
+        self.unread_bytes(RequestHeader { offset, length, ..*header }.as_bytes());
     }
 
     async fn read_header(&mut self) -> Result<RequestHeader, ConnectionError> {
@@ -148,8 +210,11 @@ impl<E: Export> CommandReader<'_, E> {
         header: &RequestHeader,
         error: Option<CommandError>,
     ) -> io::Result<()> {
-        if header.command == CMD_WRITE {
-            self.discard_payload(header.length.get() as usize).await?;
+        if header.command == CMD_WRITE
+            && let Err(cause) = self.discard_payload(header).await
+        {
+            self.state.next_error = error;
+            return Err(cause);
         }
         self.reserve_memory(REQUEST_OVERHEAD_BYTES).await;
         self.replies.push_status(header.cookie.get(), self.select_format(header), error);
@@ -170,8 +235,8 @@ impl<E: Export> CommandReader<'_, E> {
                 Ok(())
             }
             Command::BlockStatus { .. } => {
-                let allocation = self.parameters.has_allocation_context.then_some(None);
-                let bitmaps = (0..self.parameters.bitmap_count).map(Some);
+                let allocation = self.state.parameters.has_allocation_context.then_some(None);
+                let bitmaps = (0..self.state.parameters.bitmap_count).map(Some);
                 let contexts: Vec<_> = allocation.into_iter().chain(bitmaps).collect();
                 let group = SegmentGroup::new(contexts.len());
                 for bitmap_index in contexts {
@@ -237,10 +302,17 @@ impl<E: Export> CommandReader<'_, E> {
         let mut format = self.select_format(header);
         let request = match command {
             Command::Read { .. } => IoRequest::Read { offset_bytes, length_bytes },
-            Command::Write => {
-                let data = self.read_payload(length_bytes as usize).await?;
-                IoRequest::Write { offset_bytes, data }
-            }
+            Command::Write => match self.read_payload(length_bytes as usize).await {
+                Ok(data) => IoRequest::Write { offset_bytes, data },
+                Err(error) => {
+                    self.window.release_bytes(charged_bytes);
+                    self.unread_write(header, (offset_bytes - header.offset.get()) as u32);
+                    if let RequestPart::Segment(group) = part {
+                        self.interrupted_group = Some(group);
+                    }
+                    return Err(error);
+                }
+            },
             Command::WriteZeros { keep_allocated } => {
                 IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated }
             }
@@ -266,7 +338,7 @@ impl<E: Export> CommandReader<'_, E> {
     /// Commands without reply data get the shorter simple reply in either mode.
     fn select_format(&self, header: &RequestHeader) -> ReplyFormat {
         let has_data = matches!(header.command.get(), CMD_READ | CMD_BLOCK_STATUS);
-        if has_data && self.parameters.has_structured_replies {
+        if has_data && self.state.parameters.has_structured_replies {
             ReplyFormat::Structured
         } else {
             ReplyFormat::Simple
@@ -298,6 +370,7 @@ impl<E: Export> CommandReader<'_, E> {
     }
 
     /// Copies the payload, so that a waiting write does not keep the input buffer allocated.
+    /// After a failure, the buffer has what was read of it.
     async fn read_payload(&mut self, length: usize) -> io::Result<Bytes> {
         if length <= MAX_BUFFERED_PAYLOAD_BYTES {
             self.fill_buffer(length).await?;
@@ -309,14 +382,23 @@ impl<E: Export> CommandReader<'_, E> {
         while payload.len() < length {
             self.submit_batch().await;
             let missing_length = length - payload.len();
-            expect_data(self.input.read_buf(&mut (&mut payload).limit(missing_length)).await?)?;
+            let buffer = &mut (&mut payload).limit(missing_length);
+            if let Err(error) = read_input(&mut self.input, buffer, &self.suspension_request).await
+            {
+                self.unread_bytes(&payload);
+                return Err(error);
+            }
         }
         Ok(payload.into())
     }
 
-    async fn discard_payload(&mut self, mut length: usize) -> io::Result<()> {
+    async fn discard_payload(&mut self, header: &RequestHeader) -> io::Result<()> {
+        let mut length = header.length.get() as usize;
         while length > 0 {
-            self.fill_buffer(1).await?;
+            if let Err(error) = self.fill_buffer(1).await {
+                self.unread_write(header, header.length.get() - length as u32);
+                return Err(error);
+            }
             let buffered_length = length.min(self.buffer.len());
             self.buffer.advance(buffered_length);
             length -= buffered_length;
@@ -329,7 +411,7 @@ impl<E: Export> CommandReader<'_, E> {
             self.submit_batch().await;
             // Moves the unread bytes to the front of the allocation once half of it is consumed.
             self.buffer.reserve(INPUT_BUFFER_BYTES / 2);
-            expect_data(self.input.read_buf(&mut self.buffer).await?)?;
+            read_input(&mut self.input, &mut self.buffer, &self.suspension_request).await?;
         }
         Ok(())
     }
@@ -352,6 +434,14 @@ fn compute_charge(command: Command, range: &Range<u64>) -> usize {
         }
 }
 
-fn expect_data(read_length: usize) -> io::Result<()> {
-    if read_length == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+async fn read_input(
+    input: &mut ReadHalf<&mut dyn Stream>,
+    buffer: &mut impl BufMut,
+    suspension_request: &CancellationToken,
+) -> io::Result<()> {
+    match suspension_request.run_until_cancelled(input.read_buf(buffer)).await.transpose()? {
+        None => Err(SUSPENDED.into()),
+        Some(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+        Some(_) => Ok(()),
+    }
 }

@@ -10,4 +10,4 @@ pub use endpoint::{Endpoint, EndpointError, Health};
 pub use http_server::serve_http;
 pub use latency::{LatencyHistogram, encode_write_stages};
 pub use logging::{LogFormat, LoggingError, initialize_logging};
-pub use readiness::notify_ready;
+pub use readiness::{notify_main_pid, notify_ready};

@@ -7,3 +7,8 @@ pub fn notify_ready() {
         tracing::warn!(%error, "cannot write to NOTIFY_SOCKET");
     }
 }
+
+/// Tells the service manager that `pid` is the service's main process, so that this one can exit.
+pub fn notify_main_pid(pid: u32) -> std::io::Result<()> {
+    sd_notify::notify(&[sd_notify::NotifyState::MainPid(pid)])
+}

@@ -25,7 +25,7 @@ pub use commands::{Command, CommandError};
 pub use list::{AttachmentList, ListEntry, ListVersion};
 pub use manager::{
     Action, AttachmentManager, Binding, BindingKind, Client, CloseCause, ConnectionId,
-    MetadataFailure, Observation, OpenRequest, ProcessIdentity, WriterScope,
+    MetadataFailure, Observation, OpenRequest, ProcessIdentity, RetainedConnection, WriterScope,
 };
 pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};

@@ -6,7 +6,7 @@ mod task;
 use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_core::{
-    attachment::{Access, ConnectionId, OpenRequest},
+    attachment::{Access, ConnectionId, OpenRequest, RetainedConnection},
     id::Name,
     record::VolumeRecord,
 };
@@ -44,10 +44,17 @@ type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;
 enum Message {
     Open(Arc<Connection>, OpenRequest, OpenReply),
     Close(ConnectionId),
+    /// Asks how a successor of this process can continue the connection.
+    Describe(ConnectionId, oneshot::Sender<Result<Option<RetainedConnection>, NotWritable>>),
+    /// Is the task's first message. The token is dropped once the takeover has ended.
+    Restore(Vec<(Arc<Connection>, RetainedConnection)>, TaskTrackerToken),
     /// The volume's key in this gateway's index has this revision. The token is dropped after the
     /// next read of the volume, which exports its attachments.
     Indexed(i64, Option<TaskTrackerToken>),
 }
+
+/// The volume's owner has not had a generation of its own.
+pub struct NotWritable;
 
 pub struct OpenedVolume {
     pub size_bytes: u64,
@@ -94,6 +101,31 @@ impl VolumeConnection {
         let connection = Self { connection, volume };
         let reply = receiver.await.map_err(|_| describe_refusal(name, "the client disconnected"));
         Ok((connection, reply??))
+    }
+
+    /// Requires that the volume has no task yet. The connections' requests wait for its takeover.
+    pub fn restore_volume(
+        gateway: &Arc<Gateway>,
+        name: &Name,
+        retained: Vec<(Arc<Connection>, RetainedConnection)>,
+        takeover_token: TaskTrackerToken,
+    ) -> Vec<Self> {
+        let connections: Vec<_> = retained.iter().map(|it| it.0.clone()).collect();
+        connections.iter().for_each(|connection| connection.note_export());
+        let volume =
+            send_message(gateway, name.clone(), Message::Restore(retained, takeover_token));
+        let add_connection = |connection: Arc<Connection>| {
+            volume.clients.add_connection(connection.id, connection.clone());
+            Self { connection, volume: volume.clone() }
+        };
+        connections.into_iter().map(add_connection).collect()
+    }
+
+    /// Returns `None` if the connection is closed.
+    pub async fn describe_connection(&self) -> Result<Option<RetainedConnection>, NotWritable> {
+        let (sender, receiver) = oneshot::channel();
+        self.volume.messages.send(Message::Describe(self.connection.id, sender)).ok();
+        receiver.await.unwrap_or(Ok(None))
     }
 }
 

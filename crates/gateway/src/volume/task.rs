@@ -26,7 +26,7 @@ use tokio::{
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{
-    Message, OpenReply, OpenedVolume, VolumeHandle,
+    Message, NotWritable, OpenReply, OpenedVolume, VolumeHandle,
     observation::{VolumeState, observe_volume},
 };
 use crate::{
@@ -79,6 +79,8 @@ pub struct VolumeTask {
     call: Option<Pin<Box<dyn Future<Output = CallResult> + Send>>>,
     exports: PublishedExports,
     index_key: Option<IndexKey>,
+    /// Held from the restoration of connections until their requests wait for no takeover.
+    takeover_token: Option<TaskTrackerToken>,
     exit_poll_time: Instant,
     probe_time: Instant,
     /// The failure of an `Action::Bind`, until the `Action::Accept` that follows it.
@@ -129,6 +131,7 @@ impl VolumeTask {
             call: None,
             exports: PublishedExports::default(),
             index_key: None,
+            takeover_token: None,
             exit_poll_time: Instant::now() + EXIT_POLL_INTERVAL,
             probe_time: Instant::now(),
             bind_error: None,
@@ -222,6 +225,18 @@ impl VolumeTask {
                 self.open_connection(connection, request, reply).await;
             }
             Message::Close(id) => self.remove_connection(id),
+            Message::Describe(id, reply) => {
+                let retained = self.manager.describe_connection(id);
+                let can_retain = retained.is_none() || self.manager.can_retain_connections();
+                reply.send(if can_retain { Ok(retained) } else { Err(NotWritable) }).ok();
+            }
+            Message::Restore(connections, takeover_token) => {
+                for (connection, retained) in connections {
+                    self.manager.restore_connection(connection.id, retained, self.get_time());
+                    self.connections.insert(connection.id, (connection, None));
+                }
+                self.takeover_token = Some(takeover_token);
+            }
             Message::Indexed(revision, startup_token) => {
                 let (is_read_started, is_read_finished) = (false, false);
                 let startup_token = startup_token.filter(|_| self.ownership.is_none());
@@ -386,6 +401,9 @@ impl VolumeTask {
         } else if self.call.is_none() && !self.manager.is_finished() {
             self.record_watch.get_or_insert_with(|| self.gateway.metadata.watch_entry(&self.name));
         }
+        let is_migrating =
+            self.manager.get_record().is_some_and(|it| it.attachments.is_migrating());
+        self.takeover_token.take_if(|_| is_migrating || self.connections.is_empty());
         let deadline = self.manager.get_deadline(now).map(|time| self.start_time + time);
         deadline.into_iter().chain(expiry_time).min()
     }
@@ -416,6 +434,7 @@ impl VolumeTask {
                 self.ownership = Some((volume, status));
             }
             Action::StartForwarding => {
+                self.takeover_token = None;
                 handle.clients.start_forwarding(volume.expect("it is owned"))
             }
             Action::Release => volume.expect("it is owned").release(),

@@ -8,9 +8,11 @@ mod etcd;
 mod manifest;
 mod ports;
 mod process;
+mod restart;
 mod startup;
 
 use std::{
+    env::current_exe,
     io::{Write, stdout},
     path::PathBuf,
 };
@@ -32,6 +34,14 @@ pub enum Command {
     },
     /// Start stopped processes
     Start(Selection),
+    /// Restart processes as the packaged units do. Gateways keep their clients' Unix connections
+    Restart {
+        #[command(flatten)]
+        selection: Selection,
+        /// The mirrorvol program to run instead of this one
+        #[arg(long, value_name = "FILE")]
+        binary: Option<PathBuf>,
+    },
     /// Stop processes with SIGTERM, and wait
     Stop(Selection),
     /// Kill processes with SIGKILL, and wait
@@ -65,7 +75,14 @@ pub async fn run_command(command: Command) -> Result<()> {
         }
         Command::Start(Selection { directory, names }) => {
             let manifest = Manifest::load(&directory.dir)?;
-            start_processes(&manifest, &manifest.select_by_names(&names)?, Readiness::Running).await
+            let processes = manifest.select_by_names(&names)?;
+            start_processes(&manifest, &processes, &current_exe()?, Readiness::Running).await
+        }
+        Command::Restart { selection: Selection { directory, names }, binary } => {
+            let manifest = Manifest::load(&directory.dir)?;
+            let program = binary.map_or_else(current_exe, std::path::absolute)?;
+            restart::restart_processes(&manifest, &manifest.select_by_names(&names)?, &program)
+                .await
         }
         Command::Stop(selection) => stop_selection(selection, StopMethod::Terminate).await,
         Command::Kill(selection) => stop_selection(selection, StopMethod::Kill).await,
@@ -79,10 +96,11 @@ async fn stop_selection(selection: Selection, method: StopMethod) -> Result<()> 
 }
 
 async fn start_cluster(manifest: &Manifest) -> Result<()> {
-    start_processes(manifest, &manifest.select_by_roles(&[Role::Etcd]), Readiness::Running).await?;
+    let (program, members) = (current_exe()?, manifest.select_by_roles(&[Role::Etcd]));
+    start_processes(manifest, &members, &program, Readiness::Running).await?;
     etcd::wait_for_quorum(manifest).await?;
     let daemons = manifest.select_by_roles(&[Role::Controller, Role::Node, Role::Gateway]);
-    start_processes(manifest, &daemons, Readiness::Healthy).await
+    start_processes(manifest, &daemons, &program, Readiness::Healthy).await
 }
 
 /// Owners stop first, so that they can cleanly release their volumes on the nodes and in etcd.

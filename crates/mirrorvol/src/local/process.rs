@@ -57,14 +57,23 @@ impl Handle {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let child = command.current_dir("/").spawn();
         let mut child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
-        let pid = Pid::from_child(&child);
-        let record_process = || {
+        let handle = Self::record_process(process, Pid::from_child(&child));
+        handle.inspect_err(|_| drop(child.kill()))
+    }
+
+    /// Makes later commands find `pid` as `process`.
+    pub fn record_process(process: &Process, pid: Pid) -> Result<Self> {
+        let write_files = || {
             fs::write(get_identity_file(process), read_identity(pid)?)?;
-            fs::write(&process.pid_file, format!("{}\n", child.id()))?;
+            fs::write(&process.pid_file, format!("{pid}\n"))?;
             io::Result::Ok(Self(pidfd_open(pid, PidfdFlags::empty())?))
         };
-        let handle = record_process().inspect_err(|_| drop(child.kill()));
-        handle.with_context(|| format!("cannot write {:?}", process.pid_file))
+        write_files().with_context(|| format!("cannot write {:?}", process.pid_file))
+    }
+
+    /// Returns `None` if no process has `pid`.
+    pub fn open_process(pid: Pid) -> Option<Self> {
+        pidfd_open(pid, PidfdFlags::empty()).ok().map(Self)
     }
 
     /// True once all threads have exited and their files are closed, even for a zombie.

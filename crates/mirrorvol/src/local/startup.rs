@@ -1,6 +1,6 @@
 //! Starts a local cluster's processes and waits until they are ready.
 
-use std::{fs, net::SocketAddr, process::Command, time::Duration};
+use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
@@ -45,11 +45,13 @@ enum ProbeResult {
 pub async fn start_processes(
     manifest: &Manifest,
     processes: &[&Process],
+    program: &Path,
     readiness: Readiness,
 ) -> Result<()> {
     let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
     let http = http.timeout(PROBE_TIMEOUT).build()?;
-    let starter = Starter { manifest, http, readiness, deadline: Instant::now() + START_TIMEOUT };
+    let starter =
+        Starter { manifest, program, http, readiness, deadline: Instant::now() + START_TIMEOUT };
     let starts = stream::iter(processes).map(|process| starter.start_process(process));
     let results: Vec<_> = starts.buffer_unordered(MAX_CONCURRENT_STARTS).collect().await;
     check_probed_ports(processes)?;
@@ -80,6 +82,7 @@ fn get_probe_address(process: &Process) -> &str {
 
 struct Starter<'a> {
     manifest: &'a Manifest,
+    program: &'a Path,
     http: reqwest::Client,
     readiness: Readiness,
     deadline: Instant,
@@ -111,7 +114,7 @@ impl Starter<'_> {
         let Some(config_file) = &process.config_file else {
             return etcd::build_command(self.manifest, process);
         };
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(self.program);
         command.args(["serve", process.role.as_str(), "--config"]).arg(config_file);
         Ok(command)
     }

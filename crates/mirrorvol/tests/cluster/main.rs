@@ -36,6 +36,7 @@ mod field_scenarios;
 mod fleet;
 mod formats;
 mod full_disks;
+mod gateway_restart;
 mod growth_under_load;
 pub mod harness;
 mod inspection;

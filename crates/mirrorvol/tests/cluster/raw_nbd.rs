@@ -5,12 +5,14 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::SocketAddr,
     os::unix::net::UnixStream,
+    process::{Command, Stdio},
 };
 
 use mirrorvol_nbd::protocol::*;
+use rustix::net::{AddressFamily, SocketType, socket};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::harness::{TIMEOUT, TestCluster};
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
 
 /// The `local up` option that makes each gateway listen on a free loopback port.
 pub const LOOPBACK_TCP_OPTION: &str = "--set=gateway.nbd_address=127.0.0.1:0";
@@ -60,6 +62,27 @@ impl RawClient {
         client
     }
 
+    /// Returns once the process that has connected the socket has exited.
+    pub fn open_in_other_process(cluster: &TestCluster, name: &str) -> Self {
+        const SCRIPT: &str = "import socket, sys
+client = socket.socket(fileno=1)
+client.connect(sys.argv[1])
+sys.stdin.read()";
+        let path = cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap();
+        let socket = socket(AddressFamily::UNIX, SocketType::STREAM, None).unwrap();
+        let mut command = Command::new("python3");
+        command.args(["-c", SCRIPT]).arg(path).stdin(Stdio::piped());
+        let mut process = command.stdout(socket.try_clone().unwrap()).spawn().unwrap();
+        let mut client = Self(socket.into());
+        wait_until("the socket is connected", || client.0.peer_addr());
+        client.0.set_read_timeout(Some(TIMEOUT)).unwrap();
+        client.read_value::<Greeting>();
+        client.send_bytes(&u32::from(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).to_be_bytes());
+        assert_eq!(client.call_go(name).0, REP_ACK);
+        assert!(process.wait().unwrap().success());
+        client
+    }
+
     pub fn send_bytes(&mut self, bytes: &[u8]) {
         self.0.write_all(bytes).unwrap();
     }
@@ -68,7 +91,7 @@ impl RawClient {
         T::read_from_bytes(&self.read_bytes(size_of::<T>() as u32)).unwrap()
     }
 
-    fn read_bytes(&mut self, length: u32) -> Vec<u8> {
+    pub fn read_bytes(&mut self, length: u32) -> Vec<u8> {
         let mut bytes = vec![0; length as usize];
         self.0.read_exact(&mut bytes).unwrap();
         bytes

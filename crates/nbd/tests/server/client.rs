@@ -67,8 +67,10 @@ impl RawClient {
         let (stream, server_stream) = duplex(50_000);
         let fixture = fixture.clone();
         let server_task = tokio::spawn(async move {
-            match mirrorvol_nbd::Server::negotiate_export(server_stream, None, &*fixture).await? {
-                Some(connection) => fixture.server.serve_connection(connection).await,
+            match mirrorvol_nbd::Server::negotiate_export(server_stream, None, None, &*fixture, &())
+                .await?
+            {
+                Some(connection) => fixture.server.serve_connection(connection, &()).await,
                 None => Ok(()),
             }
         });

@@ -5,4 +5,5 @@ mod export;
 mod fuzz;
 mod memory;
 mod negotiation;
+mod suspension;
 mod transmission;

@@ -7,12 +7,14 @@ use std::{
 
 use super::{
     Binding, BindingKind, Client, CloseCause, ConnectionId, OpenRequest, ProcessIdentity,
-    WriterScope,
+    RetainedConnection, WriterScope,
     socket_writers::{can_process_write, demote_other_writers},
 };
 use crate::{
-    attachment::{Access, Attachment, AttachmentState, Attachments, ListEntry, Refusal},
-    id::{AttachmentId, Name},
+    attachment::{Access, Attachment, AttachmentState, Attachments, ListEntry, Principal, Refusal},
+    counter::Epoch,
+    id::{AttachmentId, Name, VolumeId},
+    record::VolumeRecord,
 };
 
 /// Bounds the wait for etcd and for the replicas when a client opens a volume.
@@ -276,6 +278,45 @@ impl Connections {
         binding
     }
 
+    pub fn describe_connection(
+        &self,
+        connection: ConnectionId,
+        volume_id: Option<VolumeId>,
+    ) -> Option<RetainedConnection> {
+        let AcceptedConnection { request, attachment, follows_interruption, .. } =
+            self.accepted.get(&connection)?;
+        Some(RetainedConnection {
+            volume_id: request.expected_volume.or(volume_id)?,
+            attachment_id: attachment.id,
+            client: request.client.clone(),
+            access: attachment.access,
+            follows_interruption: *follows_interruption,
+        })
+    }
+
+    /// The host still has the connection's binding, unless its process has exited.
+    pub fn restore_connection(
+        &mut self,
+        connection: ConnectionId,
+        retained: RetainedConnection,
+        gateway: Name,
+    ) {
+        let RetainedConnection { attachment_id: id, client, access, follows_interruption, .. } =
+            retained;
+        let principal = match &client {
+            Client::ByName(process) => Principal::Process { pid: process.pid },
+            Client::ById { principal, .. } => principal.clone(),
+        };
+        let (alias, listed_epoch) = (None, Epoch::default());
+        let attachment = ListEntry { id, gateway, principal, access, alias, listed_epoch };
+        let expected_volume = Some(retained.volume_id);
+        let request = OpenRequest { client, new_id: id, expected_volume, certificate_serial: None };
+        let answer_time = Duration::ZERO;
+        let accepted =
+            AcceptedConnection { request, attachment, follows_interruption, answer_time };
+        self.accepted.insert(connection, accepted);
+    }
+
     /// Returns the binding that ends with the connection.
     pub fn remove_connection(
         &mut self,
@@ -304,13 +345,17 @@ impl Connections {
         None
     }
 
-    /// Returns the accepted connections that `attachments` do not permit.
-    pub fn list_detached(&self, attachments: &Attachments) -> Vec<(ConnectionId, Refusal)> {
+    /// Returns the accepted connections that `record` does not permit. `None` is a deleted volume.
+    pub fn list_detached(&self, record: Option<&VolumeRecord>) -> Vec<(ConnectionId, Refusal)> {
+        let no_attachments = Attachments::default();
+        let attachments = record.map_or(&no_attachments, |record| &record.attachments);
+        let volume_id = record.map(|record| record.volume.id);
         let find_refusal = |AcceptedConnection { request, attachment, .. }: &AcceptedConnection| {
             // `volume takeover` may have moved the id, or `volume attach --id` given it to another user.
             let entry = attachments.find_by_id(attachment.id).filter(|entry| {
                 (&entry.gateway, &entry.principal) == (&attachment.gateway, &attachment.principal)
                     && (entry.is_writer() || attachment.access == Access::ReadOnly)
+                    && request.expected_volume.is_none_or(|id| Some(id) == volume_id)
             });
             let has_lost_sharing = attachment.access == Access::ReadWrite
                 && !attachments.is_shared()

@@ -77,6 +77,17 @@ pub struct OpenRequest {
     pub certificate_serial: Option<String>,
 }
 
+/// An accepted connection, as a gateway's process passes it to its successor.
+#[derive(Clone, Debug)]
+pub struct RetainedConnection {
+    pub volume_id: VolumeId,
+    pub attachment_id: AttachmentId,
+    pub client: Client,
+    pub access: Access,
+    /// Another connection of its process has ended without an announcement.
+    pub follows_interruption: bool,
+}
+
 /// Decides what becomes of an implicit attachment when its last connection ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloseCause {

@@ -98,6 +98,30 @@ impl AttachmentManager {
         self.schedule_read(now);
     }
 
+    /// Returns `None` unless the connection is accepted.
+    pub fn describe_connection(&self, connection: ConnectionId) -> Option<RetainedConnection> {
+        self.connections
+            .describe_connection(connection, self.record.as_ref().map(|it| it.volume.id))
+    }
+
+    /// Returns false if the next owner may drop writes that this one has returned to a reader.
+    pub fn can_retain_connections(&self) -> bool {
+        self.was_writable || matches!(self.ownership, Ownership::None | Ownership::Acquiring)
+    }
+
+    /// Adds a connection that an earlier process has accepted. It precedes the first read, which
+    /// closes the connection unless its attachment is still listed.
+    pub fn restore_connection(
+        &mut self,
+        connection: ConnectionId,
+        retained: RetainedConnection,
+        now: Duration,
+    ) {
+        assert!(self.record.is_none(), "{connection:?} is restored after a read");
+        self.connections.restore_connection(connection, retained, self.gateway.clone());
+        self.schedule_read(now);
+    }
+
     pub fn close_connection(&mut self, connection: ConnectionId, cause: CloseCause, now: Duration) {
         self.actions
             .retain(|it| !matches!(it, Action::Close { connection: id, .. } if *id == connection));
@@ -294,9 +318,7 @@ impl AttachmentManager {
 
     /// Closes the connections that `record` does not permit. `None` is a deleted volume.
     fn adopt_record(&mut self, record: Option<Arc<VolumeRecord>>) {
-        let attachments = record.as_ref().map(|record| &record.attachments);
-        let detached = self.connections.list_detached(attachments.unwrap_or(&Default::default()));
-        for (connection, refusal) in detached {
+        for (connection, refusal) in self.connections.list_detached(record.as_deref()) {
             self.refuse_connection(connection, refusal);
         }
         self.record = record;

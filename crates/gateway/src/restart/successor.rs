@@ -1,0 +1,113 @@
+//! The new process's part of a restart, until its predecessor has exited.
+
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+};
+
+use mirrorvol_metadata::{Client, Event, EventLevel, Version};
+use mirrorvol_telemetry::Health;
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::retry_on_intr,
+    process::{Pid, PidfdFlags, getppid, pidfd_open},
+};
+use tokio::task::spawn_blocking;
+
+use super::{
+    channel::Channel,
+    format::{FixedSettings, Message, STATE_VERSION, SocketRole, SocketState},
+};
+use crate::Config;
+
+/// Holds the parent's pid if the standard input is a channel to that gateway.
+pub const PREDECESSOR_VARIABLE: &str = "MIRRORVOL_PREDECESSOR_PID";
+
+pub struct Predecessor {
+    channel: Channel,
+    pidfd: OwnedFd,
+}
+
+/// Waits for the result of the restart.
+pub struct Requester(Channel);
+
+pub type InheritedSockets = Vec<(OwnedFd, SocketState)>;
+
+fn build_unexpected_error() -> io::Error {
+    io::Error::other("a message is unexpected or lacks its descriptor; check RLIMIT_NOFILE")
+}
+
+impl Predecessor {
+    /// Returns `None` unless a gateway has started this process.
+    pub fn find_process() -> io::Result<Option<Self>> {
+        let Ok(text) = std::env::var(PREDECESSOR_VARIABLE) else { return Ok(None) };
+        let pid = text.parse().ok().filter(|&pid| pid > 0).and_then(Pid::from_raw);
+        let pidfd = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+        // The pid has not been reused while it is still the parent's.
+        let pidfd = pidfd.filter(|_| getppid() == pid).ok_or_else(|| {
+            io::Error::other(format!("{PREDECESSOR_VARIABLE}={text} is not the parent process"))
+        })?;
+        let channel = Channel::from_descriptor(io::stdin().as_fd().try_clone_to_owned()?)?;
+        Ok(Some(Self { channel, pidfd }))
+    }
+
+    pub async fn report_failure(&mut self, reason: String) {
+        self.channel.send_message(&Message::Failed { reason }, None).await.ok();
+    }
+
+    /// Returns once the predecessor has exited.
+    pub async fn receive_sockets(
+        &mut self,
+        config: &Config,
+        metadata: &Client,
+    ) -> io::Result<(InheritedSockets, Requester)> {
+        check_metadata_store(config, metadata).await.map_err(io::Error::other)?;
+        let (state_versions, settings) = (vec![STATE_VERSION], FixedSettings::new(config));
+        self.channel.send_message(&Message::Ready { state_versions, settings }, None).await?;
+        let (Message::Begin { state_version: STATE_VERSION, socket_count }, Some(requester)) =
+            self.channel.receive_message().await?
+        else {
+            return Err(build_unexpected_error());
+        };
+        let (requester, mut sockets) =
+            (Requester(Channel::from_descriptor(requester)?), Vec::new());
+        while sockets.len() < socket_count {
+            match self.channel.receive_message().await? {
+                (Message::Socket(state), Some(socket)) => sockets.push((socket, *state)),
+                _ => return Err(build_unexpected_error()),
+            }
+        }
+        let connection_count =
+            sockets.iter().filter(|it| matches!(it.1.role, SocketRole::Connection { .. })).count();
+        if connection_count > config.max_connections {
+            let message =
+                format!("max_connections is below the {connection_count} open connections");
+            return Err(io::Error::other(message));
+        }
+        let pidfd = self.pidfd.try_clone()?;
+        let wait_for_exit =
+            move || retry_on_intr(|| poll(&mut [PollFd::new(&pidfd, PollFlags::IN)], None));
+        // The states are also valid if the predecessor has crashed.
+        self.channel.send_message(&Message::Accepted, None).await.ok();
+        spawn_blocking(wait_for_exit).await??;
+        Ok((sockets, requester))
+    }
+}
+
+/// Every takeover needs a write, which a full etcd refuses although it answers reads.
+async fn check_metadata_store(
+    config: &Config,
+    metadata: &Client,
+) -> Result<(), mirrorvol_metadata::Error> {
+    metadata.check_cluster().await?;
+    let message = format!("{} is restarting with release {}", config.name, Version::get_current());
+    metadata.store_event(&Event::new(EventLevel::Info, config.name.clone(), message)).await
+}
+
+impl Requester {
+    pub async fn report_result(mut self, health: Health) {
+        let message =
+            health.map_or_else(|reason| Message::Failed { reason }, |()| Message::Finished);
+        self.0.send_message(&message, None).await.ok();
+    }
+}
