@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitStatus,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use mirrorvol_telemetry::notify_main_pid;
@@ -152,6 +152,7 @@ impl Successor {
         suspension: &ActiveSuspension<'_>,
         requester: &Channel,
     ) -> Result<Infallible, Error> {
+        let start_time = Instant::now();
         let reports = timeout(PAUSE_TIMEOUT, suspension.collect_reports()).await.map_err(|_| {
             Error::Busy(suspension.find_awaited_participant().unwrap_or("a client".into()))
         })?;
@@ -185,7 +186,8 @@ impl Successor {
             return Err(Error::UnexpectedMessage);
         };
         notify_main_pid(pid)?;
-        tracing::info!(pid, socket_count, "passed the sockets to the new process");
+        let duration = start_time.elapsed();
+        tracing::info!(pid, socket_count, ?duration, "passed the sockets to the new process");
         // No destructor may run: they would remove the sockets' files, and end attachments.
         std::process::exit(0)
     }

@@ -9,8 +9,8 @@ use mirrorvol_metadata::{Client, Event, EventLevel, Version};
 use mirrorvol_telemetry::Health;
 use rustix::{
     event::{PollFd, PollFlags, poll},
-    io::retry_on_intr,
-    process::{Pid, PidfdFlags, getppid, pidfd_open},
+    io::{fcntl_dupfd_cloexec, retry_on_intr},
+    process::{Pid, PidfdFlags, Resource, getppid, getrlimit, pidfd_open},
 };
 use tokio::task::spawn_blocking;
 
@@ -22,6 +22,8 @@ use crate::Config;
 
 /// Holds the parent's pid if the standard input is a channel to that gateway.
 pub const PREDECESSOR_VARIABLE: &str = "MIRRORVOL_PREDECESSOR_PID";
+/// With those of its attachment's listener and of its volume's links.
+const DESCRIPTORS_PER_CONNECTION: u64 = 4;
 
 pub struct Predecessor {
     channel: Channel,
@@ -61,6 +63,7 @@ impl Predecessor {
         config: &Config,
         metadata: &Client,
     ) -> io::Result<(InheritedSockets, Requester)> {
+        grow_descriptor_table(&self.pidfd, config.max_connections);
         check_metadata_store(config, metadata).await.map_err(io::Error::other)?;
         let (state_versions, settings) = (vec![STATE_VERSION], FixedSettings::new(config));
         self.channel.send_message(&Message::Ready { state_versions, settings }, None).await?;
@@ -92,6 +95,13 @@ impl Predecessor {
         spawn_blocking(wait_for_exit).await??;
         Ok((sockets, requester))
     }
+}
+
+/// Each doubling of a threaded process's table waits for an RCU grace period, of 10 ms or more.
+fn grow_descriptor_table(descriptor: &OwnedFd, max_connections: usize) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let count = limit.min(max_connections as u64 * DESCRIPTORS_PER_CONNECTION);
+    fcntl_dupfd_cloexec(descriptor, count.saturating_sub(1) as i32).ok();
 }
 
 /// Every takeover needs a write, which a full etcd refuses although it answers reads.

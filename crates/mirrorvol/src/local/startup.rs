@@ -49,7 +49,8 @@ pub async fn start_processes(
     readiness: Readiness,
 ) -> Result<()> {
     let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
-    let http = http.timeout(PROBE_TIMEOUT).build()?;
+    // The probes use plain HTTP, and the machine may have no CA certificates.
+    let http = http.tls_certs_only([]).timeout(PROBE_TIMEOUT).build()?;
     let starter =
         Starter { manifest, program, http, readiness, deadline: Instant::now() + START_TIMEOUT };
     let starts = stream::iter(processes).map(|process| starter.start_process(process));
