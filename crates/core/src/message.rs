@@ -294,6 +294,8 @@ pub enum OwnerReply {
     FenceChecked {
         id: u64,
     },
+    /// The node will exit soon, and answers until then. This reply may precede `Opened`.
+    Stopping,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

@@ -31,8 +31,8 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     Config, ConfigError, cluster_format::wait_for_cluster_format, driver::Driver,
     file_size_limit::measure_max_file_bytes, handover::NodeCell, known_nodes::start_known_nodes,
-    metrics::build_registry, requests::RequestSource, revocation_file::start_revocation_file,
-    shared_node::SharedNode, status::Status,
+    metrics::build_registry, planned_stop::hand_off_replicas, requests::RequestSource,
+    revocation_file::start_revocation_file, shared_node::SharedNode, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -159,14 +159,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let node = SharedNode::new(node, batches, links, witness.clone(), status.clone(), data_dir);
     let registration = client.register_node(value, witness.clone());
     // Ending the listener closes all connections, so owners do not wait for the final checkpoint.
-    let service = shutdown.clone().run_until_cancelled_owned(listener.serve(shards.clone()));
+    let service_end = CancellationToken::new();
+    let service = service_end.clone().run_until_cancelled_owned(listener.serve(shards.clone()));
     let _listener_task = AbortOnDropHandle::new(tokio::spawn(service));
     notify_ready();
 
     let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
     let ((engine, batch, mut disks), outcome) = tokio::select! {
-        result = try_join(run_drivers(node, drivers, &shutdown), wait_for_shutdown) => result?,
         () = status.maintain_registration(&registration, config.capacity_bytes) => unreachable!("it never returns"),
+        result = try_join(run_drivers(node, drivers, &shutdown, &service_end), wait_for_shutdown) => result?,
     };
     status.begin_shutdown();
     let checkpoint = spawn_blocking(move || (complete_images(engine, batch, &mut disks), disks));
@@ -233,15 +234,24 @@ fn create_links(
     LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event)
 }
 
-/// Returns after `shutdown`, with the unhandled completions and each shard's handle of the disk.
+/// After `shutdown`, it hands off the replicas and cancels `service_end`. Returns the unhandled
+/// completions and each shard's handle of the disk.
 async fn run_drivers(
     node: SharedNode,
     drivers: Vec<Driver>,
     shutdown: &CancellationToken,
+    service_end: &CancellationToken,
 ) -> Result<(Engine, DiskBatch, Vec<FileDisk>), JoinError> {
     let node = Arc::new(NodeCell::new(node));
-    let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), shutdown.clone());
-    let disks = try_join_all(drivers.into_iter().map(spawn_task)).await?;
+    let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), service_end.clone());
+    let end_service = async {
+        shutdown.cancelled().await;
+        hand_off_replicas(&node).await;
+        service_end.cancel();
+        Ok(())
+    };
+    let (disks, ()) =
+        try_join(try_join_all(drivers.into_iter().map(spawn_task)), end_service).await?;
     let node = Arc::into_inner(node).expect("all drivers have ended");
     let (engine, batch) = node.into_engine();
     Ok((engine, batch, disks))

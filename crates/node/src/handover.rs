@@ -11,7 +11,7 @@ use std::{
 };
 
 use mirrorvol_storage::{DiskBatch, Engine};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::shared_node::{SharedNode, Step};
 
@@ -41,6 +41,11 @@ impl NodeCell {
     /// would wait forever for their operations.
     pub fn into_engine(self) -> (Engine, DiskBatch) {
         (self.node.into_inner().into_engine(), self.delegation.into_inner().step.disk)
+    }
+
+    /// For rare calls from outside a step.
+    pub fn lock_node(&self) -> MutexGuard<'_, SharedNode> {
+        self.node.lock()
     }
 
     pub fn run_or_delegate_step(&self, step: &mut Step) {

@@ -9,6 +9,7 @@ mod file_size_limit;
 mod handover;
 mod known_nodes;
 mod metrics;
+mod planned_stop;
 mod requests;
 mod revocation_file;
 mod shared_node;

@@ -112,6 +112,18 @@ impl SharedNode {
         self.node.into_store()
     }
 
+    /// Returns the wakers of the connections to the owners.
+    pub fn begin_handoff(&mut self) -> Vec<Waker> {
+        let mut wakers = Vec::new();
+        self.node.begin_handoff();
+        self.dispatch_actions(&mut wakers);
+        wakers
+    }
+
+    pub fn count_pending_handoffs(&self) -> usize {
+        self.node.count_pending_handoffs()
+    }
+
     pub fn run_step(&mut self, step: &mut Step) {
         let now = self.origin.elapsed();
         for (peer, event) in step.link_events.drain(..) {

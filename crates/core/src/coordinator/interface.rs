@@ -175,6 +175,8 @@ pub enum SessionFailure {
     Lagged(Duration),
     #[error("its node is slow")]
     SlowNode,
+    #[error("its node is stopping")]
+    Stopping,
     #[error("it did not keep up with the writes")]
     BacklogFull,
     #[error("its resync source is no longer current")]

@@ -451,7 +451,9 @@ impl Membership {
                 Role::Following if is_prepared && candidates.contains(&index) => {
                     if parent.is_some_and(|parent| parent.members.contains(&open.member)) {
                         open.record_ejection();
-                        let cause = if session.health.slowness.is_some() {
+                        let cause = if session.is_stopping {
+                            SessionFailure::Stopping
+                        } else if session.health.slowness.is_some() {
                             SessionFailure::SlowNode
                         } else {
                             SessionFailure::Lagged(session.health.base_timeout)

@@ -364,6 +364,11 @@ impl Coordinator {
                 (session.is_space_low, session.is_space_exhausted) = (is_low, is_exhausted);
                 return Ok(());
             }
+            (_, OwnerReply::Stopping) => {
+                self.volume.sessions[index].is_stopping = true;
+                self.volume.context.request_control();
+                return Ok(());
+            }
             (SessionState::Opening { .. }, _) => return self.volume.handle_opened(index, reply),
             (SessionState::Open(open), _) => open,
         };

@@ -38,14 +38,21 @@ pub fn get_min_member_count(record: &VolumeRecord) -> usize {
     record.min_write_replicas.max(2)
 }
 
-/// Returns the candidates, without the slow and stalled ones that writes can do without.
+/// Returns the candidates, without the slow, stopping and stalled ones that writes can do without.
 pub fn select_members<'a>(
     record: &VolumeRecord,
     candidates: &[Candidate<'a>],
 ) -> Vec<Candidate<'a>> {
     let mut selected = candidates.to_vec();
+    let is_majority = record.select_quorum(selected.len()) == WriteQuorum::Majority;
+    // If several nodes stop together, all stay members, so that any of them can return first.
+    let lasting = selected.iter().filter(|it| it.latency_state < LatencyState::Stopping);
+    if is_majority || lasting.count() < get_min_member_count(record) {
+        let stopping = selected.iter_mut().filter(|it| it.latency_state == LatencyState::Stopping);
+        stopping.for_each(|it| it.latency_state = LatencyState::Normal);
+    }
     // A majority hides a slow member, and omitting it would turn that rule off.
-    if record.select_quorum(selected.len()) == WriteQuorum::Majority {
+    if is_majority {
         let slow = selected.iter_mut().filter(|it| it.latency_state == LatencyState::Slow);
         slow.for_each(|it| it.latency_state = LatencyState::Normal);
     }

@@ -35,6 +35,7 @@ pub struct ReplicaSession {
     /// What the node last reported in this session.
     pub is_space_low: bool,
     pub is_space_exhausted: bool,
+    pub is_stopping: bool,
     pub health: Assessment,
 }
 
@@ -50,6 +51,8 @@ pub enum SessionState {
 pub enum LatencyState {
     Normal,
     Slow,
+    /// Its node is about to exit, and writes would then wait for a generation change.
+    Stopping,
     Stalled,
 }
 
@@ -99,6 +102,7 @@ impl ReplicaSession {
             rejoin: RejoinBackoff::default(),
             is_space_low: false,
             is_space_exhausted: false,
+            is_stopping: false,
             health: Assessment::new(eject_timeout),
         }
     }
@@ -146,6 +150,8 @@ impl ReplicaSession {
     pub fn get_latency_state(&self) -> LatencyState {
         if self.get_open().is_some_and(|open| open.is_stalled()) {
             LatencyState::Stalled
+        } else if self.is_stopping && self.get_open().is_some() {
+            LatencyState::Stopping
         } else if self.health.slowness.is_some() {
             LatencyState::Slow
         } else {

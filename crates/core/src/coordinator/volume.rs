@@ -445,7 +445,8 @@ impl OwnedVolume {
         let (session, record) = (&mut self.sessions[index], self.record.get_stored());
         session.id = SessionId { owner_id: self.context.owner.id, number };
         session.state = SessionState::Opening { deadline };
-        (session.is_space_low, session.is_space_exhausted) = (false, false);
+        (session.is_space_low, session.is_space_exhausted, session.is_stopping) =
+            Default::default();
         let label = VolumeLabel {
             name: record.name.clone(),
             min_write_replicas: record.min_write_replicas,

@@ -160,6 +160,7 @@ define_stored_enum!(StoredOwnerReply for OwnerReply {
     Contended,
     Closed(value: StoredNodeError),
     FenceChecked { id: u64 },
+    Stopping,
 });
 
 define_stored_enum!(StoredPeerRequest for PeerRequest {

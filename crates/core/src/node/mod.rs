@@ -9,6 +9,7 @@ mod admin;
 mod contention;
 mod context;
 mod deferral;
+mod handoff;
 mod interface;
 mod owner_requests;
 mod read_job;
@@ -54,6 +55,7 @@ pub struct Node<S> {
     /// The store's health when the sessions were last checked against it.
     health: StoreHealth,
     max_file_bytes: u64,
+    is_stopping: bool,
 }
 
 impl<S: Store> Node<S> {
@@ -68,6 +70,7 @@ impl<S: Store> Node<S> {
             contention: ContentionDetector::default(),
             health: StoreHealth::Ready,
             max_file_bytes: u64::MAX,
+            is_stopping: false,
         }
     }
 

@@ -60,6 +60,9 @@ impl<S: Store> Node<S> {
         request: OwnerRequest,
         verified_key: Option<ChecksumKey>,
     ) {
+        if let OwnerRequest::Open { .. } = request {
+            self.announce_stop(owner);
+        }
         let (context, is_open) = (&mut self.context, self.sessions.is_open(owner));
         let refusal = match request {
             OwnerRequest::Open { volume, label, epoch, intact_snapshots } => {

@@ -51,6 +51,7 @@ mod migration;
 mod monitoring;
 mod moves;
 mod old_disks;
+mod planned_stop;
 mod preconditions;
 mod raw_nbd;
 mod readiness;

@@ -101,6 +101,10 @@ impl<S: Store> Cluster<S> {
         self.flush_node(node)
     }
 
+    pub fn begin_handoff(&mut self, node: NodeIndex) {
+        self.nodes[node].node.iter_mut().for_each(Node::begin_handoff);
+    }
+
     /// Kills the process.
     pub fn stop_node(
         &mut self,

@@ -159,6 +159,7 @@ fn describe_event(event: &Event) -> &'static str {
             SessionFailure::Node(NodeError::DiskFull) => "ejection: disk full",
             SessionFailure::Node(NodeError::DiskFailed(_)) => "ejection: disk failed",
             SessionFailure::SlowNode => "ejection: slow node",
+            SessionFailure::Stopping => "ejection: node stopping",
             SessionFailure::LinkFailed => "ejection: link failed",
             _ => "ejection: other",
         },

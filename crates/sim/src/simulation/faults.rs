@@ -17,6 +17,8 @@ pub enum Fault {
     CutPower(NodeIndex),
     /// Unsynced sectors stay visible, and unsynced.
     KillNode(NodeIndex),
+    /// Starts a planned stop, which `ShutDownNode` or another fault must end.
+    BeginHandoff(NodeIndex),
     /// Stops the node cleanly, and checks that its raw images are complete.
     ShutDownNode(NodeIndex),
     /// Starts a stopped node, and cuts its power after this many disk operations of its recovery.
@@ -67,6 +69,10 @@ impl Simulation {
         match fault {
             Fault::CutPower(node) => self.cut_power(node)?,
             Fault::KillNode(node) => self.kill_node(node)?,
+            Fault::BeginHandoff(node) => {
+                self.cluster.begin_handoff(node);
+                self.drive_node(node)?;
+            }
             Fault::ShutDownNode(node) => {
                 self.shut_down_storage(node)?;
                 self.kill_node(node)?;

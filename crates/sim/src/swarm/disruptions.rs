@@ -1,5 +1,7 @@
 //! The random choice of faults and operator commands.
 
+use std::time::Duration;
+
 use mirrorvol_storage::FileId;
 
 use super::{Run, Timer};
@@ -121,7 +123,7 @@ impl Run {
         match disruption {
             Disruption::CutPower => self.stop_node(Fault::CutPower(node), node),
             Disruption::KillNode => self.stop_node(Fault::KillNode(node), node),
-            Disruption::ShutDownNode => self.stop_node(Fault::ShutDownNode(node), node),
+            Disruption::ShutDownNode => self.hand_off_and_stop_node(node),
             Disruption::CrashTwice => {
                 self.simulation.inject_fault(Fault::KillNode(node))?;
                 if is_first_variant {
@@ -292,6 +294,16 @@ impl Run {
 
     pub(super) fn stop_node(&mut self, fault: Fault, node: NodeIndex) -> CheckResult {
         self.inject_temporary_fault(fault, Fault::StartNode(node))
+    }
+
+    /// The stop comes at any point of the handoff, as when its timeout expires.
+    fn hand_off_and_stop_node(&mut self, node: NodeIndex) -> CheckResult {
+        let max_millis = [0, 5, 50, 2000][self.simulation.rng.usize(..4)];
+        let stop_delay = self.sample_duration(Duration::from_millis(max_millis));
+        let start_delay = stop_delay + self.sample_duration(self.profile.max_fault_duration);
+        self.set_timer(stop_delay, Timer::Inject(Fault::ShutDownNode(node)));
+        self.set_timer(start_delay, Timer::Inject(Fault::StartNode(node)));
+        self.simulation.inject_fault(Fault::BeginHandoff(node))
     }
 
     /// Leaves `first_node`, and some others, with no space or with a few blocks above the margin.

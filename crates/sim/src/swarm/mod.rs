@@ -190,6 +190,11 @@ impl Run {
             }
             self.handle_notifications();
         }
+        // Only its node's exit ends a handoff.
+        let is_stop = |_: &_, timer: &mut _| matches!(timer, Timer::Inject(Fault::ShutDownNode(_)));
+        for (_, timer) in self.timers.extract_if(.., is_stop).collect::<Vec<_>>() {
+            self.handle_timer(timer)?;
+        }
         if self.timers.values().any(|timer| matches!(timer, Timer::MarkMetadata)) {
             self.mark_metadata();
         }

@@ -18,6 +18,7 @@ mod exhaustive_search;
 mod field_scenarios;
 mod full_metadata_scenarios;
 mod generation_change_scenarios;
+mod handoff_scenarios;
 mod lifecycle_scenarios;
 mod lost_block_scenarios;
 mod majority_scenarios;
