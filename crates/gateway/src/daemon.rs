@@ -107,7 +107,10 @@ pub struct Gateway {
     /// `None` if the gateway has no `nbd_socket`, and so no client of a plain name.
     pub host_table: Option<HostTable>,
     pub snapshot_readers: SnapshotReaders,
-    _state_dir_lock: File,
+    state_dir_lock: File,
+    /// The tasks that listen on TCP ports. They end after `port_release` is cancelled.
+    port_listeners: TaskTracker,
+    port_release: CancellationToken,
     /// Closed and empty once the attachments that existed at the start are exported,
     /// and the first attempt to publish the saved acked positions has ended.
     pub initial_reads: TaskTracker,
@@ -208,11 +211,18 @@ async fn serve_clients(
     }
     if let Some((listener, endpoint)) = tcp_listener {
         let transport = Transport::Tcp { can_multi_conn: config.tcp_multi_conn };
-        services.spawn(acceptor.accept_tcp(listener, transport, endpoint, config.tcp_timeout));
+        let service = acceptor.accept_tcp(listener, transport, endpoint, config.tcp_timeout);
+        gateway
+            .port_listeners
+            .spawn(gateway.port_release.clone().run_until_cancelled_owned(service));
     }
     if let Some(endpoint) = endpoint {
-        let gateway = gateway.clone();
-        services.spawn(endpoint.serve(registry, move || gateway.get_health(), shutdown.clone()));
+        let (observed, release) = (gateway.clone(), gateway.port_release.clone());
+        gateway.port_listeners.spawn(endpoint.serve(
+            registry,
+            move || observed.get_health(),
+            release,
+        ));
     }
     services.spawn(gateway.clone().report_load());
     services.spawn(gateway.clone().report_readiness(requester));
@@ -323,13 +333,23 @@ impl Gateway {
             export_directory,
             host_table,
             snapshot_readers: SnapshotReaders::default(),
-            _state_dir_lock: state_dir_lock,
+            state_dir_lock,
+            port_listeners: TaskTracker::new(),
+            port_release: shutdown.child_token(),
             initial_reads,
             initial_takeovers,
             suspender,
             tasks,
             shutdown,
         })
+    }
+
+    /// Precedes the exit in a restart, so that the successor need not wait for the kernel's cleanup.
+    pub async fn release_locks_and_ports(&self) {
+        self.port_release.cancel();
+        self.port_listeners.close();
+        tokio::join!(self.port_listeners.wait(), self.registration.release_name());
+        self.state_dir_lock.unlock().expect("the directory is open");
     }
 
     /// Requires a client of a plain name.

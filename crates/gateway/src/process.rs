@@ -1,7 +1,11 @@
 //! The identity and the exit of a client process, from `/proc`.
 
 use mirrorvol_core::attachment::ProcessIdentity;
-use procfs::{ProcError, ProcResult, process::Process, sys::kernel::random};
+use procfs::{
+    ProcError, ProcResult,
+    process::{Process, Task},
+    sys::kernel::random,
+};
 use tokio::task::spawn_blocking;
 
 /// The `start_ticks` of a process that `/proc` does not show.
@@ -48,6 +52,15 @@ pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
 
 fn has_exited(process: &ProcessIdentity) -> bool {
     read_identity(process.pid).is_ok_and(|present| present.as_ref() != Some(process))
+}
+
+/// Returns whether every thread has left the process's address space, which only its exit does.
+pub fn have_all_threads_ended(pid: i32) -> bool {
+    let has_ended = |task: ProcResult<Task>| {
+        task.and_then(|task| task.stat()).is_ok_and(|stat| stat.vsize == 0)
+    };
+    let tasks = Process::new(pid).and_then(|process| process.tasks());
+    tasks.is_ok_and(|tasks| tasks.map(has_ended).reduce(|a, b| a && b) == Some(true))
 }
 
 /// Returns the `processes` that have certainly exited.

@@ -73,6 +73,14 @@ impl<T: Registered> Registration<T> {
         refusal.cloned().map_or(Ok(()), Err)
     }
 
+    /// Lets another process of this machine replace the entry, which stays until then.
+    pub async fn release_name(&self) {
+        self.task.abort();
+        while !self.task.is_finished() {
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Removes the entry, or leaves it to expire if etcd does not answer within a second.
     pub async fn deregister(&self) {
         self.task.abort();

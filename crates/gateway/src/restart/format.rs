@@ -40,6 +40,8 @@ pub enum Message {
     Socket(Box<SocketState>),
     /// From the successor: the predecessor may exit.
     Accepted,
+    /// From the predecessor: it holds no lock and no port, and exits.
+    Released,
     /// From the successor to the requester: it serves the connections.
     Finished,
     Failed {

@@ -1,7 +1,6 @@
 //! The running gateway's part of a restart. After any failure it continues.
 
 use std::{
-    convert::Infallible,
     io,
     os::fd::{AsFd, OwnedFd},
     path::{Path, PathBuf},
@@ -82,7 +81,16 @@ pub async fn serve_requests(gateway: Arc<Gateway>, socket: SocketFile, settings:
         else {
             continue;
         };
-        let Err(error) = replace_process(&gateway, &settings, program, &mut requester).await;
+        let error = match replace_process(&gateway, &settings, program, &mut requester).await {
+            Ok(mut successor) => {
+                drop(socket);
+                gateway.release_locks_and_ports().await;
+                successor.channel.send_message(&Message::Released, None).await.ok();
+                // No destructor may run: they would remove the sockets' files, and end attachments.
+                std::process::exit(0)
+            }
+            Err(error) => error,
+        };
         tracing::warn!(%error, "the restart failed, and this process continues");
         let reason = format!(
             "{error}. The running gateway continues. Correct the cause and repeat the command, or \
@@ -92,12 +100,13 @@ pub async fn serve_requests(gateway: Arc<Gateway>, socket: SocketFile, settings:
     }
 }
 
+/// After a success the sockets stay suspended.
 async fn replace_process(
     gateway: &Gateway,
     settings: &FixedSettings,
     program: PathBuf,
     requester: &mut Channel,
-) -> Result<Infallible, Error> {
+) -> Result<Successor, Error> {
     gateway.get_health().map_err(Error::Unhealthy)?;
     let mut successor = Successor::spawn_process(program)?;
     let pid = successor.child.id().expect("the child has not been awaited");
@@ -115,10 +124,13 @@ async fn replace_process(
     }
 
     let suspension = gateway.suspender.start_suspension();
-    let Err(error) = successor.transfer_sockets(&suspension, requester).await;
-    // It may hold the sockets' states, and would use them if this process crashed later.
-    successor.child.start_kill().ok();
-    Err(error)
+    if let Err(error) = successor.transfer_sockets(&suspension, requester).await {
+        // It may hold the sockets' states, and would use them if this process crashed later.
+        successor.child.start_kill().ok();
+        return Err(error);
+    }
+    std::mem::forget(suspension);
+    Ok(successor)
 }
 
 /// Dropping it kills the process.
@@ -151,7 +163,7 @@ impl Successor {
         &mut self,
         suspension: &ActiveSuspension<'_>,
         requester: &Channel,
-    ) -> Result<Infallible, Error> {
+    ) -> Result<(), Error> {
         let start_time = Instant::now();
         let reports = timeout(PAUSE_TIMEOUT, suspension.collect_reports()).await.map_err(|_| {
             Error::Busy(suspension.find_awaited_participant().unwrap_or("a client".into()))
@@ -188,7 +200,6 @@ impl Successor {
         notify_main_pid(pid)?;
         let duration = start_time.elapsed();
         tracing::info!(pid, socket_count, ?duration, "passed the sockets to the new process");
-        // No destructor may run: they would remove the sockets' files, and end attachments.
-        std::process::exit(0)
+        Ok(())
     }
 }

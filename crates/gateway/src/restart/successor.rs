@@ -8,7 +8,7 @@ use std::{
 use mirrorvol_metadata::{Client, Event, EventLevel, Version};
 use mirrorvol_telemetry::Health;
 use rustix::{
-    event::{PollFd, PollFlags, poll},
+    event::{PollFd, PollFlags, Timespec, poll},
     io::{fcntl_dupfd_cloexec, retry_on_intr},
     process::{Pid, PidfdFlags, Resource, getppid, getrlimit, pidfd_open},
 };
@@ -18,15 +18,17 @@ use super::{
     channel::Channel,
     format::{FixedSettings, Message, STATE_VERSION, SocketRole, SocketState},
 };
-use crate::Config;
+use crate::{Config, process::have_all_threads_ended};
 
 /// Holds the parent's pid if the standard input is a channel to that gateway.
 pub const PREDECESSOR_VARIABLE: &str = "MIRRORVOL_PREDECESSOR_PID";
+const EXIT_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 /// With those of its attachment's listener and of its volume's links.
 const DESCRIPTORS_PER_CONNECTION: u64 = 4;
 
 pub struct Predecessor {
     channel: Channel,
+    pid: Pid,
     pidfd: OwnedFd,
 }
 
@@ -46,11 +48,11 @@ impl Predecessor {
         let pid = text.parse().ok().filter(|&pid| pid > 0).and_then(Pid::from_raw);
         let pidfd = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         // The pid has not been reused while it is still the parent's.
-        let pidfd = pidfd.filter(|_| getppid() == pid).ok_or_else(|| {
+        let (pid, pidfd) = pid.zip(pidfd).filter(|_| getppid() == pid).ok_or_else(|| {
             io::Error::other(format!("{PREDECESSOR_VARIABLE}={text} is not the parent process"))
         })?;
         let channel = Channel::from_descriptor(io::stdin().as_fd().try_clone_to_owned()?)?;
-        Ok(Some(Self { channel, pidfd }))
+        Ok(Some(Self { channel, pid, pidfd }))
     }
 
     pub async fn report_failure(&mut self, reason: String) {
@@ -87,14 +89,26 @@ impl Predecessor {
                 format!("max_connections is below the {connection_count} open connections");
             return Err(io::Error::other(message));
         }
-        let pidfd = self.pidfd.try_clone()?;
-        let wait_for_exit =
-            move || retry_on_intr(|| poll(&mut [PollFd::new(&pidfd, PollFlags::IN)], None));
         // The states are also valid if the predecessor has crashed.
         self.channel.send_message(&Message::Accepted, None).await.ok();
-        spawn_blocking(wait_for_exit).await??;
+        let is_released =
+            matches!(self.channel.receive_message().await, Ok((Message::Released, _)));
+        let (pid, pidfd) = (self.pid, self.pidfd.try_clone()?);
+        spawn_blocking(move || wait_for_exit(pid, &pidfd, is_released)).await??;
         Ok((sockets, requester))
     }
+}
+
+/// Returns once the process runs no more code, and holds no lock or port. The kernel closes its files
+/// only after it has freed its memory, which takes tens of milliseconds, unless it `is_released`.
+fn wait_for_exit(pid: Pid, pidfd: &OwnedFd, is_released: bool) -> io::Result<()> {
+    let mut descriptors = [PollFd::new(pidfd, PollFlags::IN)];
+    while retry_on_intr(|| poll(&mut descriptors, Some(&EXIT_POLL_INTERVAL)))? == 0 {
+        if is_released && have_all_threads_ended(pid.as_raw_pid()) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Each doubling of a threaded process's table waits for an RCU grace period, of 10 ms or more.

@@ -27,9 +27,10 @@ pub async fn observe_volume(
     known_id: Option<VolumeId>,
 ) -> Result<VolumeState, Error> {
     let Gateway { metadata, registration, .. } = &*gateway;
-    timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered()).await.ok();
+    let registered = timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered());
     // The two reads share a transaction.
-    let (stored, continuity) = tokio::join!(metadata.read_record(&name), metadata.check_cluster());
+    let (stored, continuity, _) =
+        tokio::join!(metadata.read_record(&name), metadata.check_cluster(), registered);
     let stored = stored?;
     let is_confirmed = matches!((&continuity, &stored), (Ok(it), Some(stored)) if it.covers_record(&stored.record));
     // A record that names the present ownership cannot lead to a takeover.

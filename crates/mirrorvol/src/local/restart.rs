@@ -68,6 +68,10 @@ async fn reload_gateway(
         result = restart => result,
         never = record_early => never,
     };
+    // The kernel may still be freeing its memory.
+    while result.is_ok() && !predecessor.has_exited() {
+        sleep(POLL_INTERVAL).await;
+    }
     record_successor()?;
     result.with_context(|| format!("cannot restart {} (log {:?})", process.name, process.log_file))
 }

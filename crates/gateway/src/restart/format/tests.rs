@@ -69,6 +69,7 @@ fn list_sample_messages() -> Vec<Message> {
         Message::Ready { state_versions: vec![1], settings },
         Message::Begin { state_version: 1, socket_count: 5 },
         Message::Accepted,
+        Message::Released,
         Message::Finished,
         Message::Failed { reason: "reason".into() },
         Message::Socket(listener.into()),
