@@ -123,6 +123,7 @@ async fn check_metadata_store(
     config: &Config,
     metadata: &Client,
 ) -> Result<(), mirrorvol_metadata::Error> {
+    metadata.probe_format().await?;
     metadata.check_cluster().await?;
     let message = format!("{} is restarting with release {}", config.name, Version::get_current());
     metadata.store_event(&Event::new(EventLevel::Info, config.name.clone(), message)).await
