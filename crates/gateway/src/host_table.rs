@@ -8,6 +8,7 @@
 //! No process survives a restart of the host, so nothing is synced.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind},
     os::unix::fs::{DirBuilderExt, MetadataExt},
@@ -19,6 +20,7 @@ use mirrorvol_core::{
     attachment::{Binding, BindingKind, ProcessIdentity},
     id::{AttachmentId, Name},
 };
+use parking_lot::Mutex;
 use rustix::process::geteuid;
 
 use crate::process::list_exited;
@@ -44,6 +46,9 @@ pub struct HostTableError {
 pub struct HostTable {
     directory: PathBuf,
     gateway: Name,
+    /// The names that may have a binding of this gateway. Sweeping the others would make a host's
+    /// work grow with the square of its gateways.
+    swept_names: Mutex<BTreeSet<String>>,
 }
 
 fn format_binding(Binding { process, id, gateway, kind }: &Binding) -> String {
@@ -82,7 +87,8 @@ impl HostTable {
     /// Creates the table in the directory of `nbd_socket`, unless another gateway has.
     pub fn open(nbd_socket: &Path, gateway: &Name) -> Result<Self, HostTableError> {
         let directory = nbd_socket.with_file_name(DIRECTORY_NAME);
-        let table = Self { directory, gateway: gateway.clone() };
+        let swept_names = Mutex::new(list_directory(&directory).into_iter().flatten().collect());
+        let table = Self { directory, gateway: gateway.clone(), swept_names };
         let result = create_directory(&table.directory).and_then(|()| {
             let is_own = fs::symlink_metadata(&table.directory)?.uid() == geteuid().as_raw();
             is_own.then_some(()).ok_or(ErrorKind::PermissionDenied.into())
@@ -135,7 +141,9 @@ impl HostTable {
         let attempts = std::iter::repeat_with(create_file).take(3);
         let mut results =
             attempts.filter(|it| !matches!(it, Err(error) if error.kind() == ErrorKind::NotFound));
-        self.wrap_error(results.next().unwrap_or(Err(ErrorKind::NotFound.into())))
+        let result = results.next().unwrap_or(Err(ErrorKind::NotFound.into()));
+        self.swept_names.lock().insert(name.to_owned());
+        self.wrap_error(result)
     }
 
     /// Stores `binding` instead of the one that it replaces.
@@ -165,12 +173,19 @@ impl HostTable {
     /// Never returns. It skips each name that `is_polled` by its volume's task.
     pub async fn sweep_periodically(&self, is_polled: impl Fn(&str) -> bool) {
         loop {
-            for name in list_directory(&self.directory).unwrap_or_default() {
-                if !is_polled(&name) {
-                    self.list_running(&name).await.ok();
-                }
-            }
+            self.sweep_names(&is_polled).await;
             tokio::time::sleep(SWEEP_INTERVAL).await;
+        }
+    }
+
+    async fn sweep_names(&self, is_polled: impl Fn(&str) -> bool) {
+        let has_own_binding =
+            |bindings: Vec<Binding>| bindings.iter().any(|it| it.gateway == self.gateway);
+        let names = std::mem::take(&mut *self.swept_names.lock());
+        for name in names {
+            if is_polled(&name) || self.list_running(&name).await.map_or(true, has_own_binding) {
+                self.swept_names.lock().insert(name);
+            }
         }
     }
 }
@@ -221,6 +236,29 @@ mod tests {
         }
         assert_eq!(table.list_running("vm").await.unwrap(), std::slice::from_ref(&running));
         assert_eq!(table.list_stored("vm").unwrap(), [running]);
+    }
+
+    #[tokio::test]
+    async fn sweep_visits_only_the_names_of_its_own_bindings() {
+        let directory = tempfile::tempdir().unwrap();
+        let (own, foreign) = (build_binding("a.0").await, build_binding("a.1").await);
+        let mut exited = own.clone();
+        exited.process.start_ticks += 1;
+        open_table(directory.path(), &own).add_binding("before-restart", &exited).unwrap();
+        open_table(directory.path(), &foreign).add_binding("foreign", &foreign).unwrap();
+        let table = open_table(directory.path(), &own);
+        table.add_binding("own", &own).unwrap();
+
+        table.sweep_names(|_| false).await;
+        assert_eq!(table.list_stored("before-restart").unwrap(), []);
+        let visited_names = Mutex::new(Vec::new());
+        table
+            .sweep_names(|name| {
+                visited_names.lock().push(name.to_owned());
+                false
+            })
+            .await;
+        assert_eq!(visited_names.into_inner(), ["own"]);
     }
 
     #[tokio::test]
