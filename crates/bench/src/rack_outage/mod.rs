@@ -1,5 +1,6 @@
 //! The main job as a measurement: under load, a rack fails, returns and is resynced.
 
+mod neighbors;
 mod phase;
 mod plot;
 mod status;
@@ -8,6 +9,7 @@ mod summary;
 use std::{
     io,
     sync::atomic::{AtomicBool, Ordering},
+    thread::{self, Scope},
     time::{Duration, Instant},
 };
 
@@ -16,11 +18,13 @@ use rustix::process::Signal;
 use serde::Serialize;
 
 pub use self::{
+    neighbors::NeighborKind,
     phase::Phase,
     plot::draw_plot,
     summary::{SUMMARY_LEGEND, format_summary},
 };
 use self::{
+    neighbors::{NeighborRun, Neighbors},
     phase::PhaseRecorder,
     status::{ClusterStatus, VolumeStatus},
 };
@@ -75,6 +79,7 @@ pub struct Scenario {
     pub is_resync_idle: bool,
     /// Request rates that follow the recovery, each for `healthy_duration`.
     pub rate_steps: Vec<f64>,
+    pub neighbors: Option<NeighborKind>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -136,12 +141,16 @@ pub struct Runner<'a> {
 impl Runner<'_> {
     /// Needs a cluster without volumes, and leaves its nodes stopped.
     pub fn run_scenario(&self) -> Result<Outcome, ScenarioError> {
-        self.cores.generator.run_pinned(|| self.run_phases())?
+        self.cores.generator.run_pinned(|| thread::scope(|scope| self.run_phases(scope)))?
     }
 
-    fn run_phases(&self) -> Result<Outcome, ScenarioError> {
+    fn run_phases<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+    ) -> Result<Outcome, ScenarioError> {
         let Self { scenario, cluster, log_progress, .. } = self;
-        let targets = self.create_targets()?;
+        let names: Vec<_> = (0..scenario.volume_count).map(|index| format!("vm-{index}")).collect();
+        let targets = self.create_targets(&names)?;
         let affected_volume_count =
             targets.iter().filter(|target| target.group == AFFECTED_GROUP).count();
         if affected_volume_count == 0 {
@@ -155,6 +164,9 @@ impl Runner<'_> {
         )
         .map_err(ScenarioError::Probe)?;
         let load = LoadRun::start(&targets, &scenario.load)?;
+        let neighbors =
+            (scenario.neighbors.map(|kind| Neighbors::create(kind, cluster, &names)?.start(scope)))
+                .transpose()?;
         let verifiers = load.get_verifiers().to_vec();
         let take_changed_bytes = || -> u64 {
             let affected =
@@ -207,11 +219,13 @@ impl Runner<'_> {
         }
         recorder.end_last_phase()?;
         let probe_report = probe.stop().map_err(ScenarioError::Probe)?;
+        let neighbor_report = neighbors.map(NeighborRun::stop).transpose()?;
 
         log_progress(
             "Stopping the load, reading back every write and comparing the images.".into(),
         );
-        let report = load.map(LoadRun::stop).transpose()?.or(early_report).expect("the load ran");
+        let mut report =
+            load.map(LoadRun::stop).transpose()?.or(early_report).expect("the load ran");
         let audit_mismatch_count = self.sum_metric("node", AUDIT_MISMATCH_METRIC)?;
         let volumes = self.wait_for_final_volumes()?;
         cluster.control_processes("stop", &["node"])?;
@@ -220,7 +234,18 @@ impl Runner<'_> {
                 |volume| compare_image_files(&volume.list_image_paths(), volume.size_bytes).err(),
             );
 
-        let phases = recorder.summarize_phases(&report, &probe_report);
+        let phases = recorder.summarize_phases(
+            &report,
+            &probe_report,
+            neighbor_report.as_ref().zip(scenario.neighbors.map(NeighborKind::get_operation)),
+        );
+        if let Some(Report { wrong_answers, failures, .. }) = neighbor_report {
+            report.merge(Report {
+                wrong_answers,
+                failures,
+                ..Report::new(report.window_unix_ms.clone())
+            });
+        }
         Ok(Outcome {
             scenario: (*scenario).clone(),
             affected_volume_count,
@@ -263,10 +288,8 @@ impl Runner<'_> {
         Ok(())
     }
 
-    fn create_targets(&self) -> Result<Vec<Target>, ClusterError> {
-        let names: Vec<_> =
-            (0..self.scenario.volume_count).map(|index| format!("vm-{index}")).collect();
-        self.cluster.create_volumes(&names, self.scenario.volume_bytes)?;
+    fn create_targets(&self, names: &[String]) -> Result<Vec<Target>, ClusterError> {
+        self.cluster.create_volumes(names, self.scenario.volume_bytes)?;
         let volumes: Vec<VolumeStatus> = self.cluster.query_json(&["volume", "list"])?;
         let gateways = self.cluster.select_processes("gateway");
         let targets = volumes.iter().zip(gateways.iter().cycle()).map(|(volume, gateway)| Target {

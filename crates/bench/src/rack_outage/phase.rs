@@ -24,6 +24,7 @@ pub struct Phase {
     pub write: Summary,
     pub read: Summary,
     pub unaffected_write: Summary,
+    pub neighbors: Option<Summary>,
     pub probe: Summary,
     pub scheduling_lag_p99_ms: f64,
     pub usage: Usage,
@@ -72,7 +73,12 @@ impl<'a> PhaseRecorder<'a> {
         self.begin_phase("")
     }
 
-    pub fn summarize_phases(&self, report: &Report, probe_report: &Report) -> Vec<Phase> {
+    pub fn summarize_phases(
+        &self,
+        report: &Report,
+        probe_report: &Report,
+        neighbors: Option<(&Report, Operation)>,
+    ) -> Vec<Phase> {
         let phases = self.boundaries.iter().zip(&self.boundaries[1..]).map(|(start, end)| {
             let (window, scrape) = (start.unix_ms..end.unix_ms, end.scrape.subtract(&start.scrape));
             Phase {
@@ -84,6 +90,8 @@ impl<'a> PhaseRecorder<'a> {
                     Some(UNAFFECTED_GROUP),
                     Operation::Write,
                 ),
+                neighbors: neighbors
+                    .map(|(report, operation)| report.summarize(&window, None, operation)),
                 probe: probe_report.summarize(&window, None, Operation::Write),
                 scheduling_lag_p99_ms: report.get_scheduling_lag(&window).get_quantile_ms(0.99),
                 usage: end.counters.compute_usage_since(&start.counters),

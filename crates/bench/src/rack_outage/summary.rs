@@ -32,6 +32,7 @@ fn align_columns(rows: &[Vec<String>]) -> String {
 /// Returns each column's heading and value. A value that does not apply is NaN.
 fn list_columns(phase: &Phase) -> Vec<(&'static str, f64)> {
     let Phase { write, usage, .. } = phase;
+    let neighbors = phase.neighbors.as_ref();
     let get_cores = |role| usage.cores_by_role.get(role).copied().unwrap_or(f64::NAN);
     let get_device_rate =
         |get: fn(&DeviceUsage) -> f64| usage.device.as_ref().map_or(f64::NAN, get);
@@ -45,6 +46,8 @@ fn list_columns(phase: &Phase) -> Vec<(&'static str, f64)> {
         ("read", get_latency(phase.read.p99_ms)),
         ("probe", get_latency(phase.probe.p99_ms)),
         ("lag", phase.scheduling_lag_p99_ms),
+        ("nb", get_latency(neighbors.map_or(0.0, |summary| summary.p99_ms))),
+        ("nbMiB/s", neighbors.map_or(f64::NAN, |summary| summary.bytes_per_second / MIB)),
         ("node", get_cores("node")),
         ("gate", get_cores("gateway")),
         ("etcd", get_cores("etcd")),
@@ -61,6 +64,7 @@ fn list_columns(phase: &Phase) -> Vec<(&'static str, f64)> {
 pub const SUMMARY_LEGEND: &str = "\
 Milliseconds: p50, p99 and max of the affected volumes' writes. Then the p99 of the other volumes'
   writes, of reads, of a plain replication probe on the same disk, and of the generator's lag.
+With --neighbors: their p99 and their throughput.
 Cores: nodes, gateways, etcd, the generator; the whole machine's busy and stolen time.
 Then the commits for each replica's write, the device's reads and writes, and the ejections.
 First the writes' stages in ms: the mean, and the upper bound of the p99's bucket.";

@@ -17,7 +17,8 @@ use mirrorvol_bench::{
     cores::CorePartition,
     local_cluster::{LocalCluster, Topology},
     rack_outage::{
-        FailureKind, Outcome, Runner, SUMMARY_LEGEND, Scenario, draw_plot, format_summary,
+        FailureKind, NeighborKind, Outcome, Runner, SUMMARY_LEGEND, Scenario, draw_plot,
+        format_summary,
     },
     report::Operation,
     verifier::InitialContent,
@@ -39,6 +40,20 @@ enum Failure {
     Stop,
     /// SIGKILL, and the nodes return with empty disks
     Wipe,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Neighbors {
+    /// Two volumes take 1 MiB writes at depth 8
+    Bulk,
+    /// One volume takes 125 MiB/s in writes of 128 KiB
+    Stream,
+    /// 32 volumes are read without pauses, in requests of 4 to 128 KiB
+    BootStorm,
+    /// 256 MiB of one volume are written and trimmed in turns
+    Trim,
+    /// Five measured volumes per second get a new snapshot, and lose their previous one
+    Snapshots,
 }
 
 #[derive(clap::Args)]
@@ -84,6 +99,9 @@ pub struct Options {
     /// After the recovery, run each of these request rates for --healthy, until one overloads the cluster
     #[arg(long, value_name = "RATE", value_delimiter = ',', value_parser = value_parser!(u32).range(1..), conflicts_with = "idle_resync")]
     rate_steps: Vec<u32>,
+    /// Further traffic beside the measured load
+    #[arg(long, value_enum, conflicts_with = "idle_resync")]
+    neighbors: Option<Neighbors>,
     /// Keep the cluster off this many cores, and run the generator on them
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     generator_cores: usize,
@@ -168,6 +186,13 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         resync_timeout: options.resync_timeout,
         is_resync_idle: options.idle_resync,
         rate_steps: options.rate_steps.iter().copied().map(f64::from).collect(),
+        neighbors: options.neighbors.map(|neighbors| match neighbors {
+            Neighbors::Bulk => NeighborKind::Bulk,
+            Neighbors::Stream => NeighborKind::Stream,
+            Neighbors::BootStorm => NeighborKind::BootStorm,
+            Neighbors::Trim => NeighborKind::Trim,
+            Neighbors::Snapshots => NeighborKind::Snapshots,
+        }),
     };
     let cores = CorePartition::new(options.generator_cores).context("invalid --generator-cores")?;
     let binary = options.cluster_binary.clone().map_or_else(env::current_exe, Ok)?;
