@@ -249,7 +249,7 @@ impl OwnedVolume {
     }
 
     /// Returns whether a full backlog holds new writes back, and ends the sessions for which it must
-    /// not. Ending every such session would let a bulk writer prevent a resync for ever.
+    /// not.
     pub fn poll_full_backlogs(&mut self) -> bool {
         let mut must_wait = false;
         for index in 0..self.sessions.len() {
