@@ -5,9 +5,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use super::{
-    ConnectionId, DiscardedWrites, NodeAction, NodeStatistics,
-    interface::SaveRequester,
-    scheduler::{Permit, Scheduler},
+    ConnectionId, DiscardedWrites, NodeAction, NodeStatistics, interface::SaveRequester,
+    scheduler::Scheduler,
 };
 use crate::{
     block::{BlockHasher, Extent},
@@ -44,7 +43,6 @@ pub enum DurableAction {
         start_time: Option<Duration>,
     },
     SendReply(ConnectionId, Box<Reply>),
-    ReturnPermit(Permit),
 }
 
 #[derive(Clone, Hash)]

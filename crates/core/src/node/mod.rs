@@ -267,7 +267,6 @@ impl<S: Store> Node<S> {
                 DurableAction::SendReply(connection, reply) => {
                     self.context.send_delayed_reply(connection, *reply)
                 }
-                DurableAction::ReturnPermit(permit) => self.context.scheduler.return_permit(permit),
             }
         }
         if let Some(start_time) = oldest_start_time {

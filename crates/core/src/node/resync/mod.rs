@@ -205,6 +205,10 @@ impl Resyncs {
     /// Gives each permit to the least busy of the first resyncs, so that a slow source delays only
     /// its own volume.
     pub fn start_operations(&mut self, context: &mut Context<impl Store>) {
+        if !self.ready_volumes.is_empty() {
+            let bytes = context.store.count_unfinished_install_bytes();
+            context.scheduler.set_unfinished_install_bytes(bytes);
+        }
         while let Some(&((priority, ..), _)) = self.ready_volumes.first()
             && context.store.has_background_capacity()
         {

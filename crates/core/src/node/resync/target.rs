@@ -317,6 +317,13 @@ impl Resync {
             _ => return Ok(()),
         };
         if self.pulls.is_finished() {
+            // The end of the resync would otherwise write those blocks again, to the log.
+            if next_phase == Phase::Copied
+                && !context.store.poll_install_durability(self.owner.volume)
+            {
+                self.is_waiting_for_store = true;
+                return Ok(());
+            }
             self.phase = next_phase;
             if self.phase == Phase::Proving {
                 // An incomplete copy cannot have a source's digest, so it must settle no region.

@@ -2,8 +2,8 @@
 //!
 //! One integrator keeps the estimated p99 below the latency target. If that takes the rate too low, a
 //! probe holds `MIN_RATE` to find the cause. If the p99 is still near the target or above it,
-//! background I/O is not the cause, and the integrator instead keeps the mean latency near the one that
-//! the probe has measured. Rates are costs per second.
+//! background I/O is not the cause, and the integrator instead keeps the mean latency near the lowest
+//! recent one, and stalls near their share of the probes. Rates are costs per second.
 
 use std::time::Duration;
 
@@ -60,12 +60,20 @@ const PROBE_DURATION: Duration = Duration::from_millis(600);
 const MIN_PROBE_REQUEST_COUNT: f64 = 16.0;
 /// A probe with a higher tail load, a p99 of 85% of the target, leaves no room for background I/O.
 const MAX_PROBE_LOAD: f64 = 0.7;
-/// The baseline is at most this multiple, which covers the noise, of any later mean of this many requests.
-const BASELINE_NOISE_MULTIPLE: f64 = 1.15;
-const BASELINE_REQUEST_COUNT: f64 = 64.0;
-/// The mean latency may exceed the baseline by this share of it, or by that share of the target.
-const BASELINE_MARGIN: f64 = 0.3;
+/// The lowest mean latency is that of any this many requests, times a multiple that covers their noise.
+const LOWEST_MEAN_REQUEST_COUNT: f64 = 64.0;
+const LOWEST_MEAN_MULTIPLE: f64 = 1.15;
+/// It rises by a factor of e in this time, so a queue that outlasts a probe does not count as normal.
+const LOWEST_MEAN_RISE_SECONDS: f64 = 15.0;
+/// With a baseline, the mean latency may exceed the lowest one by this share of it, or by that share
+/// of the target.
+const MEAN_MARGIN: f64 = 0.3;
 const MIN_MARGIN_SHARE: f64 = 0.1;
+/// The time beyond that margin may be this multiple of its share in the last seconds of probes, plus
+/// a constant.
+const STALL_SHARE_MULTIPLE: f64 = 1.5;
+const MIN_STALL_SHARE: f64 = 0.05;
+const STALL_SHARE_SECONDS: f64 = 2.0;
 /// The baseline is dropped after this many consecutive probes within the threshold, or once the recent
 /// tail load has been below `MAX_CLEAN_LOAD` for `MAX_CLEAN_TIME`.
 const MAX_CLEAN_PROBE_COUNT: u32 = 2;
@@ -118,12 +126,9 @@ struct Probe {
     latencies: LatencySums,
 }
 
-/// The latency of a foreground load that leaves no room below the target.
+/// Exists while the foreground load alone leaves no room below the target.
 #[derive(Clone)]
 struct Baseline {
-    mean_seconds: f64,
-    /// The requests since `mean_seconds` was last compared with the present mean.
-    latencies: LatencySums,
     clean_probe_count: u32,
     last_excess_time: Duration,
 }
@@ -137,6 +142,11 @@ pub struct Feedback {
     rate: f64,
     pending_decrease: f64,
     recent_tail_load: f64,
+    lowest_mean_seconds: f64,
+    /// The requests since the last update of `lowest_mean_seconds`.
+    unmerged_latencies: LatencySums,
+    /// The share of the probes' time in which the mean latency was beyond its margin.
+    probe_stall_share: f64,
     probe: Option<Probe>,
     baseline: Option<Baseline>,
     last_demand: Option<Duration>,
@@ -152,6 +162,9 @@ impl Feedback {
             rate: 0.0,
             pending_decrease: 0.0,
             recent_tail_load: 0.0,
+            lowest_mean_seconds: f64::INFINITY,
+            unmerged_latencies: LatencySums::default(),
+            probe_stall_share: 0.0,
             probe: None,
             baseline: None,
             last_demand: None,
@@ -214,9 +227,10 @@ impl Feedback {
         let load_change = interval.latencies.get_mean_tail_load() - self.recent_tail_load;
         self.recent_tail_load =
             (self.recent_tail_load + load_change * seconds / RECENT_SECONDS).min(MAX_RECENT_LOAD);
-        self.update_baseline(interval.latencies, now);
+        self.update_lowest_mean(interval.latencies, seconds);
+        self.update_baseline(now);
         if self.probe.is_some() {
-            self.continue_probe(&interval, now);
+            self.continue_probe(&interval, seconds, now);
         } else if self.is_periodic_probe_due(interval.start, now) {
             self.start_probe(now);
         } else if self.last_demand.is_some_and(|time| interval.start < time + MAX_INTERVAL) {
@@ -231,14 +245,25 @@ impl Feedback {
         (is_held || self.baseline.is_some()) && count_periods(now) > count_periods(interval_start)
     }
 
-    fn update_baseline(&mut self, latencies: LatencySums, now: Duration) {
-        let Some(baseline) = &mut self.baseline else { return };
-        baseline.latencies.add_sums(latencies);
-        if baseline.latencies.count >= BASELINE_REQUEST_COUNT {
-            let mean_seconds = std::mem::take(&mut baseline.latencies).get_mean_seconds();
-            baseline.mean_seconds =
-                baseline.mean_seconds.min(mean_seconds * BASELINE_NOISE_MULTIPLE);
+    fn update_lowest_mean(&mut self, latencies: LatencySums, seconds: f64) {
+        self.lowest_mean_seconds *= 1.0 + seconds / LOWEST_MEAN_RISE_SECONDS;
+        self.unmerged_latencies.add_sums(latencies);
+        if self.unmerged_latencies.count >= LOWEST_MEAN_REQUEST_COUNT {
+            let mean_seconds = std::mem::take(&mut self.unmerged_latencies).get_mean_seconds();
+            self.lowest_mean_seconds =
+                self.lowest_mean_seconds.min(mean_seconds * LOWEST_MEAN_MULTIPLE);
         }
+    }
+
+    /// Returns 1 at the lowest mean latency, and 0 at the end of its margin.
+    fn compute_mean_error(&self, latencies: LatencySums) -> f64 {
+        let lowest_seconds = self.lowest_mean_seconds.min(latencies.get_mean_seconds());
+        let margin = (lowest_seconds * MEAN_MARGIN).max(self.target_seconds * MIN_MARGIN_SHARE);
+        1.0 - (latencies.get_mean_seconds() - lowest_seconds) / margin
+    }
+
+    fn update_baseline(&mut self, now: Duration) {
+        let Some(baseline) = &mut self.baseline else { return };
         if self.recent_tail_load > MAX_CLEAN_LOAD {
             baseline.last_excess_time = now;
         } else if now >= baseline.last_excess_time + MAX_CLEAN_TIME {
@@ -248,15 +273,16 @@ impl Feedback {
 
     /// Returns the change of the rate's logarithm per second.
     fn compute_slope(&self, latencies: LatencySums) -> f64 {
-        let Some(Baseline { mean_seconds, .. }) = self.baseline else {
+        if self.baseline.is_none() {
             let error = 1.0 - latencies.get_mean_tail_load();
             let search_share = (1.0 - self.recent_tail_load / SEARCH_END_LOAD).max(0.0);
             return GAIN * error + SEARCH_GAIN * search_share * error.max(0.0);
-        };
-        // The bound keeps the stalls that the baseline excuses from lowering the rate much.
-        let margin = (mean_seconds * BASELINE_MARGIN).max(self.target_seconds * MIN_MARGIN_SHARE);
-        let error = 1.0 - (latencies.get_mean_seconds() - mean_seconds) / margin;
-        SEARCH_GAIN * error.clamp(-1.0, 0.5)
+        }
+        // Increases and decreases cancel if this share of the time is stalled.
+        let stall_share =
+            (self.probe_stall_share * STALL_SHARE_MULTIPLE + MIN_STALL_SHARE).min(1.0 / 3.0);
+        let min_error = -0.5 * (1.0 - stall_share) / stall_share;
+        SEARCH_GAIN * self.compute_mean_error(latencies).clamp(min_error, 0.5)
     }
 
     fn apply_step(&mut self, interval: &Interval, seconds: f64, now: Duration) {
@@ -283,10 +309,13 @@ impl Feedback {
         self.pending_decrease = 0.0;
     }
 
-    fn continue_probe(&mut self, interval: &Interval, now: Duration) {
+    fn continue_probe(&mut self, interval: &Interval, seconds: f64, now: Duration) {
+        let stall_share = (-self.compute_mean_error(interval.latencies)).clamp(0.0, 1.0);
         let Some(probe) = &mut self.probe else { return };
         if interval.start >= probe.start + DRAIN_DURATION {
             probe.latencies.add_sums(interval.latencies);
+            self.probe_stall_share +=
+                (stall_share - self.probe_stall_share) * seconds / STALL_SHARE_SECONDS;
         }
         let Probe { start, latencies } = *probe;
         if now < start + PROBE_DURATION || latencies.count < MIN_PROBE_REQUEST_COUNT {
@@ -299,11 +328,7 @@ impl Feedback {
         };
         self.probe = None;
         self.set_rate(self.rate);
-        self.baseline = (clean_probe_count < MAX_CLEAN_PROBE_COUNT).then(|| Baseline {
-            mean_seconds: latencies.get_mean_seconds(),
-            latencies: LatencySums::default(),
-            clean_probe_count,
-            last_excess_time: now,
-        });
+        self.baseline = (clean_probe_count < MAX_CLEAN_PROBE_COUNT)
+            .then(|| Baseline { clean_probe_count, last_excess_time: now });
     }
 }

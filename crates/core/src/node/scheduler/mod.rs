@@ -88,6 +88,7 @@ pub struct Scheduler {
     credit: f64,
     last_refill: Duration,
     in_flight: [u64; 2],
+    unfinished_install_bytes: u64,
     deadline: Option<Duration>,
     last_sample: Option<Duration>,
     earliest_scrub_time: Duration,
@@ -120,6 +121,7 @@ impl Scheduler {
             credit: 0.0,
             last_refill: Duration::ZERO,
             in_flight: [0; 2],
+            unfinished_install_bytes: 0,
             deadline: None,
             last_sample: None,
             earliest_scrub_time: Duration::ZERO,
@@ -162,6 +164,11 @@ impl Scheduler {
     /// Makes a node that has just started wait for foreground requests before it counts as idle.
     pub fn expect_foreground_load(&mut self, now: Duration) {
         self.last_sample.get_or_insert(now);
+    }
+
+    /// A pull returns its permit before the store writes its blocks, so those count separately.
+    pub fn set_unfinished_install_bytes(&mut self, bytes: u64) {
+        self.unfinished_install_bytes = bytes;
     }
 
     pub fn update_rate(&mut self, now: Duration) {
@@ -220,6 +227,10 @@ impl Scheduler {
             let delay = Duration::from_secs_f64(-self.credit / rate);
             self.deadline = Some(now + delay + Duration::from_micros(1));
         }
+        let in_flight = match direction {
+            Direction::Incoming => in_flight + self.unfinished_install_bytes,
+            Direction::Outgoing => in_flight,
+        };
         let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * self.in_flight_seconds;
         self.feedback.record_demand(!can_start, now);
         if !can_start && priority == Priority::Normal {

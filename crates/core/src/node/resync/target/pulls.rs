@@ -20,7 +20,7 @@ use crate::{
     id::Name,
     message::{NodeError, OwnerReply, PeerReply, PeerRequest},
     node::{
-        Context, DurableAction, OwnerAddress, require,
+        Context, OwnerAddress, require,
         scheduler::{Direction, Permit, compute_cost},
         space::poll_install_space,
     },
@@ -285,12 +285,7 @@ impl Pulls {
         extents.iter().for_each(|extent| self.unproven_blocks.remove_range(extent.to_range()));
         let mut missing =
             self.install_valid_blocks(context, scope, &extents, &blocks, &corrupt_blocks);
-        // The commit of a record without data is deferred, and would limit the rate of a trim's copy.
-        if blocks.data.is_empty() {
-            context.scheduler.return_permit(permit);
-        } else {
-            context.await_durability(DurableAction::ReturnPermit(permit));
-        }
+        context.scheduler.return_permit(permit);
         if missing.is_empty() {
             return Ok(());
         }

@@ -46,6 +46,17 @@ fn throttle_with_time_slices_keeps_the_p99_near_the_target() {
     }
 }
 
+/// Bursts that exceed the throttle by themselves give the nodes baselines, which must excuse few stalls.
+#[test]
+fn bursts_on_a_throttled_disk_do_not_excuse_the_stalls_of_a_resync() {
+    for seed in SEEDS {
+        let conditions =
+            Conditions { slice_seconds: Some(0.1), burst_share: 0.4, ..Conditions::THROTTLED_DISK };
+        let (_, resync) = measure_resync(conditions, seed);
+        assert!(resync.p99_ms < 22.0 && resync.total_mib_per_second > 30.0, "{resync:?}");
+    }
+}
+
 #[test]
 fn resync_on_a_nearly_saturated_disk_continues_at_its_minimum_and_reports_that() {
     for seed in SEEDS {
@@ -107,6 +118,16 @@ fn overload_at_the_start_of_a_resync_neither_raises_its_p99_nor_lowers_its_rate(
         model.run_load(0.2, conditions, true);
         let resync = model.run_load(20.0, conditions, true);
         assert!(resync.p99_ms < 10.0 && resync.total_mib_per_second > min_rate, "{resync:?}");
+    }
+}
+
+#[test]
+fn installs_that_wait_for_the_disk_count_as_in_flight() {
+    let (mut scheduler, now) = (Scheduler::new(&NodeConfig::default()), Duration::ZERO);
+    scheduler.expect_foreground_load(now);
+    for (bytes, expected) in [(1 << 20, false), (0, true)] {
+        scheduler.set_unfinished_install_bytes(bytes);
+        assert_eq!(scheduler.can_start(Direction::Incoming, Priority::Normal, now), expected);
     }
 }
 

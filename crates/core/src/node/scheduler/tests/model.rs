@@ -25,6 +25,8 @@ pub struct Conditions {
     /// A throttle admits `disk_rate` for this long at the start of each such period, as a cgroup does.
     pub slice_seconds: Option<f64>,
     pub foreground_rate: f64,
+    /// In each period of 100 ms, the writes are larger or smaller by up to this share.
+    pub burst_share: f64,
     pub writes_per_second: f64,
     /// The p99 of the latency outside the disk's queue. Half of its mean is constant.
     pub base_p99_ms: f64,
@@ -39,6 +41,7 @@ impl Conditions {
         disk_rate: 2000.0 * MIB,
         slice_seconds: None,
         foreground_rate: 310.0 * MIB,
+        burst_share: 0.0,
         writes_per_second: 2000.0,
         base_p99_ms: 3.0,
         stalls_per_second: 0.0,
@@ -179,7 +182,10 @@ impl Model {
             self.stall_disk(conditions.stalls_per_second * STEP.as_secs_f64());
             for _ in 0..4 {
                 if self.random.f64() < write_probability {
-                    let bytes = conditions.foreground_rate / conditions.writes_per_second;
+                    let period = (self.now.as_millis() / 100) as u64;
+                    let deviation = 2.0 * fastrand::Rng::with_seed(period).f64() - 1.0;
+                    let bytes = conditions.foreground_rate / conditions.writes_per_second
+                        * (1.0 + conditions.burst_share * deviation);
                     let latency = self.submit_request(conditions, bytes);
                     self.schedule_completion(latency, Completion::Write { latency });
                 }
