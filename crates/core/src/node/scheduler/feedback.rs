@@ -329,6 +329,6 @@ impl Feedback {
         self.probe = None;
         self.set_rate(self.rate);
         self.baseline = (clean_probe_count < MAX_CLEAN_PROBE_COUNT)
-            .then(|| Baseline { clean_probe_count, last_excess_time: now });
+            .then_some(Baseline { clean_probe_count, last_excess_time: now });
     }
 }
