@@ -10,7 +10,6 @@ pub mod classification;
 pub mod continuity;
 pub mod coordinator;
 pub mod counter;
-pub mod deferred_requests;
 pub mod digest;
 pub mod discarded_writes;
 pub mod ended_owner;

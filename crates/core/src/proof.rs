@@ -8,12 +8,14 @@
 //! Owners, status and `cluster recover` all call `find_current_replica`.
 
 mod evidence;
+mod stored_positions;
 mod wait;
 
 use std::collections::BTreeSet;
 
 pub use self::{
     evidence::{Answer, HeadState, ReplicaEvidence, ReportedEvidence},
+    stored_positions::StoredPositions,
     wait::{MissingProof, Unconfirmed, Wait},
 };
 use crate::{
@@ -41,6 +43,8 @@ pub struct Evidence<'a> {
     pub is_acked_position_known_to_owner: bool,
     /// The highest sequence that is known to be acknowledged. See `compute_acked_position`.
     pub recorded_acked_sequence: Sequence,
+    /// They include those of `record`.
+    pub stored_positions: &'a StoredPositions,
     /// A saved acked position is `AckedPositionVerdict::Lost`.
     pub has_lost_acked_position: bool,
 }
@@ -94,7 +98,20 @@ impl<'a> Evidence<'a> {
         let proof =
             self.find_proof(head, candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?)?;
         let source = self.select_source().ok_or(MissingProof::LaterWriteUnavailable)?;
+        let is_exact = matches!(proof, ProofKind::NotRestarted | ProofKind::ExactAckedPosition);
+        if !is_exact && self.has_seen_write_after(head, source.sequence) {
+            return Err(MissingProof::LaterWriteUnavailable);
+        }
         Ok(Current::Member { proof, source })
+    }
+
+    /// A waiver or a removal covers the writes of its node, which saves them if it returns.
+    fn has_seen_write_after(&self, head: &Generation, sequence: Sequence) -> bool {
+        self.stored_positions.iterate_sequences(head.id).any(|(node, stored_sequence)| {
+            stored_sequence > sequence
+                && self.record.find_assignment(node).is_some()
+                && !self.is_waived(node)
+        })
     }
 
     /// Returns the replica with the last write in the head. It may be damaged or partly resynced.

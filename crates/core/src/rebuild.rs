@@ -134,6 +134,14 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         position: Position { generation: head.entry.id, sequence },
         is_clean_release: false,
     };
+    // The announcement of a holder's last write may have been deferred.
+    for ReplicaDetails { member, summary, .. } in head.iterate_holders(input) {
+        let is_retained = !summary.is_quarantined && summary.stream_generation.is_none();
+        if summary.sequence > sequence && is_retained {
+            let position = Position { generation: head.entry.id, sequence: summary.sequence };
+            rebuilt.stored_positions.raise_position(&member.node, position);
+        }
+    }
     let has_given_up_writes = may_give_up_writes(input, head);
     if has_given_up_writes {
         rebuilt.min_acked_position_epoch = Some(rebuilt.epoch);
@@ -211,6 +219,7 @@ fn copy_retained_fields(record: &VolumeRecord) -> VolumeRecord {
         // Evidence of writes and of losses.
         acked_position: record.acked_position,
         saved_acked_positions: record.saved_acked_positions,
+        stored_positions: record.stored_positions,
         min_takeover_position: record.min_takeover_position,
         successor_sequences: record.successor_sequences,
         lost_blocks: record.lost_blocks,

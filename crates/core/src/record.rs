@@ -15,7 +15,7 @@ use crate::{
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
     lost_blocks::LostBlocks,
-    proof::ReportedEvidence,
+    proof::{ReportedEvidence, StoredPositions},
     replica::{ReplicaSummary, VolumeDescriptor},
     saved_acked_position::SavedAckedPosition,
     snapshot::{Snapshot, SnapshotList},
@@ -343,6 +343,9 @@ pub struct VolumeRecord {
     /// An etcd term in which this record was known not to come from a restored copy.
     #[serde(default)]
     pub confirmed_term: Term,
+    /// What the replicas have shown to a rebuild, or to an owner without a proof. A commit clears it.
+    #[serde(default, skip_serializing_if = "StoredPositions::is_empty")]
+    pub stored_positions: StoredPositions,
     /// A takeover adopts no lower position. The confirmation found a prepared child of the head, which
     /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -419,6 +422,7 @@ impl VolumeRecord {
             final_acked_position_generation: None,
             min_acked_position_epoch: None,
             confirmed_term: Term::default(),
+            stored_positions: StoredPositions::default(),
             min_takeover_position: None,
             successor_sequences: BTreeMap::new(),
             forks: BTreeMap::new(),

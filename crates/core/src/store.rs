@@ -128,6 +128,10 @@ pub trait Store {
     /// Logs `record`, passes it to `Replica::apply_record`, and stores its blocks.
     fn append_record(&mut self, volume: VolumeId, record: ReplicaRecord);
 
+    /// Says that something waits for the records appended so far. Without this call, an `Advance`
+    /// may wait a second for a commit of other records.
+    fn limit_deferral(&mut self);
+
     fn get_appended_index(&self) -> LogIndex;
 
     fn get_durable_index(&self) -> LogIndex;

@@ -70,6 +70,7 @@ pub fn predict_proof_without(
             .map(|it| it.recorded_acked_sequence)
             .unwrap_or_default())
         .max(compute_acked_position(record, &[])),
+        stored_positions: &record.stored_positions,
         has_lost_acked_position: reported.is_some_and(|it| it.has_lost_acked_position),
     };
     find_current_replica(&evidence).map(|current| match current {
@@ -118,6 +119,7 @@ fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Ve
     let assumed_sequence = (reported.clone().map(|replica| replica.sequence))
         .chain(record.report.evidence.as_ref().map(|evidence| evidence.recorded_acked_sequence))
         .chain(record.get_min_takeover_sequence())
+        .chain(record.stored_positions.iterate_sequences(record.get_head_id()).map(|it| it.1))
         .fold(compute_acked_position(record, &[]), Ord::max);
     let describe = |node: &Name| {
         let process = view.find_live_process(node)?;

@@ -139,6 +139,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.record_change(volume, Some(record));
     }
 
+    fn limit_deferral(&mut self) {
+        self.inner.limit_deferral();
+    }
+
     fn get_appended_index(&self) -> LogIndex {
         self.inner.get_appended_index()
     }

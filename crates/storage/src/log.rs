@@ -20,6 +20,8 @@ use crate::{
 /// Records that no request waits for share a later commit, for at most this long and this size.
 /// Each commit flushes the device, which delays the commits of foreground writes.
 const MAX_DEFERRAL: Duration = Duration::from_millis(10);
+/// Replaces `MAX_DEFERRAL` for a batch of `Advance` records, until `limit_deferral`.
+const MAX_ADVANCE_DEFERRAL: Duration = Duration::from_secs(1);
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 
 /// A commit starts beside running ones only if they are smaller than this. Large ones keep the
@@ -42,6 +44,8 @@ pub struct LogWriter {
     pub open_batch: BatchBuilder,
     /// When `open_batch` must be committed. `poll_commit` sets it if all entries are deferrable.
     commit_deadline: Option<Duration>,
+    /// `open_batch` waits for at most `MAX_DEFERRAL`.
+    is_deferral_limited: bool,
     closed_batches: VecDeque<ClosedBatch>,
     /// The number of `closed_batches`, from the front, that have been submitted.
     submitted_count: usize,
@@ -68,6 +72,7 @@ impl LogWriter {
             nonce,
             open_batch: BatchBuilder::default(),
             commit_deadline: None,
+            is_deferral_limited: false,
             closed_batches: VecDeque::new(),
             submitted_count: 0,
             head,
@@ -108,6 +113,8 @@ impl LogWriter {
     pub fn append_entry(&mut self, entry: &LogEntry, data: Bytes) {
         self.open_batch.add_entry(&self.hasher, entry, data);
         self.appended_index.0 += u64::from(entry.has_index());
+        self.is_deferral_limited |=
+            !matches!(entry, LogEntry::Record(_, ReplicaRecord::Advance { .. }));
         let is_deferrable = matches!(
             entry,
             LogEntry::Record(_, ReplicaRecord::Advance { .. } | ReplicaRecord::Install { .. })
@@ -128,6 +135,11 @@ impl LogWriter {
         if !self.open_batch.is_empty() {
             self.commit_deadline = Some(Duration::ZERO);
         }
+    }
+
+    /// Makes the appended entries wait for at most `MAX_DEFERRAL`.
+    pub fn limit_deferral(&mut self) {
+        self.is_deferral_limited |= !self.open_batch.is_empty();
     }
 
     /// Ends the current batch, and returns the cursor after all appended entries.
@@ -164,7 +176,7 @@ impl LogWriter {
         }
         if self.submitted_count == self.closed_batches.len()
             && !self.open_batch.is_empty()
-            && *self.commit_deadline.get_or_insert(now + MAX_DEFERRAL) <= now
+            && self.update_deadline(now) <= now
         {
             self.close_batch();
         }
@@ -191,6 +203,12 @@ impl LogWriter {
         self.tail_position = position;
     }
 
+    fn update_deadline(&mut self, now: Duration) -> Duration {
+        let deadline =
+            now + if self.is_deferral_limited { MAX_DEFERRAL } else { MAX_ADVANCE_DEFERRAL };
+        *self.commit_deadline.insert(self.commit_deadline.map_or(deadline, |it| it.min(deadline)))
+    }
+
     fn close_batch(&mut self) {
         let start = self.head;
         let (buffers, end) = self.open_batch.finish_batch(
@@ -206,7 +224,7 @@ impl LogWriter {
             write: Some(Operation::Write { file: FileId::Log, segments, is_durable: true }),
             is_written: false,
         });
-        (self.head, self.commit_deadline) = (end, None);
+        (self.head, self.commit_deadline, self.is_deferral_limited) = (end, None, false);
     }
 }
 

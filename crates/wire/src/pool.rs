@@ -7,24 +7,19 @@
 use std::{
     collections::HashMap,
     sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        Arc,
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use futures_util::FutureExt;
 use mirrorvol_core::{
-    deferred_requests::{DEFERRAL_INTERVAL, DeferredRequests},
     id::Name,
     message::{AdminReply, AdminRequest, NodeError, Reply, Request},
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    runtime::Handle,
-    sync::mpsc,
-    time::{Instant, sleep_until},
-};
+use tokio::{runtime::Handle, sync::mpsc};
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -89,8 +84,6 @@ pub(crate) struct LinkContext {
 
 struct LinkHandle {
     queue: QueueSender<Request>,
-    /// Locked before `queue`.
-    deferred: Mutex<DeferredRequests>,
     admin_calls: Arc<AdminCalls>,
     dialer: Arc<Dialer>,
     _task: AbortOnDropHandle<()>,
@@ -101,10 +94,6 @@ struct PoolState {
     runtime: Handle,
     links: RwLock<HashMap<Name, LinkHandle>>,
     next_admin_id: AtomicU64,
-    /// The origin of the deferred requests' time.
-    start_time: Instant,
-    /// Whether `send_expired_requests` will visit every link again.
-    is_expiry_scheduled: AtomicBool,
 }
 
 /// Clones share the links. Dropping the last one closes them.
@@ -137,21 +126,12 @@ impl LinkPool {
             runtime: Handle::current(),
             links: RwLock::default(),
             next_admin_id: AtomicU64::new(0),
-            start_time: Instant::now(),
-            is_expiry_scheduled: AtomicBool::new(false),
         }))
     }
 
     /// Queues an owner or peer request, and connects if necessary. It never blocks.
     pub fn send(&self, node: &Name, request: Request) {
-        self.access_link(node, |link| {
-            let mut deferred = link.deferred.lock();
-            let get_time = || self.0.start_time.elapsed();
-            deferred.submit_request(request, get_time, |request| link.queue.push_message(request));
-            if deferred.get_deadline().is_some() {
-                self.schedule_expiry();
-            }
-        });
+        self.access_link(node, |link| link.queue.push_message(request));
     }
 
     /// Resolves the address of `node` now, so that a later request needs no resolver. It sends nothing.
@@ -163,32 +143,6 @@ impl LinkPool {
     pub async fn probe_node(&self, node: &Name) -> bool {
         let dialer = self.access_link(node, |link| link.dialer.clone());
         dialer.open_socket().await.inspect_err(|_| dialer.refresh_address()).is_ok()
-    }
-
-    fn schedule_expiry(&self) {
-        let is_scheduled = &self.0.is_expiry_scheduled;
-        if !is_scheduled.load(Ordering::SeqCst) && !is_scheduled.swap(true, Ordering::SeqCst) {
-            let interval_millis = DEFERRAL_INTERVAL.as_millis();
-            let millis =
-                (self.0.start_time.elapsed().as_millis() + 1).next_multiple_of(interval_millis);
-            let time = self.0.start_time + Duration::from_millis(millis as u64);
-            self.0.runtime.spawn(Self::send_expired_requests(Arc::downgrade(&self.0), time));
-        }
-    }
-
-    /// All links share this timer. It runs only while a link has deferred requests.
-    async fn send_expired_requests(state: Weak<PoolState>, time: Instant) {
-        sleep_until(time).await;
-        let Some(pool) = state.upgrade().map(Self) else { return };
-        pool.0.is_expiry_scheduled.store(false, Ordering::SeqCst);
-        let now = pool.0.start_time.elapsed();
-        for link in pool.0.links.read().values() {
-            let mut deferred = link.deferred.lock();
-            deferred.take_expired(now).into_iter().for_each(|it| link.queue.push_message(it));
-            if deferred.get_deadline().is_some() {
-                pool.schedule_expiry();
-            }
-        }
     }
 
     /// Sends `body` and waits for its reply. Only `Refused` proves that it was not executed.
@@ -238,6 +192,6 @@ impl LinkPool {
         let dialer = Arc::new(Dialer::new(node.clone(), context.resolve_address.clone()));
         let link = Link::new(node.clone(), context, receiver, admin_calls.clone(), dialer.clone());
         let _task = AbortOnDropHandle::new(self.0.runtime.spawn(link.run_link()));
-        LinkHandle { queue, deferred: Mutex::default(), admin_calls, dialer, _task }
+        LinkHandle { queue, admin_calls, dialer, _task }
     }
 }

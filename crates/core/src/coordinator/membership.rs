@@ -477,7 +477,7 @@ impl Membership {
             ancestry.append_generation(Generation::clone(&entry));
         }
         self.shrink_time = None;
-        volume.window.restart_advancing();
+        volume.window.advances.schedule_advance(volume.context.get_time());
         entry
     }
 }

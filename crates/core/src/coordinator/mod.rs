@@ -13,6 +13,7 @@
 //! and `Io` each own one state machine, and no module imports one that imports it.
 
 mod abandonment;
+mod advance_schedule;
 mod backlog;
 mod confirmation;
 mod context;
@@ -43,6 +44,7 @@ mod window;
 
 use std::time::Duration;
 
+pub use advance_schedule::MAX_ANNOUNCEMENT_DELAY;
 pub use interface::*;
 
 use self::{
@@ -324,7 +326,7 @@ impl Coordinator {
             if !self.io.is_suspended() {
                 assert!(self.volume.record.is_serving(), "I/O requires a serving owner");
                 self.io.run_queues(&mut VolumeAccess::new(&mut self.volume));
-                self.volume.announce_acked_sequence();
+                self.volume.send_due_advances(self.membership.is_changing());
                 if self.volume.record.is_draining() && self.is_drained() {
                     self.volume.context.request_control();
                 }
@@ -600,9 +602,6 @@ impl Coordinator {
         if volume.record.is_confirmed() && !self.removal_delay.is_running() {
             self.membership.propose_members(volume, self.health_reporter.get_last_swap_latency());
         }
-        if !self.membership.is_changing() && volume.window.poll_advance(&mut volume.context) {
-            volume.send_advance();
-        }
     }
 
     /// Every input that can change the result requests a control pass, which precedes the next I/O.
@@ -671,12 +670,12 @@ impl Coordinator {
     }
 
     fn close(&mut self, reason: CloseReason) {
-        let OwnedVolume { record, context, sessions, .. } = &mut self.volume;
-        if !record.is_closed() {
-            record.mark_closed();
-            context.cancel_control();
-            sessions.iter().for_each(|session| context.send_request(session, OwnerRequest::Close));
-            context.push_action(Action::Close(reason));
+        let volume = &mut self.volume;
+        if !volume.record.is_closed() {
+            volume.record.mark_closed();
+            volume.context.cancel_control();
+            (0..volume.sessions.len()).for_each(|index| volume.send_close(index));
+            volume.context.push_action(Action::Close(reason));
         }
     }
 

@@ -244,6 +244,14 @@ impl RemoteReplica {
         position.max(has_stream.then_some(self.stream_sequence))
     }
 
+    /// Like `find_last_head_write`, without the writes that the start of a resync has dropped.
+    pub fn find_last_retained_write(&self, record: &VolumeRecord) -> Option<Sequence> {
+        let sequence = self.find_last_head_write(record)?;
+        let is_dropped =
+            self.summary.stream_generation.is_some() && sequence != self.stream_sequence;
+        (!is_dropped).then_some(sequence)
+    }
+
     pub fn has_unconfirmed_writes(&self) -> bool {
         self.sent_sequence > self.durable_sequence
     }

@@ -78,6 +78,7 @@ impl Reporter<'_> {
                 record.lost_blocks.is_check_pending |= !record.lost_blocks.extents.is_empty();
                 record_forks(&mut record, entry);
                 record.head = Some(entry.clone());
+                record.stored_positions.0.clear();
                 record.min_takeover_position = None;
                 record.successor_sequences.clear();
                 record.removed_members.clear();
@@ -97,6 +98,14 @@ impl Reporter<'_> {
                 self.get_availability() == Availability::Starting || access.is_verification_due();
             if entry.is_some() || !is_undecided {
                 record.report = self.build_report();
+            }
+            if entry.is_none() && !is_undecided && !self.takeover.is_adopted() {
+                let generation = record.get_head_id();
+                for (node, sequence) in
+                    self.takeover.get_stored_positions().iterate_sequences(generation)
+                {
+                    record.stored_positions.raise_position(node, Position { generation, sequence });
+                }
             }
         }
         record.required_scrub_request =

@@ -10,13 +10,14 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
+    classification::Verdict,
     continuity::NodeSurvey,
     counter::Sequence,
     id::Name,
     lineage::{Lineage, Position},
     message::{OwnerRequest, SessionId},
     proof::{
-        Current, Evidence, ReplicaEvidence, ReportedEvidence, Source, Unconfirmed,
+        Current, Evidence, ReplicaEvidence, ReportedEvidence, Source, StoredPositions, Unconfirmed,
         compute_acked_position, find_current_replica,
     },
     record::VolumeRecord,
@@ -47,6 +48,10 @@ pub struct Takeover {
     state: State,
     /// The highest acknowledged position seen so far. It outlives the session that reported it.
     acked_position: Position,
+    /// Those of the record, and what the replicas have shown before the adoption.
+    stored_positions: StoredPositions,
+    /// `stored_positions` has risen since the last attempt at a proof.
+    has_later_write: bool,
     /// What an earlier owner on this host had acknowledged, until it is found obsolete.
     saved_acked_position: Option<SavedAckedPosition>,
     /// For `saved_acked_position` and those of the record, once a replica has supplied the head's
@@ -63,6 +68,8 @@ impl Takeover {
         Self {
             state: State::Acquiring { promotion },
             acked_position: Position::default(),
+            stored_positions: StoredPositions::default(),
+            has_later_write: false,
             saved_acked_position: None,
             acked_position_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
@@ -134,6 +141,10 @@ impl Takeover {
         compute_acked_position(record, &[]).max(known_sequence)
     }
 
+    pub fn get_stored_positions(&self) -> &StoredPositions {
+        &self.stored_positions
+    }
+
     /// Returns the node to force-promote, until its generation is committed.
     pub fn get_promoted_node(&self) -> Option<&Name> {
         match &self.state {
@@ -193,10 +204,12 @@ impl Takeover {
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         volume.request_verification();
         self.raise_acked_position(volume)?;
+        self.raise_stored_positions(volume);
         self.confirmation.confirm_record(volume, self.state == State::Adopted);
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }
+        self.has_later_write = false;
         let replicas = list_replica_evidence(volume);
         let evidence = self.build_evidence(volume, &replicas, self.can_trust_record(volume));
         let source = if self.is_adopted() {
@@ -280,6 +293,24 @@ impl Takeover {
         Ok(())
     }
 
+    fn raise_stored_positions(&mut self, volume: &OwnedVolume) {
+        if self.has_position() {
+            return;
+        }
+        let record = volume.record.get_stored();
+        let (generation, acked_sequence) =
+            (record.get_head_id(), self.get_recorded_acked_sequence(record));
+        // No owner adopts a diverged replica's writes, so only its `acked_sequence` counts.
+        let shown = (volume.sessions.iter().filter_map(ReplicaSession::get_open))
+            .filter(|open| matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. }))
+            .filter_map(|open| Some((&open.member.node, open.find_last_retained_write(record)?)))
+            .filter(|&(_, sequence)| sequence > acked_sequence);
+        for (node, sequence) in shown.chain(record.stored_positions.iterate_sequences(generation)) {
+            let position = Position { generation, sequence };
+            self.has_later_write |= self.stored_positions.raise_position(node, position);
+        }
+    }
+
     /// Returns whether retained writes are still being loaded, and abandons a load that has failed.
     fn poll_loading(&mut self, volume: &mut OwnedVolume) -> bool {
         let State::Loading { session, deadline, was_adopted, .. } = self.state else {
@@ -319,7 +350,7 @@ impl Takeover {
 
     /// `replicas` is the result of `list_replica_evidence`.
     pub fn build_evidence<'a>(
-        &self,
+        &'a self,
         volume: &'a OwnedVolume,
         replicas: &'a [ReplicaEvidence],
         is_confirmed: bool,
@@ -334,6 +365,7 @@ impl Takeover {
             awaited_gateway: record.find_awaited_gateway(),
             is_acked_position_known_to_owner: volume.owns_head() || self.is_adopted(),
             recorded_acked_sequence: self.get_recorded_acked_sequence(record),
+            stored_positions: &self.stored_positions,
             has_lost_acked_position: self.find_lost_acked_position().is_some(),
         }
     }
@@ -378,9 +410,11 @@ impl Takeover {
             return Err(SessionFailure::InvalidReply);
         }
         let expected_sequences = issued_sequence.iterate_until(sequence);
-        // A replica that has answered during the load may have raised the acked position, and
-        // voided the proof.
-        if !was_adopted && sequence < self.get_recorded_acked_sequence(volume.record.get_stored()) {
+        // A replica that has answered during the load may have voided the proof, by a later write or
+        // a higher acked position.
+        let is_proof_void = self.has_later_write
+            || sequence < self.get_recorded_acked_sequence(volume.record.get_stored());
+        if !was_adopted && is_proof_void {
             self.abandon_load(was_adopted, volume.context.get_time());
             Ok(Vec::new())
         } else if writes.iter().map(|write| write.sequence).eq(expected_sequences) {

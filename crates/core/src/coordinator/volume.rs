@@ -3,13 +3,14 @@
 use std::{collections::VecDeque, time::Duration};
 
 use super::{
+    advance_schedule::DueAdvance,
     context::Context,
     interface::{Event, SessionFailure},
     planner, quorum,
     record_access::RecordAccess,
     replica::{RemoteReplica, Role},
     session::{LatencyState, ReplicaSession, SessionState},
-    window::{CLEARING_ADVANCE_COUNT, Window},
+    window::Window,
 };
 use crate::{
     block::BlockHasher,
@@ -378,10 +379,10 @@ impl OwnedVolume {
     }
 
     fn end_session(&mut self, index: usize, failure: Option<SessionFailure>, delay: Duration) {
-        let session = &mut self.sessions[index];
         if failure != Some(SessionFailure::LinkFailed) {
-            self.context.send_request(session, OwnerRequest::Close);
+            self.send_close(index);
         }
+        let session = &mut self.sessions[index];
         let was_following = session.get_follower().is_some();
         session.failure = failure;
         session.state = SessionState::Closed { reopen_time: self.context.get_time() + delay };
@@ -391,6 +392,14 @@ impl OwnedVolume {
             self.fail_resyncs_from(id);
         }
         self.context.request_control();
+    }
+
+    /// No later request can announce an acknowledgement to that replica, so this one does.
+    pub fn send_close(&mut self, index: usize) {
+        if self.window.advances.is_advance_scheduled() {
+            self.send_advance_to(index, None);
+        }
+        self.context.send_request(&self.sessions[index], OwnerRequest::Close);
     }
 
     /// Ends the resyncs that still read from `source`, a follower whose session has ended.
@@ -480,13 +489,33 @@ impl OwnedVolume {
     /// Advances the members' bitmaps as far as possible before one of them leaves. They then show
     /// exactly what it has missed, which may be the only proof that its other blocks are current.
     pub fn clear_bitmaps(&mut self) {
-        (0..CLEARING_ADVANCE_COUNT).for_each(|_| self.send_advance());
+        let base_limit = self.find_base_limit();
+        self.send_advance(base_limit);
+        // The bitmap has two sets, and an `Advance` clears one.
+        if base_limit.is_some() {
+            self.send_advance(base_limit);
+        }
     }
 
-    pub fn send_advance(&mut self) {
-        if !self.owns_head() {
-            return;
+    /// No bitmap is cleared while `is_changing`, which means that a generation is proposed.
+    pub fn send_due_advances(&mut self, is_changing: bool) {
+        match self.window.advances.poll_advance(&mut self.context) {
+            Some(DueAdvance::WithWrite) if !is_changing => {
+                if let Some(base_limit) = self.find_base_limit() {
+                    self.send_advance(Some(base_limit));
+                }
+            }
+            Some(DueAdvance::Idle) if !is_changing => self.clear_bitmaps(),
+            Some(DueAdvance::Idle) => {
+                self.send_advance(None);
+                self.window.advances.schedule_advance(self.context.get_time());
+            }
+            Some(DueAdvance::WithWrite) | None => {}
         }
+    }
+
+    /// Returns the sequence up to which the bitmaps may be cleared.
+    fn find_base_limit(&self) -> Option<Sequence> {
         // The base waits for every assigned replica, so that an absent one keeps its cheap resync.
         let is_reached_by = |session: &ReplicaSession| {
             session.get_open().is_some_and(|open| match open.get_role() {
@@ -504,31 +533,19 @@ impl OwnedVolume {
         // current.
         let has_no_lost_blocks = self.record.get_stored().lost_blocks.extents.is_empty()
             && !self.record.get_stored().has_unverified_replacement();
-        let base_limit = base_limit.filter(|_| has_no_lost_blocks);
-        self.send_to_followers(&OwnerRequest::Advance { acked_sequence, base_limit });
+        base_limit.filter(|_| has_no_lost_blocks)
     }
 
-    /// Tells the replicas that their last writes are acknowledged. Without that, a takeover that
-    /// proves two rolled-back members would take the third one's writes for unacknowledged ones.
-    /// The links defer these messages: see `DeferredRequests`.
-    pub fn announce_acked_sequence(&mut self) {
-        let Some(acked_sequence) = self.window.poll_announcement() else {
-            return;
-        };
-        // A resync target may hold the only copy of those writes after a rollback.
-        for session in &self.sessions {
-            if session.get_open().is_some_and(|open| !open.is_full && !open.is_idle()) {
-                let request = OwnerRequest::Advance { acked_sequence, base_limit: None };
-                self.context.send_request(session, request);
-            }
-        }
+    fn send_advance(&mut self, base_limit: Option<Sequence>) {
+        (0..self.sessions.len()).for_each(|index| self.send_advance_to(index, base_limit));
     }
 
-    fn send_to_followers(&mut self, request: &OwnerRequest) {
-        for session in &self.sessions {
-            if session.get_writable_follower().is_some() {
-                self.context.send_request(session, request.clone());
-            }
+    /// A resync target gets it too, since it may hold the only copy of a write after a rollback.
+    fn send_advance_to(&mut self, index: usize, base_limit: Option<Sequence>) {
+        let (session, acked_sequence) = (&self.sessions[index], self.window.get_acked_sequence());
+        if self.owns_head() && session.get_open().is_some_and(|it| !it.is_full && !it.is_idle()) {
+            let request = OwnerRequest::Advance { acked_sequence, base_limit };
+            self.context.send_request(session, request);
         }
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use super::{context::Context, request_timers::TimedRequest, session::ReplicaSession};
+use super::{
+    advance_schedule::AdvanceSchedule, context::Context, request_timers::TimedRequest,
+    session::ReplicaSession,
+};
 use crate::{
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     counter::Sequence,
@@ -10,10 +13,6 @@ use crate::{
     replica::{MAX_WINDOW_BYTES, MAX_WINDOW_WRITES, Write},
 };
 
-/// How often replicas clear bitmap bits. Two intervals of writes stay marked.
-const ADVANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// One `Advance` for each of the bitmap's two sets.
-pub const CLEARING_ADVANCE_COUNT: u8 = 2;
 /// An older latency says nothing about the present load.
 const LATENCY_SAMPLE_VALIDITY: Duration = Duration::from_millis(250);
 
@@ -50,10 +49,7 @@ pub struct Window {
     unreported_latency: (Duration, Duration),
     /// The latency that the newest write carries.
     reported_latency: Duration,
-    /// No write or `Advance` has carried the present `acked_sequence` to the links.
-    is_announcement_needed: bool,
-    remaining_advance_count: u8,
-    next_advance_time: Duration,
+    pub advances: AdvanceSchedule,
 }
 
 impl Window {
@@ -102,10 +98,6 @@ impl Window {
         self.entries.iter().rfind(is_change).map_or(Sequence::ZERO, |entry| entry.write.sequence)
     }
 
-    pub fn restart_advancing(&mut self) {
-        self.remaining_advance_count = CLEARING_ADVANCE_COUNT;
-    }
-
     /// Sends the writes that `session` has not been sent, if it follows or is being resynced.
     pub fn send_writes(&self, session: &mut ReplicaSession, context: &mut Context) {
         self.send_writes_until(session, context, self.get_issued_sequence());
@@ -145,22 +137,6 @@ impl Window {
         }
     }
 
-    /// Returns `acked_sequence` if it has to be sent.
-    pub fn poll_announcement(&mut self) -> Option<Sequence> {
-        std::mem::take(&mut self.is_announcement_needed).then_some(self.acked_sequence)
-    }
-
-    /// Returns whether the periodic `Advance` is due, and then schedules the next one.
-    pub fn poll_advance(&mut self, context: &mut Context) -> bool {
-        let is_due =
-            self.remaining_advance_count > 0 && context.poll_deadline(self.next_advance_time);
-        if is_due {
-            self.remaining_advance_count -= 1;
-            self.next_advance_time = context.get_time() + ADVANCE_INTERVAL;
-        }
-        is_due
-    }
-
     /// Appends `write` to the total order.
     pub fn push_write(&mut self, write: Arc<Write>, origin: Option<Origin>, now: Duration) {
         assert_eq!(write.sequence, self.get_issued_sequence().get_next());
@@ -170,7 +146,7 @@ impl Window {
         if origin.is_none() {
             self.inherited_sequence = write.sequence;
         }
-        self.is_announcement_needed = false;
+        self.advances.note_write(now);
         self.data_bytes += write.get_data_bytes();
         self.entries.push_back(Entry { write, origin, issue_time: now });
     }
@@ -183,7 +159,6 @@ impl Window {
         let entry = self.entries.pop_front_if(|entry| entry.write.sequence <= durable_sequence)?;
         self.acked_sequence = entry.write.sequence;
         self.data_bytes -= entry.write.get_data_bytes();
-        self.restart_advancing();
         Some((entry.write, entry.origin))
     }
 
@@ -193,6 +168,6 @@ impl Window {
         let Some(latency) = oldest.map(|entry| now - entry.issue_time) else { return };
         self.mean_latency = (self.mean_latency * 7 + latency.min(Duration::from_secs(1))) / 8;
         self.unreported_latency = (self.unreported_latency.0.max(latency), now);
-        self.is_announcement_needed = true;
+        self.advances.schedule_advance(now);
     }
 }

@@ -220,6 +220,7 @@ impl<S: Store> Context<S> {
     }
 
     pub fn await_durability(&mut self, action: DurableAction) {
+        self.store.limit_deferral();
         self.awaiting_durability.push_back((self.store.get_appended_index(), action));
     }
 

@@ -126,7 +126,11 @@ impl<S: Store> Node<S> {
             OwnerRequest::Heartbeat => {
                 self.sessions.note_heartbeat(volume, self.context.get_time())
             }
-            OwnerRequest::Close => self.close_session(volume, None),
+            OwnerRequest::Close => {
+                // The session's last `Advance` is final evidence, so it is not deferred for long.
+                self.context.store.limit_deferral();
+                self.close_session(volume, None);
+            }
             // An `Advance` only lets the replica discard state, so the session can do without it.
             OwnerRequest::Advance { .. } if !self.context.store.has_log_space() => {}
             OwnerRequest::Resize { size_bytes } if size_bytes <= replica.volume.size_bytes => {}

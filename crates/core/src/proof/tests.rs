@@ -128,6 +128,7 @@ fn prove_first_member(
         awaited_gateway: None,
         is_acked_position_known_to_owner: acked_position_state == KnownToOwner,
         recorded_acked_sequence,
+        stored_positions: &record.stored_positions,
         has_lost_acked_position: false,
     };
     let proof = evidence.find_proof(record.head.as_ref().unwrap(), &evidence.replicas[0]).ok();

@@ -9,7 +9,6 @@ use mirrorvol_core::{
     continuity::Term,
     coordinator::{Action, CloseReason, Coordinator, RequestId},
     counter::Epoch,
-    deferred_requests::DeferredRequests,
     health::Health,
     id::{Incarnation, OwnerId},
     lineage::Position,
@@ -49,8 +48,6 @@ struct ActiveOwner {
     /// Clients that have left. The coordinator may still complete their requests.
     departed_clients: BTreeSet<u64>,
     knowledge: OwnerKnowledge,
-    /// For each link that has some. A host has one volume, so no other volume shortens the delay.
-    deferred_requests: BTreeMap<NodeIndex, DeferredRequests>,
 }
 
 /// Returns whether only an owner that has proved a member current sends `request`.
@@ -201,7 +198,6 @@ impl<S: Store> Cluster<S> {
             requests: BTreeSet::new(),
             departed_clients: BTreeSet::new(),
             knowledge: OwnerKnowledge::default(),
-            deferred_requests: BTreeMap::new(),
         });
         self.flush_host(host)
     }
@@ -312,8 +308,7 @@ impl<S: Store> Cluster<S> {
 
     pub(super) fn get_host_deadline(&self, host: HostIndex) -> Option<Duration> {
         let owner = self.hosts[host].owner.as_ref()?;
-        let deadlines = owner.deferred_requests.values().filter_map(DeferredRequests::get_deadline);
-        let deadlines = deadlines.chain(self.get_audit_time(host));
+        let deadlines = self.get_audit_time(host).into_iter();
         Some(deadlines.fold(owner.coordinator.get_deadline(), Duration::min))
     }
 
@@ -321,13 +316,6 @@ impl<S: Store> Cluster<S> {
         self.audit_watch(host);
         let Some(owner) = &mut self.hosts[host].owner else { return };
         owner.coordinator.handle_tick(self.now);
-        owner.deferred_requests.retain(|&node, deferred| {
-            let is_running = self.nodes[node].is_running();
-            for request in deferred.take_expired(self.now) {
-                self.network.send_request(Process::Host(host), node, is_running, request);
-            }
-            deferred.get_deadline().is_some()
-        });
     }
 
     pub(super) fn deliver_to_host(&mut self, host: HostIndex, channel: Channel, message: Message) {
@@ -426,13 +414,7 @@ impl<S: Store> Cluster<S> {
                     owner.knowledge.record_request(node, *session, body);
                 }
                 let is_running = self.nodes[node].is_running();
-                let send_request =
-                    |it| self.network.send_request(Process::Host(host), node, is_running, it);
-                let deferred = owner.deferred_requests.entry(node).or_default();
-                deferred.submit_request(request, || self.now, send_request);
-                if deferred.get_deadline().is_none() {
-                    owner.deferred_requests.remove(&node);
-                }
+                self.network.send_request(Process::Host(host), node, is_running, request);
             }
             Action::SwapRecord { record, .. } => {
                 let expected = Box::new(owner.coordinator.get_record().clone());

@@ -161,6 +161,8 @@ impl Store for MemoryStore {
         }
     }
 
+    fn limit_deferral(&mut self) {}
+
     fn get_appended_index(&self) -> LogIndex {
         LogIndex(0)
     }

@@ -14,6 +14,7 @@ use mirrorvol_core::{
     lineage::Member,
     node::Pacing,
     record::{Availability, OwnerKind, REPLICA_COUNT, ReplicaState},
+    replica::Replica,
     saved_acked_position::{AckedPositionVerdict, classify_acked_position},
 };
 use mirrorvol_policy::{assessment::is_scrub_pending, lineage::is_newer_than_record};
@@ -478,7 +479,29 @@ impl Run {
                 || self.lacks_intact_histories(volume)
                 || self.is_acked_position_from_lost_history(volume)
                 || self.has_gateway_shown_exempt_loss(volume)
+                || self.is_stored_write_destroyed(volume)
                 || is_restored_head_unprovable)
+    }
+
+    /// Returns whether no assigned replica still has a write that one of them has shown to an owner.
+    fn is_stored_write_destroyed(&self, volume: VolumeIndex) -> bool {
+        let (cluster, record) =
+            (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
+        let replicas = (record.assignments.iter())
+            .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
+        let Some(head) = &record.head else { return false };
+        let find_last_write = |replica: &Replica| {
+            let summary = &replica.summary;
+            let holds_head =
+                summary.lineage.contains(head) || summary.prepared.as_ref() == Some(head);
+            let has_stream = summary.resync_epoch == Some(head.epoch);
+            holds_head
+                .then_some(summary.sequence)
+                .max(has_stream.then_some(replica.stream_sequence))
+        };
+        let sequence = replicas.filter_map(find_last_write).max();
+        (record.stored_positions.iterate_sequences(head.id))
+            .any(|(node, shown)| record.find_assignment(node).is_some() && Some(shown) > sequence)
     }
 
     /// Returns whether an owner has continued without writes of which no disk had a trace, and the

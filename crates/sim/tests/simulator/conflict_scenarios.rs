@@ -219,7 +219,7 @@ fn overwritten_conflict_is_readable_after_a_restore_and_a_new_disk() {
 fn single_member_serves_no_conflict_after_a_loss_of_the_metadata() {
     let (mut script, _) = start_with_marked_conflict(false);
     let intact = script.write_block(BLOCKS[1]);
-    script.run_for(SECOND);
+    script.wait_for_announcement(&[A]);
     script.abandon_writer();
     rebuild_from_replicas(&mut script, None);
     script.cut_power(&[B, C]);

@@ -299,8 +299,7 @@ fn f9_write_waits_until_the_exclusion_is_durable() {
     for is_commit_applied in [false, true] {
         let mut script = Script::start(9);
         let older = script.write_block(BLOCKS[0]);
-        // C learns that the write was acknowledged.
-        script.run_for(SECOND / 5);
+        script.wait_for_announcement(&[C]);
         let first_host = script.host;
         script.cut_off_host(first_host, &[Process::Node(C)]);
         let head = script.get_record().head.clone();

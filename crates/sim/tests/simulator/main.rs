@@ -1,6 +1,7 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
 mod acked_position_scenarios;
+mod announcement_scenarios;
 mod attachment_command_scenarios;
 mod attachment_fixture;
 mod attachment_name_scenarios;

@@ -23,8 +23,8 @@ use crate::{
     script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request},
 };
 
-/// Long enough for the replicas to store that the write was acknowledged.
-const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(30);
+/// Long enough for every message in transit, and too short for the announcement of the last write.
+const DELIVERY_TIME: Duration = Duration::from_millis(30);
 const SAVED_WRITES_STATE: &str = "resync: discarded writes saved";
 
 /// Stops everything `idle_time` after a write, which `nodes` then lose. Returns its stamp.
@@ -79,7 +79,7 @@ fn retained_writes_of_a_damaged_member_survive_beside_a_sole_rolled_back_one() {
 
 #[test]
 fn acknowledgement_on_a_damaged_member_stops_the_proof() {
-    let (mut script, stamp) = start_with_empty_and_damaged_members(ANNOUNCEMENT_TIME);
+    let (mut script, stamp) = start_with_empty_and_damaged_members(DELIVERY_TIME);
     script.assert_unavailable();
     assert_eq!(script.list_nodes(ReplicaState::Unproven), [A, C]);
     script.force_promote(C);
@@ -89,7 +89,7 @@ fn acknowledgement_on_a_damaged_member_stops_the_proof() {
 
 #[test]
 fn acknowledgement_outlives_the_member_and_the_owner_that_saw_it() {
-    let (mut script, _) = start_with_empty_and_damaged_members(ANNOUNCEMENT_TIME);
+    let (mut script, _) = start_with_empty_and_damaged_members(DELIVERY_TIME);
     script.run_for(SECOND);
     script.crash_writer();
     script.inject_fault(Fault::WipeDisk(C));
@@ -284,7 +284,7 @@ fn start_with_streaming_target() -> Script {
     script.hold_messages(|_, message| is_copy_report(message));
     script.start_nodes(&[C]);
     script.wait_until("the resync", |script| script.get_count("resync: started") > 0);
-    script.run_for(ANNOUNCEMENT_TIME);
+    script.run_for(DELIVERY_TIME);
     assert!(script.get_summary(C).resync_epoch.is_some());
     script
 }
@@ -299,7 +299,10 @@ fn start_with_streamed_write_on_target_only(is_announced: bool) -> (Script, Stam
     });
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     let stamp = script.write_block(BLOCKS[0]);
-    script.run_for(ANNOUNCEMENT_TIME);
+    script.run_for(DELIVERY_TIME);
+    if is_announced {
+        script.wait_for_announcement(&[C]);
+    }
     script.abandon_writer();
     script.cut_power(&[C]);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
@@ -371,10 +374,10 @@ fn rollback_of_unacknowledged_writes_grants_no_exemption() {
     script.wait_until("the activation", |script| script.get_summary(C).prepared.is_none());
     script.hold_writes([(C, Sequence::ZERO)]);
     let id = script.submit_write(BLOCKS[0]);
-    script.run_for(ANNOUNCEMENT_TIME);
+    script.run_for(DELIVERY_TIME);
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.submit_write(BLOCKS[1]);
-    script.run_for(ANNOUNCEMENT_TIME);
+    script.run_for(DELIVERY_TIME);
     script.abandon_writer();
     script.cut_power(&[C]);
     [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
@@ -387,7 +390,7 @@ fn rollback_of_unacknowledged_writes_grants_no_exemption() {
 
 #[test]
 fn rolled_back_members_are_refused_while_the_intact_one_is_absent() {
-    for idle_time in [Duration::ZERO, ANNOUNCEMENT_TIME] {
+    for idle_time in [Duration::ZERO, DELIVERY_TIME] {
         let (mut script, stamp) = start_with_rollback(&[A, B], idle_time);
         script.attach_writer();
         script.assert_awaited(&[C]);
@@ -410,7 +413,7 @@ fn restarted_members_are_served_once_the_absent_one_is_removed() {
 #[test]
 fn rolled_back_members_are_refused_while_the_intact_disk_is_not_mounted() {
     for (rolled_back_nodes, unmounted_nodes) in [(&[A, B][..], &[C][..]), (&[A], &[B, C])] {
-        let (mut script, _) = start_with_rollback(rolled_back_nodes, ANNOUNCEMENT_TIME);
+        let (mut script, _) = start_with_rollback(rolled_back_nodes, DELIVERY_TIME);
         unmounted_nodes.iter().for_each(|&node| script.inject_fault(Fault::WipeDisk(node)));
         script.start_nodes(unmounted_nodes);
         script.attach_writer();
@@ -507,7 +510,7 @@ fn write_that_a_read_only_owner_returned_is_never_dropped() {
 
 #[test]
 fn promotion_of_a_damaged_replica_quarantines_the_intact_ones() {
-    let (mut script, _) = start_with_rollback(&[], ANNOUNCEMENT_TIME);
+    let (mut script, _) = start_with_rollback(&[], DELIVERY_TIME);
     script.inject_fault(Fault::RemoveFile(C, FileId::Watermark));
     script.start_nodes(&[C]);
     script.force_promote(C);
@@ -763,7 +766,7 @@ fn rollback_of_every_disk_and_the_saved_acked_position_serves_the_state_before_t
 
 #[test]
 fn rolled_back_members_are_refused_while_the_disk_of_a_resync_target_is_not_mounted() {
-    let (mut script, _) = start_with_streamed_write_on_target_only(true);
+    let (mut script, _) = start_with_streamed_write_on_target_only(false);
     script.inject_fault(Fault::WipeDisk(C));
     script.start_nodes(&[C]);
     script.attach_writer();

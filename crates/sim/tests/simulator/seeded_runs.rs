@@ -109,17 +109,6 @@ fn promises_hold_in_each_focused_profile() {
     assert!(total_converged_count > total_count * 98 / 100, "{total_converged_count} converged");
 }
 
-/// Known issue: a prepared generation names a blank node, which prevents the confirmation. The plan of
-/// `cluster recover` does not know that generation, so it predicts service.
-#[test]
-#[should_panic(expected = "no read is served without the dead node")]
-fn recovery_serves_or_refuses_a_volume_whose_prepared_generation_names_a_blank_node() {
-    let workload = Workload { focus: Focus::PowerCut, has_snapshots: false };
-    if let (Outcome::Failed(violation), _) = workload.run_seed(7_004_035, Trace::default()) {
-        panic!("{violation}");
-    }
-}
-
 #[test]
 fn seed_determines_the_whole_run() {
     for seed in 0..20 {

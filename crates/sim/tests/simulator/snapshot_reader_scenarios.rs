@@ -334,6 +334,7 @@ fn list_of_a_read_only_owner_confirms_no_creation() {
     });
     let creation = script.submit_creation(1);
     script.run_for(SECOND);
+    script.wait_for_announcement(&[A]);
     script.update_record(|record| record.snapshots.note_rebuild());
     script.abandon_writer();
     script.cut_power(&[B, C]);

@@ -512,6 +512,10 @@ impl Store for Engine {
         self.append_entry(LogEntry::Record(volume, record));
     }
 
+    fn limit_deferral(&mut self) {
+        self.log.limit_deferral();
+    }
+
     fn get_appended_index(&self) -> LogIndex {
         self.log.get_appended_index()
     }

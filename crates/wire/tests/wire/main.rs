@@ -1,7 +1,6 @@
 //! Tests of the crate's public interface, over loopback sockets.
 
 mod credentials;
-mod deferral;
 mod fixture;
 mod frames;
 mod transport;
