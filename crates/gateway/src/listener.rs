@@ -1,17 +1,11 @@
 //! Accepts NBD connections. Each negotiates on a worker thread, and then moves to its volume's shard.
 
-use std::{
-    io,
-    os::fd::{AsFd, OwnedFd},
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use mirrorvol_nbd::{
-    ConnectionError, NegotiatedConnection, ReplyQueue, Server, Stream, TlsOffer,
-    state::ConnectionState,
+    ConnectionError, NegotiatedConnection, ReplyQueue, Server, TlsOffer, state::ConnectionState,
 };
-use mirrorvol_wire::ConnectionSource;
+use mirrorvol_wire::{ConnectionSource, MovableSocket, RegisteredSocket, run_movable};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -44,23 +38,6 @@ pub enum ConnectionStart {
     Negotiation(Option<TlsOffer>, Option<ConnectionState>),
     Volume(Box<GatewayExport>, Arc<ReplyQueue>, ConnectionState),
     Snapshot(SnapshotState, ConnectionState),
-}
-
-pub trait ClientSocket: Stream + Sync + AsFd + Sized + 'static {
-    /// Adds `descriptor` to the epoll set of the calling runtime.
-    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self>;
-}
-
-impl ClientSocket for UnixStream {
-    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
-        Self::from_std(descriptor.into())
-    }
-}
-
-impl ClientSocket for TcpStream {
-    fn register_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
-        Self::from_std(descriptor.into())
-    }
 }
 
 pub struct Acceptor {
@@ -180,7 +157,7 @@ impl Acceptor {
 
     async fn start_connection(
         self: &Arc<Self>,
-        stream: impl ClientSocket,
+        stream: impl RegisteredSocket,
         peer: ConnectionSource,
         transport: Transport,
         scope: ExportScope,
@@ -225,7 +202,7 @@ impl Acceptor {
 
     pub fn spawn_connection(
         self: &Arc<Self>,
-        stream: impl ClientSocket,
+        stream: impl RegisteredSocket,
         provider: VolumeProvider,
         start: ConnectionStart,
     ) {
@@ -252,12 +229,13 @@ impl Acceptor {
         });
     }
 
-    async fn serve_connection<S: ClientSocket>(
+    async fn serve_connection<S: RegisteredSocket>(
         self: Arc<Self>,
         socket: S,
         start: ConnectionStart,
         provider: Arc<VolumeProvider>,
     ) -> Result<(), ConnectionError> {
+        let socket = MovableSocket::new(socket);
         let connection = match start {
             ConnectionStart::Negotiation(tls, state) => {
                 Server::negotiate_export(socket, state, tls.as_ref(), &*provider, &*provider)
@@ -272,13 +250,11 @@ impl Acceptor {
                 NegotiatedConnection::restore(socket, state, export, replies)
             }
         };
-        let Some(mut connection) = connection else { return Ok(()) };
+        let Some(connection) = connection else { return Ok(()) };
         let runtime = connection.get_export().get_runtime().clone();
-        let transmission = runtime.spawn(async move {
-            let socket = connection.get_socket_mut();
-            *socket = S::register_descriptor(socket.as_fd().try_clone_to_owned()?)?;
+        let transmission = runtime.spawn(run_movable(async move {
             self.server.serve_connection(connection, &*provider).await
-        });
+        }));
         AbortOnDropHandle::new(transmission).await.map_err(io::Error::from)?
     }
 

@@ -79,11 +79,6 @@ impl<S, E> NegotiatedConnection<S, E> {
         Some(Self { stream, session: NegotiatedExport { export, replies, state, input } })
     }
 
-    /// Returns the socket below any TLS layer.
-    pub fn get_socket_mut(&mut self) -> &mut S {
-        &mut get_plain_stream(&mut self.stream).socket
-    }
-
     pub fn get_export(&self) -> &E {
         &self.session.export
     }

@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply};
+use mirrorvol_core::{
+    block::BLOCK_BYTES,
+    coordinator::{AllocationRun, IoError, IoReply},
+};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
@@ -17,8 +20,6 @@ use crate::{
     state::CommandError,
 };
 
-/// Shorter data is copied. It is a slice of a larger receive buffer, which a client that does not
-/// read its replies would otherwise keep allocated.
 const BUFFER_BYTES: usize = 64 << 10;
 /// The most descriptors in one block status reply.
 pub const MAX_EXTENT_COUNT: usize = 4096;
@@ -257,7 +258,8 @@ impl QueueState {
 
     fn push_data(&mut self, parts: Vec<Bytes>) {
         for part in parts {
-            if part.len() < BUFFER_BYTES {
+            // A part of a block would keep more memory allocated than its request is charged.
+            if !part.len().is_multiple_of(BLOCK_BYTES) && part.len() < BUFFER_BYTES {
                 self.push_bytes(&part);
             } else {
                 self.freeze_tail();

@@ -40,10 +40,7 @@ pub struct Config {
     pub metrics_address: Option<SocketAddr>,
     /// The threads of the control plane and of TLS handshakes.
     pub worker_threads: Option<usize>,
-    /// The threads that serve connections. Defaults to 1. Use 2 to 4 if the disk takes more than
-    /// 100,000 small writes per second.
-    // Three shards raise the rate on tmpfs by 60%. The default is 1 because their wake-ups make a
-    // node slower while its disk is the limit. See `journal/shards.md`.
+    /// Ignored: a node adds threads when its load needs them.
     pub shard_count: Option<usize>,
     /// Poll instead of sleeping while a client sends one request at a time, without pauses. It
     /// takes one core, and applies only while at least half of 8 or more cores are idle.

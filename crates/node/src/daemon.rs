@@ -6,7 +6,7 @@
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::try_join;
 use mirrorvol_core::{
     id::{Incarnation, Name},
     node::{Node, Pacing},
@@ -23,6 +23,7 @@ use mirrorvol_wire::{
 };
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
+    runtime::Handle,
     sync::mpsc,
     task::{JoinError, spawn_blocking},
 };
@@ -30,14 +31,13 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config, ConfigError, cluster_format::wait_for_cluster_format, driver::Driver,
-    file_size_limit::measure_max_file_bytes, handover::NodeCell, known_nodes::start_known_nodes,
-    metrics::build_registry, planned_stop::hand_off_replicas, requests::RequestSource,
+    file_size_limit::measure_max_file_bytes, known_nodes::start_known_nodes,
+    metrics::build_registry, preparation::RequestPreparer, requests::RequestSource,
     revocation_file::start_revocation_file, shared_node::SharedNode, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
-const EVENT_CHANNEL_CAPACITY: usize = 8;
-const BATCH_CHANNEL_CAPACITY: usize = 32;
+const EVENT_CHANNEL_CAPACITY: usize = 32;
 const WITNESS_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -125,56 +125,46 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     );
 
     let witness = Arc::new(Witness::start(&client, config.name.clone(), data_dir.clone()));
-    let (mut drivers, (batch_sender, batches)) =
-        (Vec::new(), mpsc::channel(BATCH_CHANNEL_CAPACITY));
-    let mut first_disk = Some(disk);
-    let mut add_driver = |drivers: &mut Vec<Driver>, requests| {
-        let disk = first_disk.take().map_or_else(|| drivers[0].disk.create_handle(), Ok)?;
-        Driver::new(disk, requests).map(|driver| drivers.push(driver))
-    };
-    let shard_count = config.shard_count.unwrap_or(1);
-    let shards = Arc::new(ShardSet::start("shard", shard_count, config.busy_polling, || {
-        let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-        let requests = RequestSource::new(
-            events,
-            batch_sender.clone(),
-            engine.create_stager(),
-            witness.clone(),
-            known_nodes.clone(),
-            data_dir.clone(),
-            resync_received_bytes.clone(),
-        );
-        add_driver(&mut drivers, Some(requests))?;
-        Ok(event_sender)
-    })?);
-    // Connections go to the first of several equally used shards, so the last has the fewest.
-    let link_driver = drivers.last_mut().expect("there is a shard");
-    let links = create_links(link_driver, &credentials, &client, resync_received_bytes);
-    let create_driver = || add_driver(&mut drivers, None);
-    let start_thread = || ShardSet::start("engine", 1, config.busy_polling, create_driver);
-    // A single shard never finds the node locked.
-    let _engine_thread = (shard_count > 1).then(start_thread).transpose()?;
+    let shards = ShardSet::start("shard", 1, config.busy_polling, || Ok(()))?;
+    let shard = shards.assign_shard().runtime.clone();
+    let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
+    let requests = RequestSource::new(
+        events,
+        witness.clone(),
+        known_nodes,
+        data_dir.clone(),
+        resync_received_bytes.clone(),
+    );
+    let mut preparer = RequestPreparer::new(engine.create_stager());
+    let (links, link_events) = create_links(&shard, &credentials, &client, resync_received_bytes);
     let mut node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
     node.set_max_file_bytes(max_file_bytes);
-    let node = SharedNode::new(node, batches, links, witness.clone(), status.clone(), data_dir);
+    let node = SharedNode::new(node, requests, links, witness.clone(), status.clone(), data_dir);
+    let driver = {
+        let _guard = shard.enter();
+        Driver::new(disk, link_events).map_err(ShardError::Start)?
+    };
     let registration = client.register_node(value, witness.clone());
     // Ending the listener closes all connections, so owners do not wait for the final checkpoint.
     let service_end = CancellationToken::new();
-    let service = service_end.clone().run_until_cancelled_owned(listener.serve(shards.clone()));
+    let service =
+        listener.serve(shard.clone(), event_sender, move |it| preparer.prepare_requests(it));
+    let service = service_end.clone().run_until_cancelled_owned(service);
     let _listener_task = AbortOnDropHandle::new(tokio::spawn(service));
     notify_ready();
 
     let wait_for_shutdown = async { Ok(registration.wait_for_shutdown(&shutdown).await) };
-    let ((engine, batch, mut disks), outcome) = tokio::select! {
+    let steps = shard.spawn(driver.run_steps(node, shutdown.clone(), service_end));
+    let ((engine, mut disk), outcome) = tokio::select! {
         () = status.maintain_registration(&registration, config.capacity_bytes) => unreachable!("it never returns"),
-        result = try_join(run_drivers(node, drivers, &shutdown, &service_end), wait_for_shutdown) => result?,
+        result = try_join(steps, wait_for_shutdown) => result?,
     };
     status.begin_shutdown();
-    let checkpoint = spawn_blocking(move || (complete_images(engine, batch, &mut disks), disks));
+    let checkpoint = spawn_blocking(move || (complete_images(engine, &mut disk), disk));
     let witness_update = tokio::time::timeout(WITNESS_SHUTDOWN_TIMEOUT, witness.advance_counter());
     let (checkpoint, _, ()) = tokio::join!(checkpoint, witness_update, registration.deregister());
-    // The disks hold the directory's lock until the witness has written its file.
-    let (result, _disks) = checkpoint?;
+    // The disk holds the directory's lock until the witness has written its file.
+    let (result, _disk) = checkpoint?;
     result?;
     tracing::info!("node stopped");
     Ok(outcome?)
@@ -213,15 +203,14 @@ fn log_faults(faults: &[Fault]) {
     }
 }
 
-/// The links run on the shard of `driver`, which receives their events.
+/// Also returns the receiver of the links' events.
 fn create_links(
-    driver: &mut Driver,
+    shard: &Handle,
     credentials: &Credentials,
     client: &Client,
     resync_received_bytes: Counter,
-) -> LinkPool {
+) -> (LinkPool, mpsc::UnboundedReceiver<(Name, LinkEvent)>) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    driver.link_events = Some(receiver);
     let resolver = AddressResolver::new(client);
     let resolve_address = move |node| resolver.clone().resolve_address(node);
     let handle_event = move |node: &Name, event| {
@@ -230,41 +219,14 @@ fn create_links(
         }
         let _ = sender.send((node.clone(), event));
     };
-    let _guard = driver.runtime.enter();
-    LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event)
+    let _guard = shard.enter();
+    (LinkPool::new(credentials, LinkConfig::default(), resolve_address, handle_event), receiver)
 }
 
-/// After `shutdown`, it hands off the replicas and cancels `service_end`. Returns the unhandled
-/// completions and each shard's handle of the disk.
-async fn run_drivers(
-    node: SharedNode,
-    drivers: Vec<Driver>,
-    shutdown: &CancellationToken,
-    service_end: &CancellationToken,
-) -> Result<(Engine, DiskBatch, Vec<FileDisk>), JoinError> {
-    let node = Arc::new(NodeCell::new(node));
-    let spawn_task = |driver: Driver| driver.spawn_task(node.clone(), service_end.clone());
-    let end_service = async {
-        shutdown.cancelled().await;
-        hand_off_replicas(&node).await;
-        service_end.cancel();
-        Ok(())
-    };
-    let (disks, ()) =
-        try_join(try_join_all(drivers.into_iter().map(spawn_task)), end_service).await?;
-    let node = Arc::into_inner(node).expect("all drivers have ended");
-    let (engine, batch) = node.into_engine();
-    Ok((engine, batch, disks))
-}
-
-fn complete_images(
-    mut engine: Engine,
-    mut batch: DiskBatch,
-    disks: &mut [FileDisk],
-) -> Result<(), Error> {
-    disks.iter_mut().for_each(|disk| disk.finish_operations(&mut batch.completions));
+fn complete_images(mut engine: Engine, disk: &mut FileDisk) -> Result<(), Error> {
+    let mut batch = DiskBatch::default();
+    disk.finish_operations(&mut batch.completions);
     engine.drive_batch(&mut batch, Duration::ZERO);
-    let disk = &mut disks[0];
     disk.submit_operations(batch.operations.into_iter());
     engine.shut_down(disk).map_err(|error| Error::Checkpoint(error.to_string()))
 }

@@ -1,5 +1,5 @@
-//! The task of a shard or of the engine thread: it passes requests and its ring's completions to the
-//! node, and submits the disk operations of the steps that it runs.
+//! The shard's task that runs the node: it supplies requests and the disk's completions, and submits
+//! the disk operations of each step.
 //!
 //! Each poll is one step. The task then yields, so the connections that it woke run next.
 
@@ -14,81 +14,83 @@ use std::{
 };
 
 use mirrorvol_core::id::Name;
-use mirrorvol_storage::{Disk, FileDisk};
-use mirrorvol_wire::LinkEvent;
+use mirrorvol_storage::{Disk, Engine, FileDisk};
+use mirrorvol_wire::{LinkEvent, measure_load};
+use parking_lot::Mutex;
 use tokio::{
     io::{Interest, unix::AsyncFd},
-    runtime::Handle,
     sync::mpsc,
-    task::JoinHandle,
     time::{Sleep, sleep},
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{handover::NodeCell, requests::RequestSource, shared_node::Step};
+use crate::{
+    planned_stop::hand_off_replicas,
+    shared_node::{SharedNode, Step},
+};
 
 pub(crate) struct Driver {
-    pub runtime: Handle,
-    pub disk: FileDisk,
+    disk: FileDisk,
     disk_notifier: AsyncFd<Arc<OwnedFd>>,
-    /// The engine thread has no connections.
-    requests: Option<RequestSource>,
-    /// Only the shard that runs the links to other nodes has it. It is bounded by the peer requests
-    /// in flight, which the node limits.
-    pub link_events: Option<mpsc::UnboundedReceiver<(Name, LinkEvent)>>,
+    /// It is bounded by the peer requests in flight, which the node limits.
+    link_events: mpsc::UnboundedReceiver<(Name, LinkEvent)>,
     step: Step,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Driver {
-    /// Must be called within the thread's runtime.
-    pub fn new(disk: FileDisk, requests: Option<RequestSource>) -> io::Result<Self> {
+    /// Must be called within the shard's runtime.
+    pub fn new(
+        disk: FileDisk,
+        link_events: mpsc::UnboundedReceiver<(Name, LinkEvent)>,
+    ) -> io::Result<Self> {
         Ok(Self {
-            runtime: Handle::current(),
             disk_notifier: register_notifier(&disk)?,
             disk,
-            requests,
-            link_events: None,
+            link_events,
             step: Step::default(),
             timer: Box::pin(sleep(Duration::ZERO)),
         })
     }
 
-    /// The task returns the disk after `shutdown`, with its operations still running.
-    pub fn spawn_task(
+    /// After `shutdown`, it hands off the replicas and cancels `service_end`. The disk's operations
+    /// are still running when it returns.
+    pub async fn run_steps(
         mut self,
-        node: Arc<NodeCell>,
+        node: SharedNode,
         shutdown: CancellationToken,
-    ) -> JoinHandle<FileDisk> {
-        self.runtime.clone().spawn(async move {
-            let run_steps = poll_fn(|context| {
-                self.run_step(&node, context);
-                Poll::<()>::Pending
-            });
+        service_end: CancellationToken,
+    ) -> (Engine, FileDisk) {
+        // Only this task locks it.
+        let node = Mutex::new(node);
+        let steps = poll_fn(|context| {
+            measure_load(|| self.run_step(&mut node.lock(), context));
+            Poll::<()>::Pending
+        });
+        let stop = async {
+            shutdown.cancelled().await;
+            hand_off_replicas(&node).await;
+        };
+        tokio::select! {
+            biased;
             // An exhausted budget would keep the timer from registering its waker.
-            shutdown.run_until_cancelled(tokio::task::coop::unconstrained(run_steps)).await;
-            self.disk
-        })
+            () = tokio::task::coop::unconstrained(steps) => {}
+            () = stop => service_end.cancel(),
+        }
+        (node.into_inner().into_engine(), self.disk)
     }
 
-    fn run_step(&mut self, node: &NodeCell, context: &mut Context) {
+    fn run_step(&mut self, node: &mut SharedNode, context: &mut Context) {
         let step = &mut self.step;
         // Cleared before the completions are taken, so that none is missed.
         while let Poll::Ready(Ok(mut readiness)) = self.disk_notifier.poll_read_ready(context) {
             readiness.clear_ready();
         }
         self.disk.take_completions(&mut step.disk.completions);
-        while let Some(events) = &mut self.link_events
-            && let Poll::Ready(Some(event)) = events.poll_recv(context)
-        {
+        while let Poll::Ready(Some(event)) = self.link_events.poll_recv(context) {
             step.link_events.push(event);
         }
-        if let Some(requests) = &mut self.requests {
-            requests.forward_batch(context);
-            node.run_or_delegate_step(step);
-        } else {
-            node.run_delegated_step(step, context.waker());
-        }
+        node.run_step(step, context);
         self.disk.submit_operations(step.disk.operations.drain(..));
         step.wakers.drain(..).for_each(Waker::wake);
         let is_due = step.deadline.take().is_some_and(|deadline| {

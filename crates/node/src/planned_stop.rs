@@ -5,19 +5,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::handover::NodeCell;
+use parking_lot::Mutex;
+
+use crate::shared_node::SharedNode;
 
 /// After this long the owners of the remaining replicas treat the exit as a failure.
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The drivers and the listener must still run.
-pub(crate) async fn hand_off_replicas(node: &NodeCell) {
+/// The driver and the listener must still run.
+pub(crate) async fn hand_off_replicas(node: &Mutex<SharedNode>) {
     let start_time = Instant::now();
-    let wakers = node.lock_node().begin_handoff();
+    let wakers = node.lock().begin_handoff();
     wakers.into_iter().for_each(Waker::wake);
     loop {
-        let replica_count = node.lock_node().count_pending_handoffs();
+        let replica_count = node.lock().count_pending_handoffs();
         if replica_count == 0 {
             return tracing::info!(duration = ?start_time.elapsed(), "handed off the replicas");
         }

@@ -1,13 +1,12 @@
-//! The node and its storage engine, which all shards share.
+//! The node and its storage engine, without their I/O.
 //!
-//! There is one log, so that a device has one group commit, and one set of replicas, so that a
-//! request finds its replica through any shard. A thread locks them once for a batch of inputs. No
-//! system call happens under that lock: a step returns its disk operations and wake-ups instead.
+//! A step handles a batch of inputs. It returns its disk operations and wake-ups, so that one system
+//! call and one wake-up serve the whole batch.
 
 use std::{
     collections::BTreeMap,
     sync::Arc,
-    task::Waker,
+    task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
@@ -20,11 +19,10 @@ use mirrorvol_core::{
 use mirrorvol_metadata::Witness;
 use mirrorvol_storage::{DiskBatch, Engine, PinnedDirectory};
 use mirrorvol_wire::{LinkEvent, LinkPool, PollingPolicy, ReplySender};
-use tokio::sync::mpsc;
 
 use crate::{
     discarded_writes::save_writes,
-    requests::Input,
+    requests::{Input, RequestSource},
     status::{Snapshot, Status},
     write_stages::WriteStageTimer,
 };
@@ -38,23 +36,16 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// How soon an idle node notices that its disk has failed. It is a multiple of the above.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// What a thread brings to a step, and what it must do afterwards.
+/// What the driver brings to a step, and what it must do afterwards.
 #[derive(Default)]
 pub(crate) struct Step {
     pub link_events: Vec<(Name, LinkEvent)>,
     pub disk: DiskBatch,
     pub wakers: Vec<Waker>,
-    /// The thread must run a step at this time. Only one thread gets each deadline.
+    /// The driver must run a step at this time.
     pub deadline: Option<Instant>,
-    /// The thread must run another step at once.
+    /// The driver must run another step at once.
     pub has_more_inputs: bool,
-}
-
-impl Step {
-    pub fn take_events(&mut self, other: &mut Self) {
-        self.link_events.append(&mut other.link_events);
-        self.disk.completions.append(&mut other.disk.completions);
-    }
 }
 
 pub(crate) struct SharedNode {
@@ -64,14 +55,12 @@ pub(crate) struct SharedNode {
     status: Arc<Status>,
     data_dir: PinnedDirectory,
     clients: BTreeMap<ConnectionId, Arc<ReplySender>>,
-    /// In order of arrival, so that no shard starves while the disk is the bottleneck.
-    batches: mpsc::Receiver<Vec<Input>>,
-    current_batch: std::vec::IntoIter<Input>,
+    requests: RequestSource,
     polling_policy: PollingPolicy,
     stage_timer: WriteStageTimer,
     /// The origin of the times that the node and the engine see.
     origin: Instant,
-    /// When some shard's timer fires.
+    /// When the driver's timer fires.
     timer_deadline: Duration,
     next_publish_time: Duration,
     next_measurement_time: Duration,
@@ -81,7 +70,7 @@ pub(crate) struct SharedNode {
 impl SharedNode {
     pub fn new(
         node: Node<Engine>,
-        batches: mpsc::Receiver<Vec<Input>>,
+        requests: RequestSource,
         links: LinkPool,
         witness: Arc<Witness>,
         status: Arc<Status>,
@@ -94,8 +83,7 @@ impl SharedNode {
             status,
             data_dir,
             clients: BTreeMap::new(),
-            batches,
-            current_batch: Default::default(),
+            requests,
             polling_policy: PollingPolicy::default(),
             stage_timer: WriteStageTimer::default(),
             origin: Instant::now(),
@@ -124,7 +112,7 @@ impl SharedNode {
         self.node.count_pending_handoffs()
     }
 
-    pub fn run_step(&mut self, step: &mut Step) {
+    pub fn run_step(&mut self, step: &mut Step, context: &mut Context) {
         let now = self.origin.elapsed();
         for (peer, event) in step.link_events.drain(..) {
             match event {
@@ -147,7 +135,7 @@ impl SharedNode {
         loop {
             while remaining_input_count > 0
                 && self.node.can_accept()
-                && let Some(input) = self.take_input()
+                && let Poll::Ready(input) = self.requests.poll_input(context)
             {
                 remaining_input_count -= 1;
                 self.accept_input(input, &mut step.wakers, now);
@@ -168,13 +156,6 @@ impl SharedNode {
         self.status.set_oldest_operation_time(start_time.map(|time| self.origin + time));
         self.polling_policy.record_state(self.node.is_busy(), now);
         step.deadline = self.assign_deadline(now);
-    }
-
-    fn take_input(&mut self) -> Option<Input> {
-        self.current_batch.next().or_else(|| {
-            self.current_batch = self.batches.try_recv().ok()?.into_iter();
-            self.current_batch.next()
-        })
     }
 
     fn accept_input(&mut self, input: Input, wakers: &mut Vec<Waker>, now: Duration) {

@@ -241,7 +241,7 @@ async fn writes_reach_image_and_survive_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_shard_finds_the_replicas_that_the_others_wrote_concurrently() {
+async fn every_connection_finds_the_replicas_that_the_others_wrote_concurrently() {
     const BLOCK_COUNT: usize = 1000;
     let node = TestNode::new(Backend::Auto);
     let (shutdown, task) = node.start_daemon().await;

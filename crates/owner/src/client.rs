@@ -6,6 +6,7 @@ use mirrorvol_core::{
     attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable},
     coordinator::IoRequest,
 };
+use mirrorvol_wire::is_offload_thread;
 use parking_lot::Mutex;
 
 use crate::{OwnedVolumeHandle, driver::Driver, metrics::RequestSample, pool::PoolState};
@@ -45,6 +46,16 @@ impl VolumeClients {
         id: ConnectionId,
         batch: impl Iterator<Item = (u64, IoRequest)>,
     ) -> bool {
+        if is_offload_thread()
+            && let Location::Owned(driver) = &*self.location.lock()
+        {
+            // If the ownership has closed, `recall_requests` has yet to run, and applies this first.
+            let batch = Vec::from_iter(batch).into_iter();
+            driver.submit_input(move |state, now| {
+                state.requests.submit_batch(id, batch, &mut state.coordinator, now);
+            });
+            return true;
+        }
         self.edit_requests(|requests, sink, now| {
             requests.submit_batch(id, batch, sink, now);
             requests.is_forwarding()

@@ -3,9 +3,12 @@
 //! That task also performs the resulting actions, before it unlocks: messages reach the link queues
 //! in the coordinator's order, and a request passes through no other task. Link and reply queues
 //! are locked after the driver, never before.
+//!
+//! Only a task on an offload thread queues its input for the shard instead, so that the coordinator
+//! stays in one core's cache and nobody waits for its lock. Queued inputs precede every later input.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     future::poll_fn,
     pin::Pin,
     sync::{Arc, Once},
@@ -24,10 +27,10 @@ use mirrorvol_core::{
     saved_acked_position::SavedAckedPosition,
 };
 use mirrorvol_metadata::Error as MetadataError;
-use mirrorvol_wire::PollingPolicy;
+use mirrorvol_wire::{PollingPolicy, is_offload_thread, measure_load};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Sleep, sleep},
 };
 
@@ -51,10 +54,15 @@ const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Keyed by ownership, not by volume: a late reply must not reach a later coordinator.
 pub type Drivers = RwLock<HashMap<OwnerId, Arc<Driver>>>;
 
+type QueuedInput = Box<dyn FnOnce(&mut DriverState, Duration) + Send>;
+
 pub struct Driver {
     pool: Arc<PoolState>,
     pub name: Name,
     state: Mutex<DriverState>,
+    /// Bounded by the outstanding requests of the connections. It is locked after `state`.
+    queued_inputs: Mutex<VecDeque<QueuedInput>>,
+    input_queued: Notify,
     /// A second report could arrive after the rebuild, and would undo it.
     rollback_report: Once,
     pub status: watch::Sender<VolumeStatus>,
@@ -102,6 +110,8 @@ impl Driver {
             name: record.name.clone(),
             status: watch::Sender::new(state.build_status(record)),
             state: Mutex::new(state),
+            queued_inputs: Mutex::default(),
+            input_queued: Notify::new(),
             rollback_report: Once::new(),
         }
     }
@@ -143,8 +153,49 @@ impl Driver {
         }
     }
 
+    /// Applies the inputs that offload threads queue. It must run on the shard until the close.
+    pub async fn run_queued_inputs(self: Arc<Self>) {
+        loop {
+            self.input_queued.notified().await;
+            measure_load(|| self.apply_queued_inputs());
+        }
+    }
+
+    /// Like `apply_input`, but an offload thread only queues `input`.
+    pub fn submit_input(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut DriverState, Duration) + Send + 'static,
+    ) {
+        if !is_offload_thread() {
+            return self.apply_input(input);
+        }
+        self.queued_inputs.lock().push_back(Box::new(input));
+        self.input_queued.notify_one();
+    }
+
     /// Gives the coordinator one batch of input, and performs everything that follows from it.
     pub fn apply_input<T>(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut DriverState, Duration) -> T,
+    ) -> T {
+        self.apply_queued_inputs();
+        self.apply_single_input(input)
+    }
+
+    fn apply_queued_inputs(self: &Arc<Self>) {
+        let input_count = self.queued_inputs.lock().len();
+        for _ in 0..input_count {
+            // It leaves the queue under the lock of `state`, so no other thread's input overtakes it.
+            self.apply_single_input(|state, now| {
+                let input = self.queued_inputs.lock().pop_front();
+                if let Some(input) = input {
+                    input(state, now);
+                }
+            });
+        }
+    }
+
+    fn apply_single_input<T>(
         self: &Arc<Self>,
         input: impl FnOnce(&mut DriverState, Duration) -> T,
     ) -> T {

@@ -11,6 +11,7 @@ use mirrorvol_core::{
 use mirrorvol_wire::{
     Credentials, LinkConfig, LinkEvent, LinkPool, credentials::generate_random_bytes,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     OwnedVolumeHandle, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
@@ -109,7 +110,10 @@ impl OwnerPool {
         let (pool, volume) = (self.0.clone(), OwnedVolumeHandle(driver.clone()));
         tokio::spawn(async move {
             let status = OwnedVolumeHandle(driver.clone()).watch_status();
+            let queued_inputs =
+                AbortOnDropHandle::new(tokio::spawn(driver.clone().run_queued_inputs()));
             driver.run_until_closed().await;
+            drop(queued_inputs);
             pool.drivers.write().remove(&id);
             let VolumeStatus { record, close_reason, .. } = status.borrow().clone();
             let acked_positions = pool.process.saved_acked_positions.as_ref();
@@ -131,17 +135,19 @@ fn deliver_replies(drivers: &Drivers, node: &Name, mut replies: Vec<Reply>) {
         Reply::Peer { .. } | Reply::Admin { .. } => None,
     };
     replies.sort_by_key(get_owner_id);
-    let mut replies = replies.into_iter().peekable();
-    while let Some(owner_id) = replies.peek().map(get_owner_id) {
-        let batch = std::iter::from_fn(|| replies.next_if(|reply| get_owner_id(reply) == owner_id));
+    while let Some(owner_id) = replies.last().map(get_owner_id) {
+        let batch = match replies.partition_point(|reply| get_owner_id(reply) < owner_id) {
+            0 => std::mem::take(&mut replies),
+            index => replies.split_off(index),
+        };
         let Some(driver) = owner_id.and_then(|id| drivers.read().get(&id).cloned()) else {
-            batch.for_each(drop);
             continue;
         };
-        driver.apply_input(|state, now| {
+        let node = node.clone();
+        driver.submit_input(move |state, now| {
             for reply in batch {
                 if let Reply::Owner { session, body, .. } = reply {
-                    state.coordinator.handle_reply(node, session, body, now);
+                    state.coordinator.handle_reply(&node, session, body, now);
                 }
             }
         });

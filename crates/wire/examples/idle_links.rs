@@ -37,8 +37,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let credentials = Credentials::load(&directory.path().join("0"))?;
     let listener = Listener::bind("127.0.0.1:0".parse()?, &credentials)?;
     let (address, (sender, mut events)) = (listener.get_address(), mpsc::channel(8));
-    let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
-    tokio::spawn(listener.serve(shards.into()));
+    let shards = ShardSet::start("shard", 1, false, || Ok(())).unwrap();
+    tokio::spawn(async move {
+        listener.serve(shards.assign_shard().runtime.clone(), sender, std::convert::identity).await
+    });
     let (start_memory, start_time, mut pools) = (read_resident_kib()?, Instant::now(), Vec::new());
     for _ in 0..LINK_COUNT {
         let resolve_address = move |_| std::future::ready(Some(address.to_string()));

@@ -78,8 +78,10 @@ fn build_runtime(worker_count: usize) -> std::io::Result<Runtime> {
 
 async fn acknowledge_writes(listener: Listener) {
     let (sender, mut events) = mpsc::channel(8);
-    let shards = ShardSet::start("shard", 1, false, || Ok(sender.clone())).unwrap();
-    tokio::spawn(listener.serve(shards.into()));
+    let shards = ShardSet::start("shard", 1, false, || Ok(())).unwrap();
+    tokio::spawn(async move {
+        listener.serve(shards.assign_shard().runtime.clone(), sender, std::convert::identity).await
+    });
     let mut reply_senders = HashMap::new();
     while let Some(event) = events.recv().await {
         match event {

@@ -12,7 +12,11 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_core::{format::Format, id::Name};
+use mirrorvol_core::{
+    format::Format,
+    id::Name,
+    message::{Reply, Request},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -21,7 +25,7 @@ use tokio::{
 };
 
 use crate::{
-    Identity,
+    Identity, MovableSocket,
     credentials::CertificateSummary,
     frame::{Batch, FrameDecoder, FrameEncoder, FrameError},
     queue::{QueueReceiver, QueuedMessage},
@@ -46,7 +50,7 @@ const TCP_USER_TIMEOUT: Duration = Duration::from_secs(8);
 
 thread_local! {
     static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(RECEIVE_BATCH_BYTES));
-    static ENCODER: RefCell<FrameEncoder> = RefCell::default();
+    static ENCODING_BUFFER: RefCell<Vec<u8>> = RefCell::default();
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -110,7 +114,7 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 pub(crate) struct Connection {
-    socket: TcpStream,
+    socket: MovableSocket<TcpStream>,
     tls: rustls::Connection,
     decoder: FrameDecoder,
     /// The handshake may have read application data along with its last message.
@@ -130,12 +134,30 @@ impl Connection {
         let peer = Identity::from_peer(&tls).ok_or(LinkError::MissingIdentity)?;
         // `poll_transmit` encrypts a batch only when the previous one has been written.
         tls.set_buffer_limit(None);
-        let decoder = FrameDecoder::default();
+        let (socket, decoder) = (MovableSocket::new(socket), FrameDecoder::default());
         Ok((Self { socket, tls, decoder, has_handshake_remainder: true }, peer))
     }
 
     pub fn get_peer_certificate(&self) -> CertificateSummary {
         CertificateSummary::from_peer(&self.tls).expect("the handshake verified a certificate")
+    }
+
+    // Instantiates the codec in this crate, and not in each user of the generic listener.
+    #[inline(never)]
+    pub fn poll_requests(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Result<Batch<Request>, LinkError>> {
+        self.poll_receive(context)
+    }
+
+    #[inline(never)]
+    pub fn transmit_replies(
+        &mut self,
+        context: &mut Context,
+        queue: &mut QueueReceiver<Reply>,
+    ) -> Result<(), LinkError> {
+        self.transmit_batch(context, queue, |_| {})
     }
 
     /// Reads once. The batch may be empty. The task is woken when there is more to read.
@@ -153,7 +175,7 @@ impl Connection {
                 Poll::Ready(self.decrypt_records(buffer.filled(), &mut batch))
             }))?;
         }
-        if self.socket.poll_read_ready(context).is_ready() {
+        if self.socket.get_local().poll_read_ready(context).is_ready() {
             context.waker().wake_by_ref();
         }
         Poll::Ready(Ok(batch))
@@ -203,22 +225,22 @@ impl Connection {
         if self.poll_flush(context)?.is_pending() || !has_backlog {
             return Ok(());
         }
-        ENCODER.with_borrow_mut(|encoder| {
-            let mut encrypt_batch = || {
-                while encoder.get_length() < SEND_BATCH_BYTES
-                    && let Some(message) = queue.pop_message()
-                {
-                    observe_message(&message);
-                    encoder.add_frame(&message, message.get_payload().cloned())?;
-                }
-                let written_bytes = self.tls.writer().write_vectored(&encoder.list_slices())?;
-                // The TLS buffer has no limit, so only a closed connection takes less.
-                if written_bytes < encoder.get_length() { Err(LinkError::Closed) } else { Ok(()) }
-            };
-            let result = encrypt_batch();
-            encoder.clear_frames();
-            result
-        })?;
+        let (mut messages, backlog_bytes) = (Vec::new(), queue.get_backlog_bytes());
+        while backlog_bytes - queue.get_backlog_bytes() < SEND_BATCH_BYTES
+            && let Some(message) = queue.pop_message()
+        {
+            observe_message(&message);
+            messages.push(message);
+        }
+        let mut encoder = FrameEncoder::new(ENCODING_BUFFER.take());
+        for message in &messages {
+            encoder.add_frame(message, message.get_payload().map(|payload| &payload[..]))?;
+        }
+        // The TLS buffer has no limit, so only a closed connection takes less.
+        if self.tls.writer().write_vectored(&encoder.list_slices())? < encoder.get_length() {
+            return Err(LinkError::Closed);
+        }
+        ENCODING_BUFFER.set(encoder.into_buffer());
         if self.poll_flush(context)?.is_ready() && queue.get_backlog_bytes() > 0 {
             context.waker().wake_by_ref();
         }
@@ -227,8 +249,8 @@ impl Connection {
 
     fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         while self.tls.wants_write() {
-            ready!(self.socket.poll_write_ready(context))?;
-            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
+            ready!(self.socket.get_local().poll_write_ready(context))?;
+            match self.tls.write_tls(&mut SocketWriter(self.socket.get_local())) {
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
                     return Poll::Ready(Err(error));
                 }

@@ -4,7 +4,6 @@
 
 use std::io::{self, IoSlice};
 
-use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 pub const HEADER_BYTES: usize = 4;
@@ -29,23 +28,27 @@ pub enum FrameError {
 
 /// Appends one frame to `output`, or nothing on error.
 pub fn encode_frame(message: &impl Serialize, output: &mut Vec<u8>) -> Result<(), FrameError> {
-    let mut encoder = FrameEncoder::default();
+    let mut encoder = FrameEncoder::new(Vec::new());
     encoder.add_frame(message, None)?;
     output.append(&mut encoder.encoded);
     Ok(())
 }
 
-/// Encodes frames without copying their block data. It must be cleared after an error.
-#[derive(Default)]
-pub(crate) struct FrameEncoder {
+/// Encodes frames without copying their block data. It must not be used after an error.
+pub(crate) struct FrameEncoder<'a> {
     encoded: Vec<u8>,
     /// Each follows that offset of `encoded`.
-    payloads: Vec<(usize, Bytes)>,
+    payloads: Vec<(usize, &'a [u8])>,
     payload_bytes: usize,
-    next_payload: Option<Bytes>,
+    next_payload: Option<&'a [u8]>,
 }
 
-impl FrameEncoder {
+impl<'a> FrameEncoder<'a> {
+    /// `buffer` is empty.
+    pub fn new(buffer: Vec<u8>) -> Self {
+        Self { encoded: buffer, payloads: Vec::new(), payload_bytes: 0, next_payload: None }
+    }
+
     pub fn get_length(&self) -> usize {
         self.encoded.len() + self.payload_bytes
     }
@@ -54,7 +57,7 @@ impl FrameEncoder {
     pub fn add_frame(
         &mut self,
         message: &impl Serialize,
-        payload: Option<Bytes>,
+        payload: Option<&'a [u8]>,
     ) -> Result<(), FrameError> {
         let (header_offset, old_length) = (self.encoded.len(), self.get_length());
         self.next_payload = payload;
@@ -81,22 +84,23 @@ impl FrameEncoder {
         slices
     }
 
-    pub fn clear_frames(&mut self) {
+    /// Returns the emptied buffer.
+    pub fn into_buffer(mut self) -> Vec<u8> {
         self.encoded.clear();
         self.encoded.shrink_to(MAX_RESERVED_BYTES);
-        self.payloads.clear();
-        self.payload_bytes = 0;
+        self.encoded
     }
 }
 
-impl io::Write for FrameEncoder {
+impl io::Write for FrameEncoder<'_> {
+    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_all(bytes).map(|()| bytes.len())
     }
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if let Some(payload) = self.next_payload.take_if(|it| std::ptr::eq(&**it, bytes)) {
+        if let Some(payload) = self.next_payload.take_if(|it| std::ptr::eq(*it, bytes)) {
             self.payload_bytes += payload.len();
             self.payloads.push((self.encoded.len(), payload));
         } else {

@@ -8,6 +8,9 @@ pub mod durable_file;
 pub mod frame;
 mod link;
 mod listener;
+mod load;
+mod movable_socket;
+mod offload;
 mod polling;
 mod pool;
 mod queue;
@@ -18,6 +21,8 @@ pub use connection_table::{ConnectionSlot, ConnectionSource, ConnectionTable, Ev
 pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
 pub use dialer::add_jitter;
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
+pub use movable_socket::{MovableSocket, RegisteredSocket};
+pub use offload::{is_offload_thread, measure_load, run_movable};
 pub use polling::PollingPolicy;
 pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};
 pub use shard::{Shard, ShardError, ShardSet, count_cores};

@@ -20,6 +20,7 @@ use crate::{
     connection::{Connection, configure_socket},
     dialer::{Dialer, add_jitter, limit_duration},
     frame::Batch,
+    offload::run_movable,
     pool::{AdminCalls, LinkContext},
     queue::QueueReceiver,
     shard::run_on_worker,
@@ -49,7 +50,11 @@ impl Link {
         Self { node, context, queue, admin_calls, dialer }
     }
 
-    pub async fn run_link(mut self) {
+    pub async fn run_link(self) {
+        run_movable(self.run_connections()).await
+    }
+
+    async fn run_connections(mut self) {
         let mut next_connect_time = Instant::now();
         let mut last_logged_error = String::new();
         self.dialer.refresh_address();

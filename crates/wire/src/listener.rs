@@ -1,4 +1,4 @@
-//! A node's listener, with one task per accepted connection, on the shard that has the fewest.
+//! A node's listener, with one task per accepted connection.
 //!
 //! A connection stops reading while the event channel is full or many of its replies are unsent,
 //! and keeps sending meanwhile. An error closes only the connection that it occurred on.
@@ -18,6 +18,7 @@ use mirrorvol_core::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
     sync::mpsc,
     task::JoinSet,
 };
@@ -26,12 +27,12 @@ use tokio_util::sync::PollSender;
 
 use crate::{
     ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError, Role,
-    Shard, ShardSet,
     connection::{Connection, configure_socket},
     credentials::Revocations,
     dialer::limit_duration,
     frame::Batch,
     list_protocol_names,
+    offload::run_movable,
     queue::{QueueReceiver, QueueSender, create_queue},
     shard::run_on_worker,
 };
@@ -53,7 +54,7 @@ pub struct ListenerError {
 }
 
 /// Each connection produces `Opened`, any number of `Requests`, and `Closed`, in that order.
-pub enum ListenerEvent {
+pub enum ListenerEvent<T = Request> {
     Opened {
         connection: ConnectionId,
         peer: Identity,
@@ -62,15 +63,13 @@ pub enum ListenerEvent {
     /// The peer's role permits all of `requests`. `frame_bytes` is their size on the wire.
     Requests {
         connection: ConnectionId,
-        requests: Vec<Request>,
+        requests: Vec<T>,
         frame_bytes: u64,
     },
     Closed {
         connection: ConnectionId,
     },
 }
-
-pub type EventSender = mpsc::Sender<ListenerEvent>;
 
 pub struct ReplySender(QueueSender<Reply>);
 
@@ -115,16 +114,21 @@ impl Listener {
         self.address
     }
 
-    /// Serves until the receivers of the events or this future are dropped, which closes all
-    /// connections. Each connection sends its events to the channel of its shard.
-    pub async fn serve(self, shards: Arc<ShardSet<EventSender>>) {
+    /// Serves on `shard` until the receiver of `events` or this future is dropped, which closes all
+    /// connections. Each connection passes its batches through its own clone of `prepare_requests`.
+    pub async fn serve<T: Send + 'static>(
+        self,
+        shard: Handle,
+        events: mpsc::Sender<ListenerEvent<T>>,
+        prepare_requests: impl FnMut(Vec<Request>) -> Vec<T> + Clone + Send + 'static,
+    ) {
         let mut tasks = JoinSet::new();
         let table = ConnectionTable::new(MAX_CONNECTION_COUNT);
         for id in (0..).map(ConnectionId) {
             let accepted = tokio::select! {
                 accepted = self.socket.accept() => accepted,
                 Some(_) = tasks.join_next() => continue,
-                () = shards.get_first_state().closed() => return,
+                () = events.closed() => return,
             };
             match accepted {
                 Ok((socket, address)) => {
@@ -133,7 +137,7 @@ impl Listener {
                         tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many connections");
                         continue;
                     };
-                    let (acceptor, shard) = (self.acceptor.clone(), shards.assign_shard());
+                    let acceptor = self.acceptor.clone();
                     let service = serve_connection(
                         id,
                         slot,
@@ -141,9 +145,9 @@ impl Listener {
                         address,
                         acceptor,
                         self.revocations.clone(),
-                        shard.clone(),
+                        (events.clone(), Box::new(prepare_requests.clone())),
                     );
-                    tasks.spawn_on(service, &shard.runtime);
+                    tasks.spawn_on(run_movable(service), &shard);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accept failed");
@@ -158,8 +162,6 @@ async fn accept_connection(
     socket: TcpStream,
     acceptor: TlsAcceptor,
 ) -> Result<(Box<Connection>, Identity), LinkError> {
-    // This moves the socket from the listener's epoll set to that of the calling shard.
-    let socket = TcpStream::from_std(socket.into_std()?)?;
     configure_socket(&socket)?;
     let stream = run_on_worker(limit_duration(HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await;
     let (socket, tls) = stream.map_err(LinkError::from_handshake)?.into_inner();
@@ -172,16 +174,15 @@ async fn accept_connection(
     }
 }
 
-async fn serve_connection(
+async fn serve_connection<T: Send + 'static>(
     id: ConnectionId,
     slot: Arc<ConnectionSlot>,
     socket: TcpStream,
     address: SocketAddr,
     acceptor: TlsAcceptor,
     revocations: Arc<Revocations>,
-    shard: Arc<Shard<EventSender>>,
+    (events, prepare_requests): (mpsc::Sender<ListenerEvent<T>>, Box<RequestPreparer<T>>),
 ) {
-    let events = &shard.state;
     // Boxed, so that the handshake's state is not a permanent part of this task.
     let handshake = Box::pin(accept_connection(socket, acceptor));
     let (connection, peer) = match slot.run_until_evicted(handshake).await {
@@ -206,7 +207,8 @@ async fn serve_connection(
         connection,
         queue,
         events: PollSender::new(events.clone()),
-        undelivered_event: None,
+        prepare_requests,
+        undelivered_batch: None,
     };
     let exchange = poll_fn(|context| match accepted.exchange_batches(context) {
         Ok(()) => Poll::Pending,
@@ -222,42 +224,44 @@ async fn serve_connection(
     let _ = events.send(ListenerEvent::Closed { connection: id }).await;
 }
 
-struct AcceptedConnection {
+type RequestPreparer<T> = dyn FnMut(Vec<Request>) -> Vec<T> + Send;
+
+struct AcceptedConnection<T> {
     id: ConnectionId,
     peer: Identity,
     connection: Box<Connection>,
     queue: QueueReceiver<Reply>,
-    events: PollSender<ListenerEvent>,
-    undelivered_event: Option<ListenerEvent>,
+    events: PollSender<ListenerEvent<T>>,
+    prepare_requests: Box<RequestPreparer<T>>,
+    /// It is prepared only once the channel has room, which bounds the memory of prepared requests.
+    undelivered_batch: Option<Batch<Request>>,
 }
 
-impl AcceptedConnection {
+impl<T: Send + 'static> AcceptedConnection<T> {
     fn exchange_batches(&mut self, context: &mut Context) -> Result<(), LinkError> {
-        self.connection.transmit_batch(context, &mut self.queue, |_| {})?;
+        self.connection.transmit_replies(context, &mut self.queue)?;
         if self.poll_deliver(context)?.is_ready()
             && self.queue.get_backlog_bytes() < REPLY_PAUSE_BYTES
-            && let Poll::Ready(batch) = self.connection.poll_receive(context)?
+            && let Poll::Ready(batch) = self.connection.poll_requests(context)?
         {
-            let Batch { messages: requests, frame_bytes } = batch;
-            if !requests.iter().all(|request| is_permitted(self.peer.role, request)) {
+            if !batch.messages.iter().all(|request| is_permitted(self.peer.role, request)) {
                 return Err(LinkError::Forbidden(self.peer.clone()));
             }
-            self.undelivered_event = (!requests.is_empty()).then_some(ListenerEvent::Requests {
-                connection: self.id,
-                requests,
-                frame_bytes,
-            });
+            self.undelivered_batch = (!batch.messages.is_empty()).then_some(batch);
             let _ = self.poll_deliver(context)?;
         }
         Ok(())
     }
 
     fn poll_deliver(&mut self, context: &mut Context) -> Poll<Result<(), LinkError>> {
-        if self.undelivered_event.is_none() {
+        if self.undelivered_batch.is_none() {
             return Poll::Ready(Ok(()));
         }
         self.events.poll_reserve(context).map(|reservation| {
-            let event = self.undelivered_event.take().expect("checked above");
+            let Batch { messages, frame_bytes } =
+                self.undelivered_batch.take().expect("checked above");
+            let requests = (self.prepare_requests)(messages);
+            let event = ListenerEvent::Requests { connection: self.id, requests, frame_bytes };
             reservation.and_then(|()| self.events.send_item(event)).map_err(|_| LinkError::Closed)
         })
     }

@@ -4,9 +4,9 @@ use std::{sync::Arc, thread, time::Duration};
 
 use crate::harness::{MIB, TestCluster, Topology};
 
-/// A stop must not lose the disk completions that are in transit between a node's threads.
+/// A stop must not lose disk completions. It also shows that a node accepts the former `shard_count`.
 #[test]
-fn node_stops_cleanly_while_several_shards_are_busy() {
+fn node_stops_cleanly_while_it_is_busy() {
     let topology = Topology { gateways: 3, ..Topology::default() };
     let cluster = TestCluster::start_with_settings(topology, &["node.shard_count=3"]);
     cluster.create_volumes(&["vm-0", "vm-1", "vm-2"], 4 * MIB).unwrap();

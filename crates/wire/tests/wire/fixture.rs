@@ -69,8 +69,12 @@ impl TestCluster {
         let credentials = self.issue_credentials(role, name);
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &credentials).unwrap();
         let (address, (sender, events)) = (listener.get_address(), mpsc::channel(1));
-        let shards = ShardSet::start("shard", 2, false, || Ok(sender.clone())).unwrap();
-        tokio::spawn(listener.serve(shards.into()));
+        let shards = ShardSet::start("shard", 1, false, || Ok(())).unwrap();
+        tokio::spawn(async move {
+            listener
+                .serve(shards.assign_shard().runtime.clone(), sender, std::convert::identity)
+                .await
+        });
         TestServer { address, events }
     }
 

@@ -1,0 +1,307 @@
+//! Measures how busy threads and tasks are, and decides when a task changes its thread.
+//!
+//! A load is the fraction of the time that is spent in polls. It omits busy polling and the event
+//! loop, so a saturated thread has about 0.9. See `journal/offload-threads.md`.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// The time constant of the moving averages.
+const AVERAGING_TIME: Duration = Duration::from_millis(40);
+/// A thread must be overloaded for this long before a task leaves it.
+const SAMPLE_DURATION: Duration = Duration::from_millis(50);
+/// Below this load, more requests only make a thread's batches larger.
+const MAX_LOAD: f64 = 0.8;
+/// Tasks leave an overloaded thread until it has this load, and join a thread only up to it.
+const TARGET_LOAD: f64 = 0.6;
+/// A move must lower the load of the busier thread by this much.
+const MIN_LOAD_GAIN: f64 = 0.1;
+/// With a lower load, a thread of a pipeline sleeps at once instead of polling.
+const MIN_POLLING_LOAD: f64 = 0.25;
+/// A task returns to its shard once it has fitted there for this long.
+const RETURN_DELAY: Duration = Duration::from_secs(1);
+
+/// A moving average of a load.
+#[derive(Clone, Copy, Debug)]
+struct LoadMeter {
+    load: f64,
+    time: Instant,
+}
+
+impl LoadMeter {
+    fn new(now: Instant) -> Self {
+        Self { load: 0.0, time: now }
+    }
+
+    fn record_poll(&mut self, duration: Duration, now: Instant) {
+        let total_time = AVERAGING_TIME + now.saturating_duration_since(self.time);
+        let busy_seconds = self.load * AVERAGING_TIME.as_secs_f64() + duration.as_secs_f64();
+        *self = Self { load: busy_seconds / total_time.as_secs_f64(), time: now };
+    }
+
+    fn get_load(mut self, now: Instant) -> f64 {
+        self.record_poll(Duration::ZERO, now);
+        self.load
+    }
+}
+
+/// A period in which a thread's load has stayed above `MAX_LOAD`.
+#[derive(Debug)]
+struct OverloadSample {
+    start_time: Instant,
+    start_cpu_time: Duration,
+    max_task_load: f64,
+}
+
+#[derive(Debug)]
+pub(crate) struct ThreadLoad {
+    meter: LoadMeter,
+    sample: Option<OverloadSample>,
+    /// After a sample that confirmed an overload, tasks of this load or more may leave.
+    min_leaving_load: Option<f64>,
+    /// Until then, a shard has a busy task on an offload thread.
+    pipeline_end_time: Instant,
+}
+
+impl ThreadLoad {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            meter: LoadMeter::new(now),
+            sample: None,
+            min_leaving_load: None,
+            pipeline_end_time: now,
+        }
+    }
+
+    pub fn get_load(&self, now: Instant) -> f64 {
+        self.meter.get_load(now)
+    }
+
+    /// Accounts for a task that joins the thread, or leaves it if `load` is negative.
+    pub fn add_load(&mut self, load: f64, now: Instant) {
+        self.meter = LoadMeter { load: (self.get_load(now) + load).max(0.0), time: now };
+    }
+
+    /// `task_load` is 0 for a task that cannot move. `read_cpu_time` is called only in an overload.
+    pub fn record_poll(
+        &mut self,
+        duration: Duration,
+        task_load: f64,
+        now: Instant,
+        read_cpu_time: impl FnOnce() -> Duration,
+    ) {
+        self.meter.record_poll(duration, now);
+        if self.meter.load <= TARGET_LOAD {
+            self.min_leaving_load = None;
+        }
+        if self.meter.load <= MAX_LOAD {
+            self.sample = None;
+            return;
+        }
+        if let Some(sample) = &mut self.sample {
+            sample.max_task_load = sample.max_task_load.max(task_load);
+            if now < sample.start_time + SAMPLE_DURATION {
+                return;
+            }
+        }
+        let start_cpu_time = read_cpu_time();
+        let next_sample = OverloadSample { start_time: now, start_cpu_time, max_task_load: 0.0 };
+        // Polls include preemptions. A thread that waits for a core gains nothing from another.
+        self.min_leaving_load = self.sample.replace(next_sample).and_then(|sample| {
+            let cpu_time = start_cpu_time - sample.start_cpu_time;
+            let cpu_share = cpu_time.div_duration_f64(now - sample.start_time);
+            (cpu_share > MAX_LOAD).then_some(sample.max_task_load / 2.0)
+        });
+    }
+
+    /// Makes the next movable task leave, whatever CPU time the test gets.
+    #[cfg(test)]
+    pub fn simulate_overload(&mut self, now: Instant) {
+        let (start_time, start_cpu_time) = (now + Duration::from_secs(3600), Duration::ZERO);
+        self.meter = LoadMeter { load: 1000.0, time: now };
+        self.sample = Some(OverloadSample { start_time, start_cpu_time, max_task_load: 0.0 });
+        self.min_leaving_load = Some(0.0);
+    }
+
+    /// Returns whether the thread is a busy stage of a pipeline, whose next batch is about to arrive.
+    pub fn should_poll(&self, is_shard: bool, now: Instant) -> bool {
+        self.meter.load >= MIN_POLLING_LOAD && (!is_shard || now < self.pipeline_end_time)
+    }
+
+    /// Returns whether a task with `task_load` should leave this thread.
+    pub fn should_leave(&self, task_load: f64) -> bool {
+        self.min_leaving_load.is_some_and(|min_load| task_load >= min_load)
+            && self.meter.load > TARGET_LOAD.max(task_load + MIN_LOAD_GAIN)
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Destination {
+    LeastLoadedThread,
+    NewThread,
+}
+
+/// `min_load` is the least load of the other threads that may run the task, if there are any.
+pub(crate) fn select_destination(
+    task_load: f64,
+    source_load: f64,
+    min_load: Option<f64>,
+    can_start_thread: bool,
+) -> Option<Destination> {
+    let max_load = if can_start_thread { TARGET_LOAD } else { source_load - MIN_LOAD_GAIN };
+    if min_load.is_some_and(|load| load < MIN_LOAD_GAIN || load + task_load <= max_load) {
+        return Some(Destination::LeastLoadedThread);
+    }
+    can_start_thread.then_some(Destination::NewThread)
+}
+
+#[derive(Debug)]
+pub(crate) struct TaskLoad {
+    meter: LoadMeter,
+    /// When the task last did not fit into its shard.
+    last_excess_time: Instant,
+    next_check_time: Instant,
+}
+
+impl TaskLoad {
+    pub fn new(now: Instant) -> Self {
+        Self { meter: LoadMeter::new(now), last_excess_time: now, next_check_time: now }
+    }
+
+    pub fn get_load(&self, now: Instant) -> f64 {
+        self.meter.get_load(now)
+    }
+
+    /// Returns the new load.
+    pub fn record_poll(&mut self, duration: Duration, now: Instant) -> f64 {
+        self.meter.record_poll(duration, now);
+        self.meter.load
+    }
+
+    pub fn record_move(&mut self, now: Instant) {
+        self.last_excess_time = now;
+    }
+
+    /// Returns whether a task on an offload thread should return to its shard.
+    pub fn should_return(&mut self, now: Instant, shard: &Mutex<ThreadLoad>) -> bool {
+        if now < self.next_check_time {
+            return false;
+        }
+        self.next_check_time = now + SAMPLE_DURATION;
+        let (mut shard, task_load) = (shard.lock(), self.get_load(now));
+        if task_load >= MIN_POLLING_LOAD {
+            shard.pipeline_end_time = now + 2 * SAMPLE_DURATION;
+        }
+        if shard.get_load(now) + task_load > TARGET_LOAD {
+            self.last_excess_time = now;
+        }
+        now >= self.last_excess_time + RETURN_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_millis(1);
+
+    /// Polls each task once in each of `period_count` periods. The thread gets `cpu_share` of a core
+    /// during its polls. Returns the indexes of the tasks that leave.
+    fn list_leaving_tasks(
+        pinned_load: f64,
+        task_loads: &[f64],
+        cpu_share: f64,
+        period_count: u32,
+    ) -> Vec<usize> {
+        let (mut now, mut cpu_time) = (Instant::now(), Duration::ZERO);
+        let (mut thread, mut leaving) = (ThreadLoad::new(now), Vec::new());
+        let mut tasks: Vec<_> = task_loads.iter().map(|_| TaskLoad::new(now)).collect();
+        for _ in 0..period_count {
+            now += PERIOD;
+            cpu_time += PERIOD.mul_f64(pinned_load * cpu_share);
+            thread.record_poll(PERIOD.mul_f64(pinned_load), 0.0, now, || cpu_time);
+            for (index, task) in tasks.iter_mut().enumerate() {
+                if leaving.contains(&index) {
+                    continue;
+                }
+                let duration = PERIOD.mul_f64(task_loads[index]);
+                cpu_time += duration.mul_f64(cpu_share);
+                let task_load = task.record_poll(duration, now);
+                thread.record_poll(duration, task_load, now, || cpu_time);
+                if thread.should_leave(task_load) {
+                    thread.add_load(-task_load, now);
+                    leaving.push(index);
+                }
+            }
+        }
+        leaving
+    }
+
+    #[test]
+    fn only_a_sustained_overload_moves_a_task() {
+        assert_eq!(list_leaving_tasks(0.3, &[0.35], 1.0, 5000), []);
+        assert_eq!(list_leaving_tasks(0.5, &[0.45], 1.0, 80), []);
+        assert_eq!(list_leaving_tasks(0.5, &[0.45], 1.0, 200), [0]);
+    }
+
+    #[test]
+    fn bulk_task_leaves_and_small_task_stays() {
+        assert_eq!(list_leaving_tasks(0.3, &[0.02, 0.6, 0.02], 1.0, 5000), [1]);
+    }
+
+    #[test]
+    fn many_small_tasks_leave_only_until_the_target_load() {
+        let leaving_count = list_leaving_tasks(0.0, &[0.01; 95], 1.0, 5000).len();
+        assert!((25..=45).contains(&leaving_count), "{leaving_count} tasks left");
+    }
+
+    #[test]
+    fn preempted_thread_keeps_its_tasks() {
+        assert_eq!(list_leaving_tasks(0.5, &[0.45], 0.5, 5000), []);
+    }
+
+    #[test]
+    fn only_task_of_a_thread_stays() {
+        assert_eq!(list_leaving_tasks(0.0, &[0.95], 1.0, 5000), []);
+    }
+
+    #[test]
+    fn thread_starts_only_if_no_other_has_capacity() {
+        use Destination::{LeastLoadedThread, NewThread};
+        assert_eq!(select_destination(0.3, 0.9, None, true), Some(NewThread));
+        assert_eq!(select_destination(0.3, 0.9, Some(0.15), true), Some(LeastLoadedThread));
+        assert_eq!(select_destination(0.6, 0.9, Some(0.01), true), Some(LeastLoadedThread));
+        assert_eq!(select_destination(0.3, 0.9, Some(0.4), true), Some(NewThread));
+        assert_eq!(select_destination(0.3, 0.9, Some(0.4), false), Some(LeastLoadedThread));
+        assert_eq!(select_destination(0.3, 0.9, Some(0.6), false), None);
+    }
+
+    #[test]
+    fn shard_polls_only_while_it_has_a_busy_task_elsewhere() {
+        let now = Instant::now();
+        let (shard, mut task) = (Mutex::new(ThreadLoad::new(now)), TaskLoad::new(now));
+        shard.lock().add_load(0.6, now);
+        assert!(!shard.lock().should_poll(true, now));
+        task.record_poll(AVERAGING_TIME / 2, now);
+        task.should_return(now, &shard);
+        assert!(shard.lock().should_poll(true, now));
+        assert!(!shard.lock().should_poll(true, now + RETURN_DELAY));
+    }
+
+    #[test]
+    fn task_returns_after_it_has_fitted_for_the_delay() {
+        let start_time = Instant::now();
+        let mut task = TaskLoad::new(start_time);
+        let mut should_return = |millis, shard_load| {
+            let now = start_time + Duration::from_millis(millis);
+            let mut shard = ThreadLoad::new(now);
+            shard.add_load(shard_load, now);
+            task.should_return(now, &shard.into())
+        };
+        assert!(!should_return(900, 0.1));
+        assert!(!should_return(1100, 0.7));
+        assert!(!should_return(2000, 0.1));
+        assert!(should_return(2100, 0.1));
+    }
+}
