@@ -11,8 +11,6 @@ mod tests;
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 pub use self::changes::{
     BitmapSummary, Changes, MAX_ADOPTED_BYTES, PeerDirtySet, list_departed_members,
 };
@@ -40,7 +38,7 @@ fn push_peer_dirty_set(peer_dirty_sets: &mut Vec<PeerDirtySet>, peer_dirty_set: 
 }
 
 /// The exact blocks behind a set of regions, or `None` if they are unknown.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ChangedBlocks(pub Option<BlockSet>);
 
 impl Default for ChangedBlocks {
@@ -50,7 +48,7 @@ impl Default for ChangedBlocks {
 }
 
 /// Two sets, so that bits can be cleared without a sequence number per region.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct IntentBitmap {
     pub base: Sequence,
     /// Covers the changes after `base`, up to and including `split`.
@@ -61,7 +59,6 @@ pub struct IntentBitmap {
     pub older_blocks: ChangedBlocks,
     pub newer_blocks: ChangedBlocks,
     /// Oldest first. Like `older`, each covers the changes up to and including `split`.
-    #[serde(rename = "departures")]
     pub peer_dirty_sets: Vec<PeerDirtySet>,
 }
 

@@ -19,7 +19,7 @@ pub const MAX_VOLUME_BYTES: u64 = 15 << 40;
 pub static ZERO_BLOCK: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// A range of whole blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Extent {
     pub first_block: u64,
     pub block_count: u64,
@@ -97,7 +97,7 @@ impl Checksum {
 }
 
 /// Consecutive little-endian checksums, as in a checksum table.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Checksums(pub Bytes);
 
 impl Checksums {
@@ -172,7 +172,7 @@ impl BlockHasher {
 }
 
 /// The content of a list of blocks. `data` omits the blocks whose checksum is `Checksum::ZERO`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Blocks {
     pub checksums: Checksums,
     pub data: Bytes,

@@ -12,8 +12,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     classification::settle_prepared,
     counter::{Epoch, Sequence},
@@ -25,9 +23,7 @@ use crate::{
 };
 
 /// A period in which one etcd process was the leader, so that no restore happened within it.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term {
     /// From the cluster record. Raft terms start again after a loss of etcd, which a rebuild ends.
     pub rebuilt_at_ms: u64,
@@ -35,7 +31,7 @@ pub struct Term {
 }
 
 /// Consecutive terms without an etcd restart. Both bounds are inclusive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct TermRange {
     pub first: Term,
     pub last: Term,
@@ -110,7 +106,7 @@ pub fn needs_continuity(previous: &VolumeRecord, next: &VolumeRecord) -> bool {
 }
 
 /// What one node's answer says about generations after the record's head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NodeHistory {
     /// The node has not answered.
     Unknown,

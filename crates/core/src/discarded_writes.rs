@@ -3,22 +3,20 @@
 //! Invariant: the volume record names the file before a resync or a deletion discards the writes.
 //! Until then the replica keeps them, so whoever takes over after a crash reports them again.
 
-use serde::{Deserialize, Serialize};
-
 use crate::id::Name;
 
 /// Bounds the size of the volume record.
 const MAX_FILE_COUNT: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SavedFile {
     pub node: Name,
     pub path: String,
 }
 
 /// The newest files that no operator has acknowledged, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SavedFiles(Vec<SavedFile>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SavedFiles(pub(crate) Vec<SavedFile>);
 
 impl SavedFiles {
     pub fn add_file(&mut self, file: SavedFile) {

@@ -51,14 +51,14 @@ impl fmt::Debug for GenerationId {
 }
 
 /// Replicas at equal positions have equal content, unless one of them is resyncing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Position {
     pub generation: GenerationId,
     pub sequence: Sequence,
 }
 
 /// One replica, as served by one node process.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Member {
     pub node: Name,
     pub disk_id: DiskId,
@@ -68,8 +68,7 @@ pub struct Member {
 }
 
 /// The discriminants are part of the generation hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ChangeReason {
     Created = 0,
     OwnerChanged = 1,
@@ -118,7 +117,7 @@ impl fmt::Display for WriteQuorum {
 }
 
 /// A span of writes with one owner and one member set.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Generation {
     pub id: GenerationId,
     /// One more than the parent's. Diverged histories can reach equal numbers.
@@ -131,29 +130,20 @@ pub struct Generation {
     pub members: Vec<Member>,
     pub reason: ChangeReason,
     pub nonce: u64,
-    #[serde(default)]
     pub quorum: WriteQuorum,
     /// Only format 4 sets it. It is part of the ids of those generations.
-    #[serde(default)]
     pub keeps_clients: bool,
     /// At its start, the record needed no second member and listed no conflict. A rebuild then trusts
     /// one member. Earlier formats lack it.
-    #[serde(default)]
     pub is_compared: bool,
     /// The gateway that owns it, and so saves its acked positions. Earlier formats lack it.
-    #[serde(default)]
     pub gateway: Option<Name>,
     /// The file in which `gateway` saves them.
-    #[serde(default)]
-    #[serde(rename = "floor_file_id")]
     pub acked_position_file_id: Option<AckedPositionFileId>,
     /// `VolumeRecord::get_min_acked_position_epoch` at its start, which thus outlasts a loss of etcd.
-    #[serde(default)]
-    #[serde(rename = "min_floor_epoch")]
     pub min_acked_position_epoch: Option<Epoch>,
     /// `VolumeRecord::is_importing` at its start, for a rebuild. Fields are positional on the wire, so
     /// only the last one may be skipped.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_importing: bool,
 }
 
@@ -298,7 +288,7 @@ impl Generation {
 }
 
 /// A chain of generations, oldest first. Clones share their entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Lineage(Arc<VecDeque<Arc<Generation>>>);
 
 /// Does not verify the hash chain. `Lineage::is_authentic` does.

@@ -5,8 +5,6 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     bitmap::BlockSet,
     block::Extent,
@@ -21,29 +19,24 @@ pub const MAX_LOST_EXTENT_COUNT: usize = 32;
 /// Bounds `LostBlocks::client_runs`.
 pub const MAX_CLIENT_RUN_COUNT: usize = 256;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LostBlocks {
     /// The blocks that no member could read, or on which the members' valid copies disagree.
     pub block_count: u64,
     /// Those of `block_count` that are in the snapshot area.
-    #[serde(default)]
     pub area_block_count: u64,
     /// The first runs of the others. They include no intact block, since operators overwrite them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub client_runs: Vec<Extent>,
     /// Ascending and disjoint. They cover those blocks, and the blocks that a resync found corrupt
     /// until those are verified or rewritten. They may cover intact blocks too.
     pub extents: Vec<Extent>,
     /// A replica before this position may lack a conflict mark in `extents`, and so hold an old
     /// copy that passes its checksum.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mark_sequence: Option<Sequence>,
     /// The conflicts that format 4 kept here. The first writable owner marks them on the replicas.
-    #[serde(default, rename = "exact_conflicts", skip_serializing_if = "BlockSet::is_empty")]
     pub format_4_conflicts: BlockSet,
     /// With these, formats 3 and 4 covered further conflicts and maybe intact blocks. A block stays
     /// here until it is marked, written, or equal on three members.
-    #[serde(default, rename = "conflicting_extents", skip_serializing_if = "Vec::is_empty")]
     pub format_3_conflicts: Vec<Extent>,
     /// An owner has yet to verify `extents` on the present members.
     pub is_check_pending: bool,
@@ -102,7 +95,7 @@ impl VolumeRecord {
 
 /// The blocks whose valid copies disagree, until their `Content::ConflictMark` is acknowledged.
 /// No read returns them, and no resync chooses a copy.
-#[derive(Clone, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct UnmarkedConflicts {
     pub exact: BlockSet,
     /// `exact`, and what remains of `LostBlocks::format_3_conflicts`.

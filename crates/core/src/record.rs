@@ -5,8 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     attachment::Attachments,
     continuity::Term,
@@ -27,25 +25,21 @@ pub const REPLICA_COUNT: usize = 3;
 /// The `ReplicaReport::reason` of a node that `VolumeRecord::has_absent_quarantine`.
 pub const ABSENT_QUARANTINE_REASON: &str = "its node's present disk lacks the quarantined replica";
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Assignment {
     pub node: Name,
     /// The owner excludes this replica from the head once `REPLICA_COUNT` others are current.
     pub is_retiring: bool,
     /// The record's version before this assignment, until a witness quorum has recorded it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unwitnessed_version: Option<u64>,
     /// The disk to which an owner may have sent writes while the replica was no member. The controller
     /// sets it with the assignment, and the owner when the member leaves or another disk is resynced.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_disk_id: Option<DiskId>,
     /// The node's replica was copied to another disk. A former one may have the blocks that no source
     /// could supply, so the owner keeps this set until it knows that no block is lost.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_replaced_disk: bool,
     /// The head and the epoch in which the replica's unfinished resync began, if no acknowledged write
     /// was dropped since. It classifies a resync that is older than the retained history.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream_origin: Option<(GenerationId, Epoch)>,
 }
 
@@ -63,14 +57,14 @@ impl Assignment {
 }
 
 /// Enforced by the gateway. `None` means unlimited.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct IoLimits {
     pub requests_per_second: Option<u64>,
     pub bytes_per_second: Option<u64>,
 }
 
 /// Identifies one replica's history, so that an operator's choice applies to nothing else.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Branch {
     pub node: Name,
     pub instance: InstanceId,
@@ -86,13 +80,13 @@ impl Branch {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum OwnerKind {
     Gateway,
     Controller,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Owner {
     pub kind: OwnerKind,
     pub name: Name,
@@ -108,16 +102,14 @@ impl Owner {
 }
 
 /// An acknowledged position. It says nothing about any other generation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AckedPosition {
     pub position: Position,
     /// No later write was issued in this generation, and none will be.
-    #[serde(rename = "is_sealed")]
     pub is_clean_release: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ReplicaState {
     InSync,
     Behind,
@@ -127,8 +119,7 @@ pub enum ReplicaState {
     Quarantined,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ResyncProgress {
     /// The size of the blocks that differ. It is an estimate until the comparison has ended.
     pub total_bytes: u64,
@@ -144,7 +135,7 @@ impl ResyncProgress {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ReplicaReport {
     pub node: Name,
     pub state: ReplicaState,
@@ -154,24 +145,19 @@ pub struct ReplicaReport {
     pub reason: Option<String>,
     pub progress: Option<ResyncProgress>,
     /// The replica's last generation, if it has one and neither follows the owner nor is resynced.
-    #[serde(default)]
     pub last_generation_number: Option<u64>,
     /// The replica's last write, if it neither follows the owner nor is resynced.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_sequence: Option<Sequence>,
     /// Set while the owner finds the node slow.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slowness: Option<Slowness>,
     /// The replica is not classified yet, or has diverged. `quarantined` may not have it yet.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_diverged: bool,
     /// The replica is idle, and partly resynced or damaged, so its position does not give its content.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_mixed: bool,
 }
 
 /// The latency of one recent request on a slow node, and on the fastest other replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slowness {
     pub latency_micros: u64,
     pub peer_latency_micros: u64,
@@ -185,7 +171,7 @@ impl std::fmt::Display for Slowness {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Availability {
     /// The takeover is in progress.
     #[default]
@@ -204,28 +190,25 @@ pub enum Availability {
 }
 
 /// The view of the present owner or, if there is none, the final view of the last one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct OwnerReport {
     pub availability: Availability,
     pub replicas: Vec<ReplicaReport>,
     /// Set while the volume is unavailable. It stays until the next owner has decided, so that status
     /// predicts no service during each repeated takeover.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub evidence: Option<ReportedEvidence>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ScrubResult {
     /// The value of `scrub_request` at the start of the scrub.
     pub request: u64,
     /// The epoch of the owner that started it. Earlier formats have 0.
-    #[serde(default)]
     pub epoch: Epoch,
     /// The fewest replicas on which any block was read.
     pub replica_count: u64,
     /// The assigned replicas on which some block was not read. A retiring one counts only if fewer
     /// than `REPLICA_COUNT` others were read whole.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread_nodes: Vec<Name>,
     pub repaired_block_count: u64,
     /// Blocks without a valid copy, or whose valid copies disagree.
@@ -233,7 +216,7 @@ pub struct ScrubResult {
 }
 
 /// An unfinished scrub, at a point where every block before `next_block` was verified and repaired.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ScrubProgress {
     pub result: ScrubResult,
     pub next_block: u64,
@@ -246,14 +229,14 @@ pub struct ScrubProgress {
 }
 
 /// The scrub that must finish before the replicas on `nodes` are unassigned or deleted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SurplusScrub {
     /// A value of `scrub_request` that was set after all of `nodes` had become surplus.
     pub request: u64,
     pub nodes: BTreeSet<Name>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct VolumeRecord {
     /// A decrease shows that the metadata store was rolled back.
     pub version: u64,
@@ -261,21 +244,16 @@ pub struct VolumeRecord {
     pub volume: VolumeDescriptor,
     pub min_write_replicas: usize,
     /// The operator's choice. `select_quorum` decides what a generation gets.
-    #[serde(default)]
     pub write_quorum: WriteQuorum,
     /// Two of the assigned nodes are in one rack.
-    #[serde(default)]
     pub has_shared_rack: bool,
     /// The rack of each assigned node, while one of them is retiring.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub racks: BTreeMap<Name, Name>,
     /// A member of the head that is missing here was declared lost by an operator.
     pub assignments: Vec<Assignment>,
     /// Those members stay given up if their nodes are assigned again. A commit clears this.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed_members: BTreeSet<Name>,
     /// Set by `cluster recover`. The owner ends it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiver: Option<Waiver>,
     pub limits: IoLimits,
     /// A client that was told a smaller size is disconnected at its next request, so that it
@@ -286,14 +264,11 @@ pub struct VolumeRecord {
     /// The other gateway of a migration, which asks the owner to release. Any takeover clears this.
     pub handover_request: Option<Name>,
     /// The clients that may use the volume. Gateways change this too.
-    #[serde(default)]
     pub attachments: Attachments,
     /// How often sharing or a migration has been permitted. An export compares it to detect a
     /// permit that was revoked again.
-    #[serde(default)]
     pub writer_permit_count: u64,
     /// `volume import` has not confirmed that the content is complete.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_importing: bool,
     /// Diverged histories that an operator chose to discard. The owner erases and removes them.
     pub discards: Vec<Branch>,
@@ -301,15 +276,12 @@ pub struct VolumeRecord {
     /// but never decreases, so it stays in the future after a request from a wrong clock.
     pub scrub_request: u64,
     /// The Unix time of the last periodic request.
-    #[serde(default)]
     pub periodic_scrub_millis: u64,
     /// It loses its assigned nodes when an assignment is added or changed, since others may then be surplus.
     /// The owner removes a node that becomes a member again.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub surplus_scrub: Option<SurplusScrub>,
     /// `lost_blocks` may be incomplete until `last_scrub.request` reaches this. A rebuild raises it,
     /// and so does an owner that finds a resync of an earlier one.
-    #[serde(default)]
     pub required_scrub_request: u64,
 
     pub epoch: Epoch,
@@ -319,64 +291,45 @@ pub struct VolumeRecord {
     /// The epoch of the newest forced generation, or 0.
     pub last_forced_epoch: Epoch,
     /// The id of that generation. `None` also if it precedes format 5, or the history that a rebuild found.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_forced_id: Option<GenerationId>,
     /// The epoch of an owner that is to commit a promotion, until a witness quorum has recorded it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unwitnessed_promotion: Option<Epoch>,
-    #[serde(rename = "floor")]
     pub acked_position: AckedPosition,
     /// Positions that ended owners had acknowledged. Gateways add them, and an owner removes those
     /// that are `AckedPositionVerdict::Obsolete`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[serde(rename = "saved_floors")]
     pub saved_acked_positions: Vec<SavedAckedPosition>,
     /// The gateway of this generation has published its last acked position, or an operator has
     /// removed it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(rename = "final_floor_generation")]
     pub final_acked_position_generation: Option<GenerationId>,
     /// A rebuild has given up writes of lower epochs, and so their saved acked positions.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[serde(rename = "min_floor_epoch")]
     pub min_acked_position_epoch: Option<Epoch>,
     /// An etcd term in which this record was known not to come from a restored copy.
-    #[serde(default)]
     pub confirmed_term: Term,
     /// What the replicas have shown to a rebuild, or to an owner without a proof. A commit clears it.
     #[serde(default, skip_serializing_if = "StoredPositions::is_empty")]
     pub stored_positions: StoredPositions,
     /// A takeover adopts no lower position. The confirmation found a prepared child of the head, which
     /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_takeover_position: Option<Position>,
     /// The sequence of each replica that `min_takeover_position` is the highest of, so that a node's
     /// removal lowers it. It is empty for a position of format 3.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub successor_sequences: BTreeMap<Name, Sequence>,
     /// Where each assigned replica left the head's ancestry, if no later write in that generation was
     /// acknowledged. It classifies a replica that is older than the retained history.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forks: BTreeMap<Name, Position>,
     pub quarantined: Vec<Branch>,
     pub report: OwnerReport,
     pub last_scrub: ScrubResult,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_progress: Option<ScrubProgress>,
-    #[serde(default)]
     pub lost_blocks: LostBlocks,
     /// The members are known to have equal checksums, apart from `lost_blocks`. It is false in the
     /// records of earlier formats, whose replicas may have lost a write before they had digests.
-    #[serde(default)]
     pub are_members_compared: bool,
     /// A rebuild found no record, so nothing suggests that an earlier format has written the volume.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_origin_unknown: bool,
     /// The guest may have lost these writes. The controller adds and removes files too.
-    #[serde(default, skip_serializing_if = "SavedFiles::is_empty")]
     pub discarded_writes: SavedFiles,
     /// The controller adds its requests.
-    #[serde(default, skip_serializing_if = "SnapshotList::is_unused")]
     pub snapshots: SnapshotList,
 }
 

@@ -5,8 +5,6 @@
 
 use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     attachment::AttachmentList,
     bitmap::{IntentBitmap, PeerDirtySet, RegionSet, list_departed_members},
@@ -35,14 +33,13 @@ pub fn compute_image_bytes(block_count: u64) -> u64 {
 }
 
 /// What a node needs to create a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct VolumeDescriptor {
     pub id: VolumeId,
     /// A multiple of 512. The last block is padded with zeros.
     pub size_bytes: u64,
     pub checksum_key: ChecksumKey,
     /// The first snapshot adds it. Clients cannot address it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snapshot_area: Option<SnapshotArea>,
 }
 
@@ -87,7 +84,7 @@ impl VolumeDescriptor {
 }
 
 /// The settings that a replica keeps so that a lost volume record can be rebuilt.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct VolumeLabel {
     pub name: Name,
     pub min_write_replicas: usize,
@@ -102,7 +99,7 @@ impl VolumeLabel {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Content {
     Data(Blocks),
     /// Zeros. They become a hole unless `keep_allocated` is set.
@@ -114,7 +111,7 @@ pub enum Content {
 }
 
 /// One entry in a volume's total order of writes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Write {
     pub sequence: Sequence,
     pub extent: Extent,
@@ -144,7 +141,7 @@ impl Write {
 }
 
 /// The newest owner that a replica has seen. It refuses all earlier ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Fence {
     pub epoch: Epoch,
     /// Tells apart two owners with one epoch, which only restored metadata can produce.
@@ -152,7 +149,7 @@ pub struct Fence {
 }
 
 /// Everything that classification needs to know about a replica.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReplicaSummary {
     pub instance: InstanceId,
     /// Empty for a blank replica.
@@ -178,12 +175,11 @@ pub struct ReplicaSummary {
     /// No promotion of format 2 in this history has damaged a snapshot of this epoch or a later one.
     pub intact_snapshot_epoch: Option<Epoch>,
     /// The entry that was prepared when the damage was found, if any.
-    #[serde(default)]
     pub entry_before_damage: Option<GenerationId>,
 }
 
 /// A node that has begun a resync from this replica, and has not been a member since.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CopyTarget {
     pub node: Name,
     /// Of the resync's owner.
@@ -226,7 +222,7 @@ impl ReplicaSummary {
 }
 
 /// One atomic change to a replica.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum ReplicaRecord {
     /// Changes blocks. `acked_sequence` is the owner's.
     Write {
@@ -272,7 +268,6 @@ pub enum ReplicaRecord {
         /// It is false only in a log of disk format 1.
         covers_stream: bool,
         /// They include the streamed writes.
-        #[serde(rename = "source_departures")]
         source_peer_dirty_sets: Vec<PeerDirtySet>,
     },
     Quarantine,
@@ -295,7 +290,7 @@ pub enum ReplicaRecord {
     FenceWithList(Fence, Box<AttachmentList>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
     pub volume: VolumeDescriptor,
     pub label: VolumeLabel,

@@ -5,8 +5,6 @@
 //! Its gateway adds it to `VolumeRecord::saved_acked_positions`, and an owner compares it with the
 //! head's ancestry. A proof that is not exact waits for that.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     counter::{Epoch, Sequence},
     id::{AckedPositionFileId, Name},
@@ -15,7 +13,7 @@ use crate::{
 };
 
 /// An acknowledged position, with what orders it against a history that lacks its generation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SavedAckedPosition {
     pub generation: GenerationId,
     pub sequence: Sequence,
@@ -24,7 +22,6 @@ pub struct SavedAckedPosition {
     /// `VolumeRecord::last_forced_epoch` in that generation.
     pub last_forced_epoch: Epoch,
     /// `VolumeRecord::last_forced_id` in that generation.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_forced_id: Option<GenerationId>,
 }
 

@@ -9,8 +9,6 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     continuity::Continuity,
     id::Name,
@@ -19,19 +17,18 @@ use crate::{
 };
 
 /// A restore of etcd can bring an ended waiver back, but it also changes one of these fields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Outage {
-    head_id: GenerationId,
-    #[serde(rename = "gap_id")]
-    etcd_restart_id: u64,
-    rebuilt_at_ms: u64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Outage {
+    pub(crate) head_id: GenerationId,
+    pub(crate) etcd_restart_id: u64,
+    pub(crate) rebuilt_at_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Waiver {
-    outage: Outage,
+    pub(crate) outage: Outage,
     /// Each is down, or runs on another disk than the record names.
-    nodes: BTreeSet<Name>,
+    pub(crate) nodes: BTreeSet<Name>,
 }
 
 impl VolumeRecord {

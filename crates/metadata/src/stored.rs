@@ -7,13 +7,13 @@ use std::{collections::BTreeMap, path::PathBuf};
 
 use mirrorvol_api::{OperationLoad, VolumeLoad};
 use mirrorvol_core::{
-    attachment::Attachment,
     format::{
         conversion::{
             StoredForm, Verbatim, build_default, define_stored_enum, define_stored_struct,
             serialize_as,
         },
         etcd::{StoredSpaceReport, StoredTermHistory, StoredWitnessCheck, StoredWitnesses},
+        volume_record::StoredAttachment,
     },
     id::Name,
     store::space::SpaceReport,
@@ -196,7 +196,7 @@ define_stored_struct!(StoredSnapshotAttachment for SnapshotAttachment {
     volume: Name,
     snapshot: Name,
     snapshot_id: u64,
-    attachment: Verbatim<Attachment>,
+    attachment: StoredAttachment,
 });
 
 define_stored_struct!(StoredVolumeLoad for VolumeLoad {

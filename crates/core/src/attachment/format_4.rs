@@ -7,9 +7,16 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 
-use super::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};
+use super::{Attachment, AttachmentState, Attachments, Principal};
 use crate::{
     counter::Epoch,
+    format::{
+        conversion::StoredForm,
+        stored::{StoredAccess, StoredListVersion, StoredPrincipal},
+        volume_record::{
+            StoredAttachment, StoredAttachmentState, StoredAttachments, StoredSocketState,
+        },
+    },
     id::{AttachmentId, Name},
 };
 
@@ -27,38 +34,40 @@ enum FormerClient {
 pub struct DecodedAttachment {
     id: AttachmentId,
     gateway: Name,
-    principal: Option<Principal>,
+    principal: Option<StoredPrincipal>,
     client: Option<FormerClient>,
-    access: Access,
+    access: StoredAccess,
     alias: Option<Name>,
     listed_epoch: Option<Epoch>,
-    state: AttachmentState,
-    socket: Option<SocketState>,
+    state: StoredAttachmentState,
+    socket: Option<StoredSocketState>,
     #[serde(default)]
     certificate_serials: BTreeSet<String>,
 }
 
-impl TryFrom<DecodedAttachment> for Attachment {
+impl TryFrom<DecodedAttachment> for StoredAttachment {
     type Error = String;
 
     fn try_from(decoded: DecodedAttachment) -> Result<Self, String> {
         let DecodedAttachment { id, gateway, access, socket, certificate_serials, .. } = decoded;
+        let (access, socket) = (access.into_domain(), socket.into_domain());
+        let state = decoded.state.into_domain();
         let (principal, alias, state) = match (decoded.principal, decoded.client) {
-            (Some(principal), _) => (principal, decoded.alias, decoded.state),
+            (Some(principal), _) => (principal.into_domain(), decoded.alias, state),
             (None, Some(FormerClient::Explicit { owner_uid: uid })) => {
-                (Principal::User { uid }, None, decoded.state)
+                (Principal::User { uid }, None, state)
             }
             (None, Some(FormerClient::Process { pid })) => {
                 (Principal::Process { pid }, None, AttachmentState::Ended)
             }
             (None, Some(FormerClient::Network { certificate: name, client_name })) => {
-                let state = client_name.as_ref().map_or(AttachmentState::Ended, |_| decoded.state);
+                let state = client_name.as_ref().map_or(AttachmentState::Ended, |_| state);
                 (Principal::Certificate { name }, client_name, state)
             }
             (None, None) => return Err(format!("attachment {id} has no principal")),
         };
         let listed_epoch = decoded.listed_epoch.unwrap_or(CONVERTED_LIST_EPOCH);
-        Ok(Self {
+        Ok(Self::from_domain(&Attachment {
             id,
             gateway,
             principal,
@@ -68,16 +77,16 @@ impl TryFrom<DecodedAttachment> for Attachment {
             state,
             socket,
             certificate_serials,
-        })
+        }))
     }
 }
 
 #[derive(Deserialize)]
 pub struct DecodedAttachments {
     epoch: Option<Epoch>,
-    entries: Vec<Attachment>,
+    entries: Vec<StoredAttachment>,
     #[serde(default)]
-    ancestors: Vec<super::ListVersion>,
+    ancestors: Vec<StoredListVersion>,
     is_shared: bool,
     #[serde(default)]
     detached_ids: Vec<AttachmentId>,
@@ -87,21 +96,9 @@ pub struct DecodedAttachments {
     is_converted: bool,
 }
 
-impl From<DecodedAttachments> for Attachments {
+impl From<DecodedAttachments> for StoredAttachments {
     fn from(decoded: DecodedAttachments) -> Self {
         let DecodedAttachments {
-            epoch,
-            mut entries,
-            ancestors,
-            is_shared,
-            detached_ids,
-            unconfirmed_gateways,
-            is_converted,
-        } = decoded;
-        entries.retain(|entry| epoch.is_some() || entry.state != AttachmentState::Ended);
-        let is_converted = is_converted || (epoch.is_none() && (is_shared || !entries.is_empty()));
-        let epoch = epoch.unwrap_or(CONVERTED_LIST_EPOCH);
-        Self {
             epoch,
             entries,
             ancestors,
@@ -109,7 +106,20 @@ impl From<DecodedAttachments> for Attachments {
             detached_ids,
             unconfirmed_gateways,
             is_converted,
-        }
+        } = decoded;
+        let mut entries: Vec<Attachment> = entries.into_domain();
+        entries.retain(|entry| epoch.is_some() || entry.state != AttachmentState::Ended);
+        let is_converted = is_converted || (epoch.is_none() && (is_shared || !entries.is_empty()));
+        let epoch = epoch.unwrap_or(CONVERTED_LIST_EPOCH);
+        Self::from_domain(&Attachments {
+            epoch,
+            entries,
+            ancestors: ancestors.into_domain(),
+            is_shared,
+            detached_ids,
+            unconfirmed_gateways,
+            is_converted,
+        })
     }
 }
 
@@ -118,7 +128,7 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
-    use crate::attachment::AttachmentList;
+    use crate::attachment::{Access, AttachmentList};
 
     fn decode_entry(client: Value, state: &str) -> Attachments {
         let entry = json!({

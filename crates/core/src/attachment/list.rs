@@ -1,7 +1,5 @@
 //! The part of the attachments that the replicas store, and that outlasts the metadata store.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Access, Attachment, AttachmentState, Attachments, Principal};
 use crate::{
     counter::Epoch,
@@ -11,7 +9,7 @@ use crate::{
 };
 
 /// An attachment without its gateway's reports.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ListEntry {
     pub id: AttachmentId,
     pub gateway: Name,
@@ -26,7 +24,7 @@ pub struct ListEntry {
 const MAX_ANCESTOR_COUNT: usize = 4;
 
 /// Identifies an earlier state of a list. `epoch` alone can repeat after a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ListVersion {
     pub epoch: Epoch,
     pub digest: u32,
@@ -34,7 +32,7 @@ pub struct ListVersion {
 
 /// All explicit attachments, and the implicit writers. An implicit reader is only in the record, so
 /// that its arrival interrupts no writer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AttachmentList {
     /// The epoch of the last change.
     pub epoch: Epoch,

@@ -22,6 +22,7 @@ mod table;
 
 pub use admission::{Refusal, check_selection, list_competitors};
 pub use commands::{Command, CommandError};
+pub(crate) use format_4::{DecodedAttachment, DecodedAttachments};
 pub use list::{AttachmentList, ListEntry, ListVersion};
 pub use manager::{
     Action, AttachmentManager, Binding, BindingKind, Client, CloseCause, ConnectionId,

@@ -2,9 +2,6 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use serde::{Deserialize, Serialize};
-
-use super::format_4::{DecodedAttachment, DecodedAttachments};
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
@@ -14,7 +11,7 @@ use crate::{
 pub const MAX_ATTACHMENT_COUNT: usize = 128;
 
 /// Who may connect under an attachment. Each frontend authenticates its peers as one of these.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Principal {
     /// A process that opened the volume by name. Its attachment is **implicit**: a `Binding` on its
     /// host holds the id. `pid` only describes it to operators.
@@ -37,53 +34,43 @@ impl fmt::Display for Principal {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
     ReadOnly,
     ReadWrite,
 }
 
 /// The gateway's report on an implicit attachment. It is no part of the `AttachmentList`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AttachmentState {
     /// The process has a connection, or has lost it through the gateway.
     Active,
     /// The process has closed its connections, and may return until another client replaces it.
     Disconnected,
     /// No process holds the id any more. The next change of the list removes the entry.
-    #[serde(alias = "Fenced", alias = "Suspended")]
     Ended,
 }
 
 /// The gateway's report on where the client of an explicit attachment connects.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum SocketState {
-    Listening {
-        #[serde(alias = "path")]
-        address: String,
-    },
-    Failed {
-        reason: String,
-    },
+    Listening { address: String },
+    Failed { reason: String },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "DecodedAttachment")]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Attachment {
     pub id: AttachmentId,
     pub gateway: Name,
     pub principal: Principal,
     pub access: Access,
     /// The `CLIENT` of the export name `VOLUME/CLIENT`, for a TCP client of format 4 or earlier.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub alias: Option<Name>,
     /// The epoch of the change that added it to the `AttachmentList`, if any.
     pub listed_epoch: Epoch,
     pub state: AttachmentState,
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub socket: Option<SocketState>,
     /// The certificates of the client's latest connections, with which it may reconnect.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub certificate_serials: BTreeSet<String>,
 }
 
@@ -131,27 +118,22 @@ impl fmt::Display for Attachment {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "DecodedAttachments")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Attachments {
     /// The epoch of the ownership whose first swap last changed the list.
-    pub(super) epoch: Epoch,
+    pub(crate) epoch: Epoch,
     /// Oldest first, with distinct ids.
-    pub(super) entries: Vec<Attachment>,
+    pub(crate) entries: Vec<Attachment>,
     /// See `AttachmentList::ancestors`.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(super) ancestors: Vec<super::ListVersion>,
+    pub(crate) ancestors: Vec<super::ListVersion>,
     /// `volume share` lets several clients of one gateway write.
-    pub(super) is_shared: bool,
+    pub(crate) is_shared: bool,
     /// The ids that `volume detach` was last given, newest first. A command that failed before the
     /// replicas stored its change can so be repeated, while a mistyped id is refused.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(super) detached_ids: Vec<AttachmentId>,
+    pub(crate) detached_ids: Vec<AttachmentId>,
     /// A command waits until each of these has read the record, and has removed its name.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub unconfirmed_gateways: BTreeSet<Name>,
     /// The entries are from format 4 or earlier, and no takeover has sent them to the replicas yet.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_converted: bool,
 }
 

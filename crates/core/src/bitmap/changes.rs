@@ -1,7 +1,5 @@
 //! Sets of changes that begin at a given write.
 
-use serde::{Deserialize, Serialize};
-
 use super::{BlockSet, MAX_CHANGED_BLOCK_BYTES, REGION_BLOCKS, RegionSet, list_regions};
 use crate::{
     block::Extent,
@@ -17,7 +15,7 @@ const MAX_EXTENT_BYTES: usize = 11;
 const MAX_PEER_DIRTY_SET_HEADER_BYTES: usize = MAX_NAME_LENGTH + 64;
 
 /// What a replica has changed after sequence `base`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Changes {
     pub base: Sequence,
     pub regions: RegionSet,
@@ -66,7 +64,7 @@ impl Changes {
 
 /// The changes since a replica left the generation. Its position is not known: it may have stored
 /// any prefix of the writes that not every member had confirmed then.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PeerDirtySet {
     /// `None` for the replica that holds the bitmap, from the start of its own resync. Outside a resync,
     /// `None` stands for the member of a majority that lagged at the last `Advance`.
@@ -118,12 +116,11 @@ impl PeerDirtySet {
 }
 
 /// What a resync target adopts of its source's bitmap, so that it can be a source for any other replica.
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct BitmapSummary {
     pub base: Sequence,
     pub regions: RegionSet,
     /// Oldest first.
-    #[serde(rename = "departures")]
     pub peer_dirty_sets: Vec<PeerDirtySet>,
 }
 

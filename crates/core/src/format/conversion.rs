@@ -49,10 +49,11 @@ macro_rules! define_conversion {
 /// does not compile until the stored struct handles it.
 #[macro_export]
 macro_rules! define_stored_struct {
-    ($name:ident for $domain:ident {
+    ($(#[$struct_attribute:meta])* $name:ident for $domain:ident {
         $($(#[$attribute:meta])* $field:ident: $type:ty,)*
     }) => {
         #[derive(serde::Serialize, serde::Deserialize)]
+        $(#[$struct_attribute])*
         pub struct $name {
             $($(#[$attribute])* $field: $type,)*
         }
@@ -70,6 +71,7 @@ macro_rules! define_stored_struct {
 #[macro_export]
 macro_rules! define_stored_enum {
     ($(#[$enum_attribute:meta])* $name:ident for $domain:ident {$(
+        $(#[$variant_attribute:meta])*
         $variant:ident
         $(($($inner:ident: $inner_type:ty),*))?
         $({ $($(#[$attribute:meta])* $field:ident: $type:ty),* $(,)? })?,
@@ -77,7 +79,10 @@ macro_rules! define_stored_enum {
         #[derive(serde::Serialize, serde::Deserialize)]
         $(#[$enum_attribute])*
         pub enum $name {
-            $($variant $(($($inner_type),*))? $({ $($(#[$attribute])* $field: $type,)* })?,)*
+            $(
+                $(#[$variant_attribute])*
+                $variant $(($($inner_type),*))? $({ $($(#[$attribute])* $field: $type,)* })?,
+            )*
         }
 
         $crate::define_conversion!(
@@ -175,15 +180,17 @@ macro_rules! define_sequences {
 
 define_sequences!(Vec, VecDeque, BTreeSet: Ord);
 
-impl<Domain, Stored: StoredForm<Domain>> StoredForm<BTreeMap<Name, Domain>>
-    for BTreeMap<Name, Stored>
+impl<Key: Ord, Value, StoredKey: StoredForm<Key> + Ord, StoredValue: StoredForm<Value>>
+    StoredForm<BTreeMap<Key, Value>> for BTreeMap<StoredKey, StoredValue>
 {
-    fn from_domain(values: &BTreeMap<Name, Domain>) -> Self {
-        values.iter().map(|(name, value)| (name.clone(), Stored::from_domain(value))).collect()
+    fn from_domain(map: &BTreeMap<Key, Value>) -> Self {
+        map.iter()
+            .map(|(key, it)| (StoredKey::from_domain(key), StoredValue::from_domain(it)))
+            .collect()
     }
 
-    fn into_domain(self) -> BTreeMap<Name, Domain> {
-        self.into_iter().map(|(name, value)| (name, value.into_domain())).collect()
+    fn into_domain(self) -> BTreeMap<Key, Value> {
+        self.into_iter().map(|(key, value)| (key.into_domain(), value.into_domain())).collect()
     }
 }
 

@@ -8,6 +8,7 @@ pub mod conversion;
 pub mod etcd;
 mod gate;
 pub mod stored;
+pub mod volume_record;
 mod wire;
 
 use std::{

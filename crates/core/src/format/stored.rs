@@ -1,4 +1,4 @@
-//! The stored types that the disk and the wire share. `docs/formats.md` has the rules for a change.
+//! The stored types that the disk, the wire and etcd share. `docs/formats.md` has the rules for a change.
 //!
 //! They also decode every released disk format. The log and the wire store fields by position, and
 //! checkpoints by name.
@@ -13,7 +13,7 @@ use crate::{
     bitmap::{BlockSet, ChangedBlocks, Changes, PeerDirtySet, RegionSet},
     block::{Blocks, Extent},
     id::Name,
-    lineage::{ChangeReason, Generation, Lineage, Member, WriteQuorum},
+    lineage::{ChangeReason, Generation, Lineage, Member, Position, WriteQuorum},
     replica::{Content, CopyTarget, Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
     snapshot::SnapshotArea,
 };
@@ -203,4 +203,9 @@ define_stored_struct!(StoredExtent for Extent {
 define_stored_struct!(StoredBlocks for Blocks {
     checksums: Bytes,
     data: Bytes,
+});
+
+define_stored_struct!(StoredPosition for Position {
+    generation: u128,
+    sequence: u64,
 });

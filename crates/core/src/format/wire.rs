@@ -15,7 +15,7 @@ use super::{
     stored::{
         StoredArea, StoredBlocks, StoredChanges, StoredDescriptor, StoredExtent, StoredFence,
         StoredGeneration, StoredLabel, StoredLineage, StoredMember, StoredPeerDirtySet,
-        StoredSummary, StoredWrite,
+        StoredPosition, StoredSummary, StoredWrite,
     },
 };
 use crate::{
@@ -23,7 +23,6 @@ use crate::{
     block::Blocks,
     digest::DigestLevel,
     id::Name,
-    lineage::Position,
     lost_blocks::UnmarkedConflicts,
     message::{
         AdminReply, AdminRequest, NodeError, OwnerReply, OwnerRequest, PeerReply, PeerRequest,
@@ -267,11 +266,6 @@ define_stored_struct!(StoredBitmapSummary for BitmapSummary {
     base: u64,
     regions: RegionSet,
     peer_dirty_sets: Vec<StoredPeerDirtySet>,
-});
-
-define_stored_struct!(StoredPosition for Position {
-    generation: u128,
-    sequence: u64,
 });
 
 /// Has the encoding of `StoredWrite`, and borrows the blocks: the first clone of a `Bytes` allocates.

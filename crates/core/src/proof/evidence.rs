@@ -3,8 +3,6 @@
 //! An owner derives them from each answer. If it finds no proof, it stores them in its report, so that
 //! the controller reaches the same decision while the volume has no owner.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     classification::{Verdict, is_member_at_head},
     continuity::NodeHistory,
@@ -26,7 +24,7 @@ pub struct Answer<'a> {
 }
 
 /// What a replica has of the head generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum HeadState {
     /// It is a member, and has the head's data up to its position.
     Intact,
@@ -37,7 +35,7 @@ pub enum HeadState {
     Missing,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ReplicaEvidence {
     pub node: Name,
     pub disk_id: DiskId,
@@ -85,11 +83,9 @@ impl ReplicaEvidence {
 }
 
 /// The evidence of an owner that has found no proof.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReportedEvidence {
     pub replicas: Vec<ReplicaEvidence>,
-    #[serde(rename = "floor_sequence")]
     pub recorded_acked_sequence: Sequence,
-    #[serde(rename = "has_lost_floor")]
     pub has_lost_acked_position: bool,
 }

@@ -6,8 +6,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use super::{DirectoryEntry, map::MAP_PAGE_ENTRIES};
 use crate::block::{BLOCK_BYTES, MAX_VOLUME_BYTES};
 
@@ -15,7 +13,7 @@ const MAX_SLOT_COUNT: u16 = 256;
 const MAX_END_BLOCK: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
 
 /// It never changes once a volume has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SnapshotArea {
     /// The volume can grow up to this block.
     pub first_block: u64,

@@ -5,8 +5,6 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
-
 use super::SnapshotArea;
 use crate::{
     block::{Extent, cover_bytes},
@@ -16,7 +14,7 @@ use crate::{
     replica::ReplicaSummary,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Snapshot {
     pub id: SnapshotId,
     pub name: Name,
@@ -27,7 +25,7 @@ pub struct Snapshot {
     pub epoch: Epoch,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum SnapshotRequest {
     Create {
         name: Name,
@@ -38,59 +36,46 @@ pub enum SnapshotRequest {
     Confirm(SnapshotId),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SnapshotList {
     /// The owner removes a request in the swap that publishes its result.
     pub requests: Vec<SnapshotRequest>,
     /// The area for the first snapshot, until `answer_area_request` gives it to the volume.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub requested_area: Option<SnapshotArea>,
     /// The time of the latest request for each name whose `Creation` is open.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub open_creations: BTreeMap<Name, u64>,
     /// The oldest comes first.
     pub published: Vec<Snapshot>,
     /// Deleted snapshots may still occupy blocks.
     pub is_reclaiming: bool,
     /// While a creation waits for those blocks, it changes as long as the owner frees some.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reclaim_progress: Option<u64>,
     /// Those of `published` of which nothing is readable.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub damaged: Vec<SnapshotId>,
     /// Ascending extents that cover the unreadable blocks of the others, and maybe intact ones.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lost_ranges: BTreeMap<SnapshotId, Vec<Extent>>,
     /// Writes wait to save a block for these snapshots, because no member can read that block or its
     /// map page, and another assigned replica may.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocking_snapshots: Vec<SnapshotId>,
     /// Writes wait to save a block, because each searched block of the pool is used or unreadable.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_pool_unreadable: bool,
     /// Writes wait for a block that the snapshots need. This node's disk fails to read it, and no other
     /// member has a valid copy.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub read_error_node: Option<Name>,
     /// An owner has yet to update `lost_ranges`.
-    #[serde(default)]
     pub is_loss_scan_pending: bool,
     /// No owner has read the directory since a rebuild or a promotion, so `published` and `damaged`
     /// may lack snapshots.
-    #[serde(default)]
     pub is_unconfirmed: bool,
     /// A read-only owner has published the list, so it may include an unacknowledged creation that a
     /// later owner drops.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_provisional: bool,
     /// Format 2 kept damage only here: the snapshots of earlier epochs are damaged. The first
     /// writable owner moves that to the directory and sets this to 0. Nothing raises it. It is always
     /// stored, since format 2 requires the field.
-    #[serde(default, rename = "damaged_epoch")]
     pub format_2_damage_epoch: Epoch,
     /// The last promotion whose `format_2_damage_epoch` a rebuild could not recover. It applies only
     /// to a directory without a copy, which no later format has written. A writable owner clears it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unknown_damage_epoch: Option<Epoch>,
 }
 
