@@ -181,7 +181,7 @@ async fn client_explains_a_server_of_another_version() {
     let (socket, _) = listener.accept().await.unwrap();
     tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket).await.unwrap_err();
     let error = client.expect_failure().await.to_string();
-    assert!(error.contains("run the same mirrorvol release"), "{error}");
+    assert!(error.contains("run the same or an adjacent mirrorvol release"), "{error}");
 }
 
 #[tokio::test]
