@@ -4,6 +4,7 @@
 
 mod mixed_versions;
 mod negotiation;
+mod rolling_upgrade;
 
 use std::{
     fs::{self, File},
