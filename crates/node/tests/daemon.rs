@@ -225,7 +225,13 @@ async fn writes_reach_image_and_survive_restart() {
         tokio::time::timeout(REPLY_TIMEOUT, wait_for_sample).await.unwrap();
         shutdown.cancel();
         task.await.unwrap().unwrap();
-        assert!(matches!(owner.events.recv().await, Some(LinkEvent::Failed(_))));
+        let mut event = owner.events.recv().await;
+        // A node that has no replica to hand off may close the link before it sends this.
+        if let Some(LinkEvent::Replies { replies, .. }) = &event {
+            assert!(matches!(replies[..], [Reply::Owner { body: OwnerReply::Stopping, .. }]));
+            event = owner.events.recv().await;
+        }
+        assert!(matches!(event, Some(LinkEvent::Failed(_))));
         let image = fs::read(get_image_path(&node.config.data_dir, VOLUME.id)).unwrap();
         assert!(image[..content.len()] == content, "{backend:?}");
 
