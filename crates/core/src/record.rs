@@ -306,7 +306,6 @@ pub struct VolumeRecord {
     /// An etcd term in which this record was known not to come from a restored copy.
     pub confirmed_term: Term,
     /// What the replicas have shown to a rebuild, or to an owner without a proof. A commit clears it.
-    #[serde(default, skip_serializing_if = "StoredPositions::is_empty")]
     pub stored_positions: StoredPositions,
     /// A takeover adopts no lower position. The confirmation found a prepared child of the head, which
     /// may have acknowledged writes up to here if a restore erased its commit. A commit clears it.

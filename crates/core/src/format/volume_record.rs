@@ -25,7 +25,7 @@ use crate::{
     id::Name,
     lineage::{Generation, WriteQuorum},
     lost_blocks::LostBlocks,
-    proof::{HeadState, ReplicaEvidence, ReportedEvidence},
+    proof::{HeadState, ReplicaEvidence, ReportedEvidence, StoredPositions},
     record::{
         AckedPosition, Assignment, Availability, Branch, IoLimits, Owner, OwnerKind, OwnerReport,
         ReplicaReport, ReplicaState, ResyncProgress, ScrubProgress, ScrubResult, Slowness,
@@ -97,6 +97,8 @@ define_stored_struct!(StoredVolumeRecord for VolumeRecord {
     min_acked_position_epoch: Option<u64>,
     #[serde(default = "build_default::<Term, _>")]
     confirmed_term: StoredTerm,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    stored_positions: BTreeMap<Name, StoredPosition>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     min_takeover_position: Option<StoredPosition>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -467,4 +469,11 @@ define_conversion!(
     SnapshotList,
     |list| (!list.is_unused()).then(|| StoredSnapshotList::from_domain(list)),
     |stored| stored.map(StoredSnapshotList::into_domain).unwrap_or_default()
+);
+
+define_conversion!(
+    BTreeMap<Name, StoredPosition>,
+    StoredPositions,
+    |value| StoredForm::from_domain(&value.0),
+    |stored| StoredPositions(stored.into_domain())
 );

@@ -5,22 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     counter::Sequence,
     id::Name,
     lineage::{GenerationId, Position},
 };
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct StoredPositions(pub BTreeMap<Name, Position>);
 
 impl StoredPositions {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Returns whether that changed anything. A position in another generation is replaced.
     pub fn raise_position(&mut self, node: &Name, position: Position) -> bool {
         let is_known = self.0.get(node).is_some_and(|known| {
