@@ -47,13 +47,15 @@ impl RemovalDelay {
     }
 }
 
-/// Returns whether a gateway's next generation omits a member of its own head, and can take writes.
+/// Returns whether a gateway's next generation omits a member of its own head whose session has ended,
+/// and can take writes. The ejection of a stalled member has its own delay.
 fn is_removal_planned(volume: &OwnedVolume) -> bool {
-    let record = volume.record.get_stored();
+    let (record, candidates) = (volume.record.get_stored(), list_candidates(volume));
     volume.owns_head()
         && volume.context.owner.get_gateway().is_some()
-        && matches!(plan_change(record, &list_candidates(volume)), Plan::Change(change)
+        && matches!(plan_change(record, &candidates), Plan::Change(change)
             if change.reason == ChangeReason::MemberRemoved
+                && change.indexes.len() == candidates.len()
                 && change.indexes.len() >= volume.get_min_member_count())
 }
 
