@@ -390,6 +390,12 @@ impl VolumeRecord {
         }
     }
 
+    /// Returns whether all but the version, the acked position and the report are equal.
+    pub fn differs_only_in_status(&self, other: &Self) -> bool {
+        let Self { version, acked_position, .. } = *self;
+        *self == Self { version, acked_position, report: self.report.clone(), ..other.clone() }
+    }
+
     pub fn get_head_id(&self) -> GenerationId {
         self.head.as_ref().map_or(GenerationId::NONE, |head| head.id)
     }

@@ -1,6 +1,9 @@
 //! Reads and conditional writes of entries.
 
-use std::sync::{Arc, atomic::AtomicI64};
+use std::{
+    sync::{Arc, atomic::AtomicI64},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use mirrorvol_core::id::Name;
@@ -31,6 +34,9 @@ use crate::{
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
+/// The status writes of one process fall due together, on several threads. Each keeps its volume's
+/// commit waiting, so this is short.
+const STATUS_LINGER: Duration = Duration::from_millis(3);
 pub(crate) const MAX_UPDATE_ATTEMPTS: usize = 100;
 
 /// The outcome of a conditional write. If it is unknown, the write returns an error instead.
@@ -58,6 +64,7 @@ pub struct Client {
     pub(crate) commit_guard_revision: Arc<AtomicI64>,
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
+    status_writes: Arc<Batcher>,
     pub(crate) priority: Priority,
     /// Applies to conditional writes without a lease.
     write_options: OperationOptions,
@@ -83,6 +90,8 @@ impl Client {
             commit_guard_revision: Arc::default(),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
             writes: Arc::new(Batcher::start(transport.clone(), priority)),
+            status_writes: Batcher::start_with_linger(transport.clone(), priority, STATUS_LINGER)
+                .into(),
             transport,
             priority,
             write_options: OperationOptions::default(),
@@ -96,6 +105,11 @@ impl Client {
         let priority = Priority::Background;
         let start_batcher = || Arc::new(Batcher::start(self.transport.clone(), priority));
         Self { reads: start_batcher(), writes: start_batcher(), priority, ..self.clone() }
+    }
+
+    /// Returns a client for writes that no guest waits for. They share no transaction with a commit.
+    pub(crate) fn create_status_client(&self) -> Self {
+        Self { writes: self.status_writes.clone(), ..self.clone() }
     }
 
     pub(crate) fn create_guarded_client(&self, change_count: u64) -> Self {

@@ -99,6 +99,10 @@ impl Client {
                 let client = client.create_expedited_client(is_serving);
                 client.commit_record(expected_revision, previous, record).await
             }
+            false if record.differs_only_in_status(previous) => {
+                let client = client.create_status_client();
+                client.replace_entry(expected_revision, previous, record, None).await
+            }
             false => client.replace_entry(expected_revision, previous, record, None).await,
         };
         // etcd applies the transaction that exceeds its quota, and fails it nevertheless. Only a

@@ -621,9 +621,10 @@ impl Coordinator {
 
     /// Starts a swap if the record should differ from what is stored.
     fn write_record(&mut self) {
+        let acked_position = self.get_reporter().compute_acked_position(false);
+        self.volume.record.align_acked_position(acked_position, &self.volume.context);
         let reporter = self.get_reporter();
-        let (mut record, acked_position) =
-            (reporter.build_record(), reporter.compute_acked_position(false));
+        let mut record = reporter.build_record();
         let is_progress_report = reporter.is_progress_report(&record.report);
         let OwnedVolume { record: access, context, .. } = &mut self.volume;
         access.add_confirmation(&mut record);

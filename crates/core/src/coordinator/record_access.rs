@@ -35,6 +35,7 @@ const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROBE_VALIDITY: Duration = Duration::from_millis(100);
 /// A resync's progress is published at a multiple of this, one to two intervals after it has changed.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+const ACKED_POSITION_STEP_COUNT: u32 = 10;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Hash)]
@@ -120,6 +121,8 @@ pub struct RecordAccess {
     refusal_end_time: Duration,
     last_answer: Option<Duration>,
     next_acked_position_time: Duration,
+    /// `next_acked_position_time` has passed without a change to publish.
+    is_acked_position_idle: bool,
     progress_time: Option<Duration>,
     is_read_needed: bool,
     is_write_needed: bool,
@@ -150,6 +153,7 @@ impl RecordAccess {
             refusal_end_time: Duration::ZERO,
             last_answer: None,
             next_acked_position_time: Duration::ZERO,
+            is_acked_position_idle: false,
             progress_time: None,
             is_read_needed: false,
             is_write_needed: false,
@@ -498,7 +502,7 @@ impl RecordAccess {
             Phase::Acquiring if is_owner => {
                 (self.phase, self.changed_record) = (Phase::Owning, None);
                 self.note_acquired_term();
-                self.schedule_acked_position(context);
+                self.schedule_acked_position(ACKED_POSITION_STEP_COUNT, context);
                 Some(RecordUpdate::Acquired)
             }
             // The epoch is unchanged, so the outdated mark, not another owner, ends the takeover.
@@ -543,11 +547,21 @@ impl RecordAccess {
     /// A process's volumes share its clock. Rounding to a tenth of the interval makes their acked
     /// positions due in groups, each of which is one etcd transaction and too small to delay an
     /// ejection.
-    fn schedule_acked_position(&mut self, context: &Context) {
+    fn schedule_acked_position(&mut self, step_count: u32, context: &Context) {
         let (now, interval) = (context.get_time(), context.config.acked_position_interval);
-        let step = (interval / 10).max(Duration::from_nanos(1));
+        let step = (interval / ACKED_POSITION_STEP_COUNT).max(Duration::from_nanos(1));
         let excess = Duration::from_nanos((now.as_nanos() % step.as_nanos()) as u64);
-        self.next_acked_position_time = now - excess + interval;
+        self.next_acked_position_time = now - excess + step * step_count;
+        self.is_acked_position_idle = false;
+    }
+
+    /// Makes the first change after an idle interval join the next group.
+    pub fn align_acked_position(&mut self, acked_position: AckedPosition, context: &Context) {
+        if acked_position == self.stored.record.acked_position {
+            self.is_acked_position_idle = self.is_acked_position_due(context.get_time());
+        } else if self.is_acked_position_idle {
+            self.schedule_acked_position(1, context);
+        }
     }
 
     /// Returns whether the metadata store has just answered, and otherwise asks it.
@@ -678,7 +692,7 @@ impl RecordAccess {
         }
         if self.is_serving() {
             record.acked_position = acked_position;
-            self.schedule_acked_position(context);
+            self.schedule_acked_position(ACKED_POSITION_STEP_COUNT, context);
         }
         self.operation_count += 1;
         self.swap_operation_number = self.operation_count;

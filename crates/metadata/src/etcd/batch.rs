@@ -18,7 +18,7 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use prost::Message;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
@@ -67,8 +67,17 @@ pub struct Batcher {
 
 impl Batcher {
     pub fn start(transport: Arc<Transport>, priority: Priority) -> Self {
+        Self::start_with_linger(transport, priority, Duration::ZERO)
+    }
+
+    /// An operation that finds the queue empty waits for `linger`, so that others can join it.
+    pub fn start_with_linger(
+        transport: Arc<Transport>,
+        priority: Priority,
+        linger: Duration,
+    ) -> Self {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_OPERATIONS);
-        tokio::spawn(run_batches(transport, priority, receiver));
+        tokio::spawn(run_batches(transport, priority, linger, receiver));
         Self { queue }
     }
 
@@ -142,6 +151,7 @@ impl Backlog {
 async fn run_batches(
     transport: Arc<Transport>,
     priority: Priority,
+    linger: Duration,
     mut receiver: mpsc::Receiver<Pending>,
 ) {
     let mut backlog = Backlog::default();
@@ -174,7 +184,12 @@ async fn run_batches(
             }
             () = sleep_until(send_deadline), if can_send => {}
             pending = receiver.recv(), if has_room => match pending {
-                Some(pending) => backlog.push_operation(pending),
+                Some(pending) => {
+                    if !linger.is_zero() && in_flight.is_empty() {
+                        sleep(linger).await;
+                    }
+                    backlog.push_operation(pending);
+                }
                 None => return,
             },
         }
