@@ -94,7 +94,8 @@ impl Reconnector {
 }
 
 struct AdmissionQueue<T> {
-    items: VecDeque<T>,
+    /// Each with its index among those of its node, by which they are sorted.
+    items: VecDeque<(usize, T)>,
     batch_size: usize,
 }
 
@@ -105,20 +106,29 @@ impl<T> Default for AdmissionQueue<T> {
 }
 
 impl<T> AdmissionQueue<T> {
+    /// Adds one node's sessions. Each node copies only a few replicas at a time, so the nodes alternate.
     fn push_items(&mut self, items: impl Iterator<Item = T>) {
-        self.items.extend(items);
+        self.items.extend(items.enumerate());
+        self.items.make_contiguous().sort_by_key(|(index, _)| *index);
         self.batch_size =
             self.batch_size.max(self.items.len().div_ceil(MAX_ADMISSION_INTERVAL_COUNT));
     }
 
     fn take_batch(&mut self) -> Vec<T> {
-        self.items.drain(..self.batch_size.min(self.items.len())).collect()
+        self.items.drain(..self.batch_size.min(self.items.len())).map(|(_, item)| item).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sessions_of_different_nodes_alternate() {
+        let mut queue = AdmissionQueue::default();
+        ["aa", "bb"].into_iter().for_each(|sessions| queue.push_items(sessions.chars()));
+        assert_eq!([(); 4].map(|()| queue.take_batch()).concat(), ['a', 'b', 'a', 'b']);
+    }
 
     #[test]
     fn queue_of_any_length_is_admitted_evenly_within_the_interval_limit() {
