@@ -106,6 +106,10 @@ fn measure_lag(
     // An ejection is cheaper than the end of the session, so it comes first.
     let stall_timeout =
         session.health.stall_timeout.min(failure_timeout * (REQUIRED_REPLICA_MULTIPLE - 1));
+    // The replicas share the gateway's link, so a queue at any of them can delay this one.
+    let tolerated_lag = volume.sessions.iter().map(|it| it.health.tolerated_lag).max()?;
+    let (stall_timeout, timeout) =
+        (stall_timeout.max(tolerated_lag), timeout.max(tolerated_lag * 4 / 3));
     let (overdue_time, now) = (session.get_overdue_time(), volume.context.get_time());
     let open = volume.sessions[index].get_open_mut()?;
     open.timers.commit.record_tick(is_commit_behind, overdue_time, last_tick, now);

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     block::Extent,
-    health::{Health, LatencySample, NodeReport, RequestKind},
+    health::{Answer, Health, LatencySample, NodeReport, RequestKind},
     message::{OwnerReply, OwnerRequest},
 };
 
@@ -93,6 +93,7 @@ impl HealthReporter {
         index: usize,
         reply: Option<TimedRequest>,
     ) {
+        reply.inspect(|&reply| record_answer(volume, index, reply));
         let sample = reply.and_then(|reply| time_reply(volume, index, reply));
         let (session, now) = (&mut volume.sessions[index], volume.context.get_time());
         let timely_sample = sample.filter(|it| it.get_lag() < session.health.base_timeout / 2);
@@ -138,6 +139,25 @@ impl HealthReporter {
     }
 }
 
+/// Notes the queue in which `reply` has waited. A queue of writes is shared while every follower has
+/// one outstanding. Reads go to one replica, so no peer shows whether it is slow or the link is full.
+fn record_answer(volume: &mut OwnedVolume, index: usize, reply: TimedRequest) {
+    let followers = volume.sessions.iter().filter_map(ReplicaSession::get_writable_follower);
+    let commit_start = (followers.map(|open| open.timers.get_commit_start()))
+        .reduce(|first, second| Some(first?.max(second?)))
+        .flatten();
+    let Some(open) = volume.sessions[index].get_open_mut() else { return };
+    let (queue_start, shared_queue_start) = match reply {
+        TimedRequest::Write { .. } => (open.timers.get_bulk_commit_start(), commit_start),
+        TimedRequest::Read { id } | TimedRequest::UntimedRead { id } => {
+            (None, open.timers.read_queue.remove_read(id))
+        }
+        _ => return,
+    };
+    let time = volume.context.get_time();
+    open.timers.last_answer = Some(Answer { time, queue_start, shared_queue_start });
+}
+
 /// Returns whether no follower makes progress, so that the cause is in none of them.
 fn is_wait_shared(volume: &OwnedVolume) -> bool {
     let is_waiting = |session: &ReplicaSession| {
@@ -166,6 +186,7 @@ fn report_replica(
     let is_idle = !open.has_unanswered_requests();
     let timers = &mut open.timers;
     let report = NodeReport {
+        answer: timers.last_answer.take(),
         load: std::mem::take(&mut timers.load),
         lag: timers.get_lag().behind_enough,
         stall_start: timers.unreported_stall.take(),

@@ -25,6 +25,7 @@ mod latency;
 mod membership;
 mod planner;
 mod quorum;
+mod read_queue;
 mod record_access;
 mod removal_delay;
 mod replica;

@@ -136,9 +136,13 @@ impl ReplicaView<'_> {
         (self.is_trailing(), self.session.get_latency_state(), is_demoted)
     }
 
-    /// Returns the time after which a read is also sent to another replica.
+    /// Returns the time after which a read is also sent to another replica. If the others have queues
+    /// too, an early second read would only add to the congestion.
     pub fn get_read_timeout(&self) -> Duration {
-        self.session.health.base_timeout
+        let others = self.volume.sessions.iter().filter(|it| it.id != self.session.id);
+        others
+            .map(|it| it.health.tolerated_lag)
+            .fold(self.session.health.base_timeout, Duration::max)
     }
 
     /// Returns the silence that ends the session while requests wait for it.

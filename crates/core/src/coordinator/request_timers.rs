@@ -5,10 +5,13 @@ use std::{
     time::Duration,
 };
 
-use super::stall_timer::{Lag, StallTimer};
+use super::{
+    read_queue::{MIN_BULK_BYTES, ReadQueue},
+    stall_timer::{Lag, StallTimer},
+};
 use crate::{
     counter::Sequence,
-    health::{LatencySample, RequestKind},
+    health::{Answer, LatencySample, RequestKind},
     lineage::GenerationId,
 };
 
@@ -64,6 +67,8 @@ struct Timer {
     start_time: Duration,
     /// The start, or the last sample of the wait so far.
     sample_time: Duration,
+    /// Of this request and the later ones of its kind.
+    data_bytes: usize,
     /// The session index and the latency of the first two peers that answered.
     peer_replies: [Option<(usize, Duration)>; 2],
 }
@@ -78,14 +83,16 @@ pub struct RequestTimers {
     pub last_prepared_time: Duration,
     /// Separate from `commit`, because a node with a hung disk still confirms reads.
     pub confirmation: StallTimer<u64>,
-    /// This, `load` and `unreported_stall` are for the next `NodeReport`.
+    /// This, `load`, `last_answer` and `unreported_stall` are for the next `NodeReport`.
     pub samples: Vec<LatencySample>,
     pub load: Duration,
+    pub last_answer: Option<Answer>,
     pub unreported_stall: Option<Duration>,
     /// No stall of the node that began before this time applies to this replica.
     pub last_timely_commit_time: Duration,
     /// Reads avoid the replica until this time.
     pub demotion_end: Duration,
+    pub read_queue: ReadQueue,
     timers: [Option<Timer>; RequestKind::COUNT],
     mean_read_latency: Option<Duration>,
 }
@@ -119,6 +126,15 @@ impl RequestTimers {
         self.timers[kind as usize].is_some()
     }
 
+    pub fn get_commit_start(&self) -> Option<Duration> {
+        self.timers[RequestKind::Commit as usize].as_ref().map(|timer| timer.start_time)
+    }
+
+    pub fn get_bulk_commit_start(&self) -> Option<Duration> {
+        let timer = self.timers[RequestKind::Commit as usize].as_ref()?;
+        (timer.data_bytes >= MIN_BULK_BYTES).then_some(timer.start_time)
+    }
+
     pub fn get_mean_read_latency(&self) -> Option<Duration> {
         self.mean_read_latency
     }
@@ -126,8 +142,17 @@ impl RequestTimers {
     pub fn note_request(&mut self, request: TimedRequest, data_bytes: usize, now: Duration) {
         self.load +=
             NOMINAL_REQUEST_TIME + Duration::from_nanos(NOMINAL_NANOS_PER_BYTE * data_bytes as u64);
-        let timer = Timer { request, start_time: now, sample_time: now, peer_replies: [None; 2] };
-        self.timers[request.get_kind() as usize].get_or_insert(timer);
+        if let TimedRequest::Read { id } = request {
+            self.read_queue.add_read(id, data_bytes, now);
+        }
+        let timer = Timer {
+            request,
+            start_time: now,
+            sample_time: now,
+            data_bytes: 0,
+            peer_replies: [None; 2],
+        };
+        self.timers[request.get_kind() as usize].get_or_insert(timer).data_bytes += data_bytes;
     }
 
     /// Notes that the session at `peer_index` has sent `reply`.
@@ -157,14 +182,15 @@ impl RequestTimers {
             slot.take_if(|timer| timer.request == TimedRequest::Read { id });
             return None;
         }
-        let Timer { request, start_time, sample_time, peer_replies } = slot.clone()?;
+        let timer = slot.clone()?;
+        let Timer { request, start_time, sample_time, peer_replies, .. } = timer;
         let latency = now - start_time;
         let peer_reply = peer_replies[usize::from(kind == RequestKind::Commit && peer_count > 1)];
         let mut peer_latency = peer_reply.map(|(_, latency)| latency);
         if request.is_answered_by(reply) {
             *slot = None;
         } else if now >= sample_time + MAX_SAMPLE_INTERVAL && peer_latency.is_some() {
-            *slot = Some(Timer { request, start_time, sample_time: now, peer_replies });
+            *slot = Some(Timer { sample_time: now, ..timer });
         } else {
             return None;
         }

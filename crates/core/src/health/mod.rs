@@ -9,13 +9,15 @@
 //! | slow | most requests lag, or pauses recur | a hold time without such lags |
 //!
 //! Invariants:
-//! - A node's own lags never raise its thresholds, except through the `Budget` that all nodes share.
+//! - A node's own lags never raise its thresholds, except through the `Budget` that all nodes share,
+//!   and while it keeps answering a bulk load.
 //! - A verdict only costs redundancy or time. No safety rule depends on this module.
 
 mod budget;
 mod evidence;
 mod fleet;
 mod node;
+mod queue_delay;
 #[cfg(test)]
 mod tests;
 
@@ -65,6 +67,17 @@ impl LatencySample {
     }
 }
 
+/// The reply to a read or a write, and the queue of the volume's own requests at that `time`.
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub time: Duration,
+    /// Since when a bulk load has waited for this node.
+    pub queue_start: Option<Duration>,
+    /// Since when a load has waited that any other replica would not have served sooner, as far as
+    /// the volume can tell.
+    pub shared_queue_start: Option<Duration>,
+}
+
 /// What one volume has observed of one node since its previous report.
 #[derive(Default)]
 pub struct NodeReport<'a> {
@@ -77,6 +90,8 @@ pub struct NodeReport<'a> {
     pub stall_start: Option<Duration>,
     /// All replicas of the volume have overdue requests.
     pub is_wait_shared: bool,
+    /// The last one since the previous report.
+    pub answer: Option<Answer>,
     pub is_resyncing: bool,
     pub can_probe: bool,
 }
@@ -90,6 +105,8 @@ pub struct Assessment {
     pub base_timeout: Duration,
     /// For how long a replica may make no progress while enough others are ahead.
     pub stall_timeout: Duration,
+    /// The queue of this process's own requests explains a lag of up to this. No timeout is shorter.
+    pub tolerated_lag: Duration,
     /// Nothing else would show the node's recovery. No other volume is asked to probe it meanwhile.
     pub needs_probe: bool,
 }
@@ -101,6 +118,7 @@ impl Assessment {
             stall_start: None,
             base_timeout: timeout,
             stall_timeout: timeout,
+            tolerated_lag: Duration::ZERO,
             needs_probe: false,
         }
     }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use super::{
-    Assessment, HealthEvent, LatencySample, NodeReport, RequestKind,
+    Answer, Assessment, HealthEvent, LatencySample, NodeReport, RequestKind,
     evidence::{BlockedTime, LateShare, TailLag},
     fleet::{FleetState, LOADED_MULTIPLE, REPORT_VALIDITY, TIMEOUT_MULTIPLE},
+    queue_delay::QueueDelay,
 };
 use crate::{id::Name, record::Slowness};
 
@@ -47,6 +48,10 @@ pub struct NodeState {
     blocked_time: BlockedTime,
     tail_lag: TailLag,
     mean_peer_latency: Duration,
+    /// It lengthens the timeouts.
+    queue_delay: QueueDelay,
+    /// It also excuses the lags of answered requests.
+    shared_queue_delay: QueueDelay,
     /// When the nominal service time of the requests sent so far has passed.
     busy_end: Duration,
     saturation_end: Duration,
@@ -98,6 +103,10 @@ impl NodeState {
         self.busy_end = (self.busy_end.max(now) + report.load).min(now + SATURATION_BACKLOG);
         if self.busy_end == now + SATURATION_BACKLOG {
             self.saturation_end = now + SATURATION_TIME;
+        }
+        if let Some(Answer { time, queue_start, shared_queue_start }) = report.answer {
+            self.queue_delay.record_steady_answer(queue_start, time);
+            self.shared_queue_delay.record_answer(shared_queue_start, time);
         }
         if report.is_resyncing {
             self.resync_end = now + RESYNC_GRACE_TIME;
@@ -151,6 +160,8 @@ impl NodeState {
             stall_start: self.stall_start,
             base_timeout,
             stall_timeout,
+            tolerated_lag: (self.queue_delay.get_tolerated_lag(now))
+                .max(self.shared_queue_delay.get_tolerated_lag(now)),
             needs_probe,
         }
     }
@@ -203,7 +214,9 @@ impl NodeState {
         };
         // Queues make an overloaded fleet's lags persist, so those must be much longer.
         let overload_lag = fleet.median_p99_lag.saturating_sub(fleet.min_timeout) / 2;
-        let min_lag = (fleet.min_timeout / 4).max(overload_lag);
+        let min_lag = (fleet.min_timeout / 4)
+            .max(overload_lag)
+            .max(self.shared_queue_delay.get_tolerated_lag(now));
         let is_late = lag >= min_lag.max(sample.peer_latency / 2);
         let late_score =
             self.late_shares[sample.kind as usize].record_sample(is_late, max_score, now);

@@ -1,8 +1,17 @@
 //! Requests that queue for longer than the I/O timeout, while every replica answers.
 
-use mirrorvol_core::{coordinator::CoordinatorConfig, message::OwnerRequest};
+use mirrorvol_core::{
+    coordinator::CoordinatorConfig,
+    message::{OwnerReply, OwnerRequest, Reply},
+    record::ReplicaState,
+};
+use mirrorvol_sim::{
+    cluster::Message,
+    content::BLOCK_SECTORS,
+    oracle::{Operation, OperationKind},
+};
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
 #[test]
 fn write_that_queues_behind_progressing_ones_does_not_time_out() {
@@ -34,4 +43,47 @@ fn later_reads_do_not_keep_a_blocked_write_from_timing_out() {
     }
     script.start_nodes(&[B, C]);
     assert!(!script.wait_for_acknowledgement(id));
+}
+
+/// Submits a write every 100 ms for 3 s, and delivers each after 1 s.
+fn start_with_queued_writes() -> Script {
+    let mut script = Script::start(1);
+    let first_sequence = script.get_summary(A).sequence;
+    for index in 0..30_u64 {
+        let limit = first_sequence + index.saturating_sub(10);
+        script.hold_writes([(A, limit), (B, limit), (C, limit)]);
+        script.submit_write(index);
+        script.run_for(SECOND / 10);
+    }
+    script
+}
+
+#[test]
+fn pause_that_is_as_long_as_the_queue_ejects_nothing_and_a_longer_one_does() {
+    let mut script = start_with_queued_writes();
+    script.hold_writes([(C, script.get_summary(C).sequence)]);
+    script.run_for(3 * SECOND / 2);
+    assert_eq!(script.count_members(), 3);
+    script.run_for(3 * SECOND);
+    assert_eq!(script.count_members(), 2);
+}
+
+#[test]
+fn member_whose_confirmation_queues_behind_its_bulk_reads_is_not_ejected() {
+    let mut script = Script::start(1);
+    let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
+    for answer_count in 0..100 {
+        script.hold_messages(move |_, message| {
+            matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Read { id, .. }, .. })
+                if *id > answer_count)
+        });
+        let operation = Operation { kind: OperationKind::Read, sectors: sectors.clone() };
+        script.submit_operation(script.host, operation);
+        script.run_for(SECOND / 200);
+        assert_eq!(
+            script.list_nodes(ReplicaState::InSync),
+            [A, B, C],
+            "answer_count={answer_count}"
+        );
+    }
 }
