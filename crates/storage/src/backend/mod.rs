@@ -11,10 +11,11 @@ mod open_files;
 mod pinned_directory;
 mod reserve;
 mod ring;
+mod workers;
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     io,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
@@ -25,21 +26,20 @@ use std::{
 
 use bytes::Bytes;
 use mirrorvol_core::id::VolumeId;
-use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use serde::{Deserialize, Serialize};
 
-use self::{allocation::Allocation, directory::Directory, ring::Ring};
+use self::{allocation::Allocation, directory::Directory, ring::Ring, workers::WorkerPool};
 pub use self::{directory::DirectoryError, pinned_directory::PinnedDirectory};
 use crate::buffer::PAGE_BYTES;
 use crate::disk::{
-    Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId,
+    Completion, DEVICE_SEEK_COST_BYTES, Disk, DiskError, FileId, Operation, OperationId, Segment,
 };
 
 /// Larger reads of a table go to a worker, since they copy and allocate in the calling thread.
 const MAX_INLINE_TABLE_READ_BYTES: u64 = 128 << 10;
-/// Bounds the worker threads of one disk. Further operations wait in a queue.
-const MAX_WORKER_COUNT: usize = 64;
+/// On tmpfs io_uring passes each transfer to a kernel thread. Copying this much costs less.
+const MAX_INLINE_COPY_BYTES: u64 = 64 << 10;
 
 /// A read of the log that takes longer shows a busy device. Recovery then pauses for a multiple of
 /// the excess, so that it does not delay the commits of other nodes on that device.
@@ -79,8 +79,6 @@ impl FromStr for Backend {
 /// What the worker threads share with the submitting thread.
 struct Shared {
     directory: Arc<Directory>,
-    notifier: Arc<OwnedFd>,
-    completions: Mutex<Vec<Completion>>,
     /// False for the thread-pool backend, and on tmpfs, where io_uring would wake a kernel thread
     /// for each segment.
     has_worker_rings: bool,
@@ -100,8 +98,8 @@ pub struct FileDisk {
     lock: Arc<DirectoryLock>,
     shared: Arc<Shared>,
     ring: Option<Ring>,
-    worker_count: usize,
-    queued_operations: VecDeque<(OperationId, Operation)>,
+    notifier: Arc<OwnedFd>,
+    workers: WorkerPool,
     remaining_pause: Duration,
 }
 
@@ -118,7 +116,8 @@ impl FileDisk {
             }
             Backend::ThreadPool => None,
         };
-        Ok(Self::build_handle(lock, notifier, ring))
+        Self::build_handle(lock, notifier, ring)
+            .map_err(|error| DirectoryError::Open { path: path.into(), error })
     }
 
     /// Returns a handle for another thread. Each handle has its own ring and notifier, and gets
@@ -127,27 +126,22 @@ impl FileDisk {
         let notifier = create_notifier()?;
         // Past the user's locked memory limit, the handle uses the worker threads.
         let ring = self.ring.as_ref().and_then(|_| Ring::with_notifier(&notifier).ok());
-        Ok(Self::build_handle(self.lock.clone(), notifier, ring))
+        Self::build_handle(self.lock.clone(), notifier, ring)
     }
 
-    fn build_handle(lock: Arc<DirectoryLock>, notifier: OwnedFd, ring: Option<Ring>) -> Self {
+    fn build_handle(
+        lock: Arc<DirectoryLock>,
+        notifier: OwnedFd,
+        ring: Option<Ring>,
+    ) -> io::Result<Self> {
         let directory = lock.0.clone();
         let has_worker_rings = ring.is_some() && !directory.is_in_memory();
-        let shared = Shared {
-            directory,
-            notifier: Arc::new(notifier),
-            completions: Mutex::default(),
-            has_worker_rings,
-        };
-        let (worker_count, queued_operations) = Default::default();
-        Self {
-            lock,
-            shared: Arc::new(shared),
-            ring,
-            worker_count,
-            queued_operations,
-            remaining_pause: MAX_TOTAL_PAUSE,
-        }
+        let (shared, notifier) =
+            (Arc::new(Shared { directory, has_worker_rings }), Arc::new(notifier));
+        let worker_shared = shared.clone();
+        let run_operation = move |operation| worker_shared.run_operation(operation);
+        let workers = WorkerPool::start(Box::new(run_operation), notifier.clone())?;
+        Ok(Self { lock, shared, ring, notifier, workers, remaining_pause: MAX_TOTAL_PAUSE })
     }
 
     /// Blocks until every submitted operation has its result in `completions`.
@@ -155,7 +149,7 @@ impl FileDisk {
         loop {
             self.take_completions(completions);
             self.submit_operations(std::iter::empty());
-            if self.worker_count == 0 && self.ring.as_ref().is_none_or(Ring::is_idle) {
+            if self.workers.is_idle() && self.ring.as_ref().is_none_or(Ring::is_idle) {
                 return;
             }
             self.wait_for_completion();
@@ -174,23 +168,30 @@ impl FileDisk {
 
     /// Returns an eventfd that signals each completion to an edge-triggered epoll set.
     pub fn get_notifier(&self) -> Arc<OwnedFd> {
-        self.shared.notifier.clone()
+        self.notifier.clone()
     }
 
-    fn start_workers(&mut self) {
-        while self.worker_count < MAX_WORKER_COUNT
-            && let Some((id, operation)) = self.queued_operations.pop_front()
+    fn submit_operation(&mut self, id: OperationId, operation: Operation) {
+        let transfer = match &operation {
+            Operation::Yield => return self.workers.run_inline(id, operation),
+            Operation::Read { file, range } => Some((*file, range.end - range.start)),
+            Operation::Write { file: FileId::Log, segments, .. } => {
+                Some((FileId::Log, segments.iter().map(Segment::get_length).sum()))
+            }
+            _ => None,
+        };
+        let directory = &self.shared.directory;
+        if let Some((file, length_bytes)) = transfer
+            && (!file.is_buffered() || length_bytes <= MAX_INLINE_TABLE_READ_BYTES)
+            && let Some(handle) = directory.files.get_open_file(file)
+            && let Some(ring) = &mut self.ring
         {
-            self.worker_count += 1;
-            let shared = self.shared.clone();
-            blocking::unblock(move || {
-                let result = shared.run_operation(operation);
-                shared.completions.lock().push(Completion { id, result });
-                // This fails only if the counter overflows, and then the eventfd is readable.
-                let _ = rustix::io::write(&shared.notifier, &1u64.to_ne_bytes());
-            })
-            .detach();
+            if directory.is_in_memory() && length_bytes <= MAX_INLINE_COPY_BYTES {
+                return self.workers.run_inline(id, operation);
+            }
+            return ring.push_operation(id, handle, operation);
         }
+        self.workers.push_operation(id, operation);
     }
 }
 
@@ -253,35 +254,15 @@ impl Disk for FileDisk {
     }
 
     fn submit_operations(&mut self, operations: impl Iterator<Item = (OperationId, Operation)>) {
-        for (id, operation) in operations {
-            let inline_file = match &operation {
-                Operation::Read { file, range } => Some(*file).filter(|file| {
-                    !file.is_buffered() || range.end - range.start <= MAX_INLINE_TABLE_READ_BYTES
-                }),
-                Operation::Write { file: FileId::Log, .. } => Some(FileId::Log),
-                _ => None,
-            };
-            let handle =
-                inline_file.and_then(|file| self.shared.directory.files.get_open_file(file));
-            match (&mut self.ring, handle) {
-                (Some(ring), Some(handle)) => ring.push_operation(id, handle, operation),
-                // A commit must not wait behind reads or a checkpoint.
-                _ if inline_file == Some(FileId::Log) => {
-                    self.queued_operations.push_front((id, operation))
-                }
-                _ => self.queued_operations.push_back((id, operation)),
-            }
-        }
+        operations.for_each(|(id, operation)| self.submit_operation(id, operation));
         if let Some(ring) = &mut self.ring {
             ring.submit_entries(0);
         }
-        self.start_workers();
+        self.workers.start_operations();
     }
 
     fn take_completions(&mut self, completions: &mut Vec<Completion>) {
-        let old_count = completions.len();
-        completions.append(&mut self.shared.completions.lock());
-        self.worker_count -= completions.len() - old_count;
+        self.workers.take_completions(completions);
         if let Some(ring) = &mut self.ring {
             ring.take_completions(completions);
         }
@@ -289,15 +270,15 @@ impl Disk for FileDisk {
 
     fn wait_for_completion(&mut self) {
         // An interrupted wait is a spurious wake-up, which the caller handles.
-        let _ = poll(&mut [PollFd::new(&self.shared.notifier, PollFlags::IN)], None);
-        let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
+        let _ = poll(&mut [PollFd::new(&self.notifier, PollFlags::IN)], None);
+        let _ = rustix::io::read(&self.notifier, &mut [0; 8]);
     }
 }
 
 impl Drop for FileDisk {
     /// Waits for running operations, so that none changes a file after the lock is released.
     fn drop(&mut self) {
-        self.queued_operations.clear();
+        self.workers.cancel_queued_operations();
         self.finish_operations(&mut Vec::new());
     }
 }
