@@ -10,6 +10,7 @@ mod known_nodes;
 mod metrics;
 mod planned_stop;
 mod preparation;
+mod publication;
 mod requests;
 mod revocation_file;
 mod shared_node;

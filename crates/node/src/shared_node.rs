@@ -22,6 +22,7 @@ use mirrorvol_wire::{LinkEvent, LinkPool, PollingPolicy, ReplySender};
 
 use crate::{
     discarded_writes::save_writes,
+    publication::{Publication, PublicationSchedule},
     requests::{Input, RequestSource},
     status::{Snapshot, Status},
     write_stages::WriteStageTimer,
@@ -29,8 +30,6 @@ use crate::{
 
 /// Bounds how long a stream of requests can delay the next commit, and the replies to earlier ones.
 const MAX_INPUTS_PER_STEP: usize = 64;
-/// The published statistics lag by at most this long.
-const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
 /// How soon an idle node notices that another program has taken or freed space.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// How soon an idle node notices that its disk has failed. It is a multiple of the above.
@@ -62,7 +61,7 @@ pub(crate) struct SharedNode {
     origin: Instant,
     /// When the driver's timer fires.
     timer_deadline: Duration,
-    next_publish_time: Duration,
+    publication: PublicationSchedule,
     next_measurement_time: Duration,
     next_probe_time: Duration,
 }
@@ -88,7 +87,7 @@ impl SharedNode {
             stage_timer: WriteStageTimer::default(),
             origin: Instant::now(),
             timer_deadline: Duration::ZERO,
-            next_publish_time: Duration::ZERO,
+            publication: PublicationSchedule::default(),
             next_measurement_time: MEASUREMENT_INTERVAL,
             next_probe_time: PROBE_INTERVAL,
         };
@@ -233,11 +232,11 @@ impl SharedNode {
 
     /// Returns when it is due, if not now.
     fn publish_status_if_due(&mut self, now: Duration) -> Option<Duration> {
-        if now < self.next_publish_time {
-            return Some(self.next_publish_time);
+        let is_busy = self.node.is_busy() && self.node.get_store().has_running_operations();
+        match self.publication.poll_publication(is_busy, now) {
+            Publication::Deferred { deadline } => return deadline,
+            Publication::Due => self.publish_status(),
         }
-        self.next_publish_time = now + PUBLISH_INTERVAL;
-        self.publish_status();
         None
     }
 
