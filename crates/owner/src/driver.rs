@@ -10,9 +10,8 @@
 use std::{
     collections::{HashMap, VecDeque},
     future::poll_fn,
-    pin::Pin,
     sync::{Arc, Once},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use mirrorvol_core::{
@@ -31,7 +30,7 @@ use mirrorvol_wire::{PollingPolicy, is_offload_thread, measure_load};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{Notify, watch},
-    time::{Sleep, sleep},
+    time::sleep,
 };
 
 use crate::{
@@ -40,13 +39,10 @@ use crate::{
     metrics::RequestSample,
     pool::PoolState,
     saved_acked_positions::SavedAckedPositions,
+    timer::Timer,
     volume_load::{VolumeMeter, VolumeSample},
 };
 
-/// Keeps the deadline of a closed coordinator, `Duration::MAX`, from overflowing an `Instant`.
-const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
-/// Distant deadlines are rounded up to a multiple of this, so that idle volumes share a wake-up.
-const TIMER_ALIGNMENT: Duration = Duration::from_millis(100);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const STALL_DURATION: Duration = Duration::from_secs(1);
 const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -75,10 +71,7 @@ pub struct DriverState {
     close_reason: Option<CloseReason>,
     /// The last position that this owner has given to `SavedAckedPositions`, and its epoch.
     saved_acked_position: Option<(SavedAckedPosition, Epoch)>,
-    /// Any task can make it earlier without waking the task that waits for it.
-    timer: Pin<Box<Sleep>>,
-    /// When `timer` fires.
-    timer_deadline: Duration,
+    timer: Timer,
     samples: Vec<RequestSample>,
     meter: VolumeMeter,
     polling_policy: PollingPolicy,
@@ -98,8 +91,7 @@ impl Driver {
             owner_kind: pool.process.identity.kind,
             close_reason: None,
             saved_acked_position: None,
-            timer: Box::pin(sleep(Duration::ZERO)),
-            timer_deadline: Duration::ZERO,
+            timer: Timer::new(pool.process.start_time),
             samples: Vec::new(),
             meter: VolumeMeter::default(),
             polling_policy: PollingPolicy::default(),
@@ -121,9 +113,8 @@ impl Driver {
         let supply_ticks = async {
             let mut next_heartbeat_time = Duration::ZERO;
             loop {
-                poll_fn(|context| self.state.lock().timer.as_mut().poll(context)).await;
+                poll_fn(|context| self.state.lock().timer.poll_expiry(context)).await;
                 self.apply_input(|state, now| {
-                    state.timer_deadline = Duration::MAX;
                     if now >= next_heartbeat_time {
                         next_heartbeat_time = now + MIN_HEARTBEAT_INTERVAL;
                         if self.pool.process.metadata.is_registration_at_risk() {
@@ -242,7 +233,7 @@ impl Driver {
                 }
             }
         }
-        state.advance_timer(self.pool.process.start_time, now);
+        state.timer.set_deadline(state.coordinator.get_deadline(), !state.requests.is_busy(), now);
         state.polling_policy.record_state(state.requests.is_busy(), now);
         state.meter.record_requests(&state.samples);
         self.pool
@@ -447,20 +438,6 @@ impl DriverState {
             availability: self.coordinator.get_availability(),
             is_settled: self.is_settled(),
             close_reason: self.close_reason.clone(),
-        }
-    }
-
-    /// A later deadline does not move the timer: one needless wakeup costs less than a timer update
-    /// for each request.
-    fn advance_timer(&mut self, start_time: Instant, now: Duration) {
-        let mut deadline = self.coordinator.get_deadline().min(now + MAX_TIMER_DURATION);
-        if deadline > now + 8 * TIMER_ALIGNMENT {
-            let millis = deadline.as_millis().next_multiple_of(TIMER_ALIGNMENT.as_millis());
-            deadline = Duration::from_millis(millis as u64);
-        }
-        if deadline < self.timer_deadline {
-            self.timer_deadline = deadline;
-            self.timer.as_mut().reset((start_time + deadline).into());
         }
     }
 }

@@ -14,6 +14,7 @@ mod reconnection;
 mod saved_acked_positions;
 mod slow_nodes;
 mod snapshot_reader;
+mod timer;
 mod volume;
 mod volume_load;
 
