@@ -108,7 +108,7 @@ impl RequestSource {
                 self.peers.extend((peer.role == Role::Node).then_some(connection));
                 Some(Input::Opened(connection, replies))
             }
-            ListenerEvent::Requests { connection, requests, frame_bytes } => {
+            ListenerEvent::Requests { connection, requests, frame_bytes, .. } => {
                 if self.peers.contains(&connection) {
                     self.resync_received_bytes.inc_by(frame_bytes);
                 }

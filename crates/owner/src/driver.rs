@@ -11,6 +11,7 @@ use std::{
     collections::{HashMap, VecDeque},
     future::poll_fn,
     sync::{Arc, Once},
+    task::Waker,
     time::Duration,
 };
 
@@ -73,6 +74,7 @@ pub struct DriverState {
     saved_acked_position: Option<(SavedAckedPosition, Epoch)>,
     timer: Timer,
     samples: Vec<RequestSample>,
+    link_wakers: Vec<Waker>,
     meter: VolumeMeter,
     polling_policy: PollingPolicy,
 }
@@ -93,6 +95,7 @@ impl Driver {
             saved_acked_position: None,
             timer: Timer::new(pool.process.start_time),
             samples: Vec::new(),
+            link_wakers: Vec::new(),
             meter: VolumeMeter::default(),
             polling_policy: PollingPolicy::default(),
         };
@@ -148,7 +151,11 @@ impl Driver {
     pub async fn run_queued_inputs(self: Arc<Self>) {
         loop {
             self.input_queued.notified().await;
-            measure_load(|| self.apply_queued_inputs());
+            while !self.queued_inputs.lock().is_empty() {
+                measure_load(|| self.apply_queued_input());
+                // The shard's other volumes wait for one batch at most.
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -169,21 +176,19 @@ impl Driver {
         self: &Arc<Self>,
         input: impl FnOnce(&mut DriverState, Duration) -> T,
     ) -> T {
-        self.apply_queued_inputs();
+        let input_count = self.queued_inputs.lock().len();
+        (0..input_count).for_each(|_| self.apply_queued_input());
         self.apply_single_input(input)
     }
 
-    fn apply_queued_inputs(self: &Arc<Self>) {
-        let input_count = self.queued_inputs.lock().len();
-        for _ in 0..input_count {
-            // It leaves the queue under the lock of `state`, so no other thread's input overtakes it.
-            self.apply_single_input(|state, now| {
-                let input = self.queued_inputs.lock().pop_front();
-                if let Some(input) = input {
-                    input(state, now);
-                }
-            });
-        }
+    /// The input leaves the queue under the lock of `state`, so no other thread's input overtakes it.
+    fn apply_queued_input(self: &Arc<Self>) {
+        self.apply_single_input(|state, now| {
+            let input = self.queued_inputs.lock().pop_front();
+            if let Some(input) = input {
+                input(state, now);
+            }
+        });
     }
 
     fn apply_single_input<T>(
@@ -206,7 +211,9 @@ impl Driver {
             (Vec::new(), self.pool.process.saved_acked_positions.as_deref());
         while let Some(action) = state.coordinator.poll_action() {
             match action {
-                Action::Send { node, request } => self.pool.links.send(&node, request),
+                Action::Send { node, request } => {
+                    state.link_wakers.extend(self.pool.links.send_without_waking(&node, request));
+                }
                 Action::Complete { id, result, issue_time } => {
                     acked_positions
                         .inspect(|acked_positions| state.save_acked_position(acked_positions));
@@ -233,6 +240,7 @@ impl Driver {
                 }
             }
         }
+        state.link_wakers.drain(..).for_each(Waker::wake);
         state.timer.set_deadline(state.coordinator.get_deadline(), !state.requests.is_busy(), now);
         state.polling_policy.record_state(state.requests.is_busy(), now);
         state.meter.record_requests(&state.samples);

@@ -19,11 +19,11 @@ use mirrorvol_core::{
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
-    sync::mpsc,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::JoinSet,
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::PollSender;
+use tokio_util::sync::{PollSemaphore, PollSender};
 
 use crate::{
     ConnectionSlot, ConnectionSource, ConnectionTable, Credentials, Identity, LinkError, Role,
@@ -41,6 +41,8 @@ const MAX_CONNECTION_COUNT: usize = 8192;
 const ACCEPT_BACKLOG: u32 = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most batches of one connection in the event channel. Those of other connections wait behind them.
+const MAX_QUEUED_BATCH_COUNT: usize = 2;
 /// With this many bytes of unsent replies, a connection stops reading requests.
 const REPLY_PAUSE_BYTES: usize = 16 << 20;
 /// With this many, caused by requests that it had already read, it closes.
@@ -65,6 +67,8 @@ pub enum ListenerEvent<T = Request> {
         connection: ConnectionId,
         requests: Vec<T>,
         frame_bytes: u64,
+        /// Dropping it lets the connection read another batch.
+        permit: OwnedSemaphorePermit,
     },
     Closed {
         connection: ConnectionId,
@@ -208,6 +212,7 @@ async fn serve_connection<T: Send + 'static>(
         queue,
         events: PollSender::new(events.clone()),
         prepare_requests,
+        permits: PollSemaphore::new(Semaphore::new(MAX_QUEUED_BATCH_COUNT).into()),
         undelivered_batch: None,
     };
     let exchange = poll_fn(|context| match accepted.exchange_batches(context) {
@@ -233,8 +238,9 @@ struct AcceptedConnection<T> {
     queue: QueueReceiver<Reply>,
     events: PollSender<ListenerEvent<T>>,
     prepare_requests: Box<RequestPreparer<T>>,
+    permits: PollSemaphore,
     /// It is prepared only once the channel has room, which bounds the memory of prepared requests.
-    undelivered_batch: Option<Batch<Request>>,
+    undelivered_batch: Option<(Batch<Request>, OwnedSemaphorePermit)>,
 }
 
 impl<T: Send + 'static> AcceptedConnection<T> {
@@ -242,12 +248,13 @@ impl<T: Send + 'static> AcceptedConnection<T> {
         self.connection.transmit_replies(context, &mut self.queue)?;
         if self.poll_deliver(context)?.is_ready()
             && self.queue.get_backlog_bytes() < REPLY_PAUSE_BYTES
+            && let Poll::Ready(Some(permit)) = self.permits.poll_acquire(context)
             && let Poll::Ready(batch) = self.connection.poll_requests(context)?
         {
             if !batch.messages.iter().all(|request| is_permitted(self.peer.role, request)) {
                 return Err(LinkError::Forbidden(self.peer.clone()));
             }
-            self.undelivered_batch = (!batch.messages.is_empty()).then_some(batch);
+            self.undelivered_batch = (!batch.messages.is_empty()).then_some((batch, permit));
             let _ = self.poll_deliver(context)?;
         }
         Ok(())
@@ -258,10 +265,11 @@ impl<T: Send + 'static> AcceptedConnection<T> {
             return Poll::Ready(Ok(()));
         }
         self.events.poll_reserve(context).map(|reservation| {
-            let Batch { messages, frame_bytes } =
+            let (Batch { messages, frame_bytes }, permit) =
                 self.undelivered_batch.take().expect("checked above");
             let requests = (self.prepare_requests)(messages);
-            let event = ListenerEvent::Requests { connection: self.id, requests, frame_bytes };
+            let event =
+                ListenerEvent::Requests { connection: self.id, requests, frame_bytes, permit };
             reservation.and_then(|()| self.events.send_item(event)).map_err(|_| LinkError::Closed)
         })
     }

@@ -10,6 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    task::Waker,
     time::Duration,
 };
 
@@ -132,6 +133,12 @@ impl LinkPool {
     /// Queues an owner or peer request, and connects if necessary. It never blocks.
     pub fn send(&self, node: &Name, request: Request) {
         self.access_link(node, |link| link.queue.push_message(request));
+    }
+
+    /// Like `send`. The caller wakes the result after its batch, so that the link sends it whole.
+    #[must_use]
+    pub fn send_without_waking(&self, node: &Name, request: Request) -> Option<Waker> {
+        self.access_link(node, |link| link.queue.push_without_waking(request))
     }
 
     /// Resolves the address of `node` now, so that a later request needs no resolver. It sends nothing.

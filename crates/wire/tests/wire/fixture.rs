@@ -66,9 +66,18 @@ impl TestCluster {
     }
 
     pub fn start_server(&self, role: Role, name: &str) -> TestServer {
+        self.start_server_with_capacity(role, name, 1)
+    }
+
+    pub fn start_server_with_capacity(
+        &self,
+        role: Role,
+        name: &str,
+        event_count: usize,
+    ) -> TestServer {
         let credentials = self.issue_credentials(role, name);
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &credentials).unwrap();
-        let (address, (sender, events)) = (listener.get_address(), mpsc::channel(1));
+        let (address, (sender, events)) = (listener.get_address(), mpsc::channel(event_count));
         let shards = ShardSet::start("shard", 1, false, || Ok(())).unwrap();
         tokio::spawn(async move {
             listener
