@@ -18,7 +18,7 @@ const THROTTLED_RATE: f64 = 8.0 * MIB;
 const MAX_HEADROOM: f64 = 2.0;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
-/// An interval without a request ends after this long, and changes nothing.
+/// An interval without a request ends after this long, and does not change the integrator.
 const MAX_INTERVAL: Duration = Duration::from_millis(250);
 /// The measurements of earlier work are discarded after this long without any.
 const IDLE_RESET_TIME: Duration = Duration::from_secs(15);
@@ -46,6 +46,11 @@ const MAX_STEP: f64 = 0.4;
 /// stalls that recur lower the rate although each one lowers it little.
 const MAX_PENDING_DECREASE: f64 = 1.5;
 
+/// The integrator takes several intervals to fall, while the queue of a saturated disk grows. So an
+/// interval with this tail load, or with a baseline this mean error, makes the next one use `MIN_RATE`.
+const OVERLOAD_TAIL_LOAD: f64 = 6.0;
+const OVERLOAD_MEAN_ERROR: f64 = -2.0;
+
 /// A decrease below this rate starts a probe.
 const PROBE_RATE: f64 = 2.0 * MIB;
 /// A node with a baseline, or whose tail load holds it below this rate, probes at each multiple of
@@ -67,8 +72,8 @@ const LOWEST_MEAN_MULTIPLE: f64 = 1.15;
 const LOWEST_MEAN_RISE_SECONDS: f64 = 15.0;
 /// With a baseline, the mean latency may exceed the lowest one by this share of it, or by that share
 /// of the target.
-const MEAN_MARGIN: f64 = 0.3;
-const MIN_MARGIN_SHARE: f64 = 0.1;
+const MEAN_MARGIN: f64 = 0.2;
+const MIN_MARGIN_SHARE: f64 = 0.08;
 /// The time beyond that margin may be this multiple of its share in the last seconds of probes, plus
 /// a constant.
 const STALL_SHARE_MULTIPLE: f64 = 1.5;
@@ -138,8 +143,9 @@ pub struct Feedback {
     target_seconds: f64,
     threshold_seconds: f64,
     unix_time_origin: Duration,
-    /// The rate outside a probe.
+    /// The rate outside a probe or an overload.
     rate: f64,
+    is_overloaded: bool,
     pending_decrease: f64,
     recent_tail_load: f64,
     lowest_mean_seconds: f64,
@@ -160,6 +166,7 @@ impl Feedback {
             threshold_seconds: 0.0,
             unix_time_origin,
             rate: 0.0,
+            is_overloaded: false,
             pending_decrease: 0.0,
             recent_tail_load: 0.0,
             lowest_mean_seconds: f64::INFINITY,
@@ -175,7 +182,7 @@ impl Feedback {
     }
 
     pub fn get_rate(&self) -> f64 {
-        if self.probe.is_some() { MIN_RATE } else { self.rate }
+        if self.probe.is_some() || self.is_overloaded { MIN_RATE } else { self.rate }
     }
 
     fn set_rate(&mut self, rate: f64) {
@@ -221,6 +228,7 @@ impl Feedback {
         let interval =
             std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
         if !has_requests {
+            self.is_overloaded = false;
             return;
         }
         let seconds = elapsed.min(MAX_INTERVAL).as_secs_f64();
@@ -229,6 +237,10 @@ impl Feedback {
             (self.recent_tail_load + load_change * seconds / RECENT_SECONDS).min(MAX_RECENT_LOAD);
         self.update_lowest_mean(interval.latencies, seconds);
         self.update_baseline(now);
+        self.is_overloaded = match self.baseline {
+            Some(_) => self.compute_mean_error(interval.latencies) < OVERLOAD_MEAN_ERROR,
+            None => interval.latencies.get_mean_tail_load() > OVERLOAD_TAIL_LOAD,
+        };
         if self.probe.is_some() {
             self.continue_probe(&interval, seconds, now);
         } else if self.is_periodic_probe_due(interval.start, now) {

@@ -158,3 +158,17 @@ fn finished_urgent_work_delays_other_work_only_briefly() {
     scheduler.update_rate(now);
     assert!(scheduler.can_start(Direction::Outgoing, Priority::Normal, now));
 }
+
+/// The disk is fast until its bucket is empty, so nothing warns the nodes.
+#[test]
+fn resync_that_empties_a_token_bucket_keeps_the_p99_near_the_target() {
+    for seed in SEEDS {
+        let conditions = Conditions {
+            bucket_seconds: 5.0,
+            max_target_rate: 35.0 * MIB,
+            ..Conditions::THROTTLED_DISK
+        };
+        let (_, resync) = measure_resync(conditions, seed);
+        assert!(resync.p99_ms < 12.0 && resync.total_mib_per_second > 90.0, "{resync:?}");
+    }
+}

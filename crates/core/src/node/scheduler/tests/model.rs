@@ -24,6 +24,10 @@ pub struct Conditions {
     pub disk_rate: f64,
     /// A throttle admits `disk_rate` for this long at the start of each such period, as a cgroup does.
     pub slice_seconds: Option<f64>,
+    /// Unused `disk_rate` accumulates for this long, as in the token bucket of a cloud disk.
+    pub bucket_seconds: f64,
+    /// The most that a target's CPU can copy.
+    pub max_target_rate: f64,
     pub foreground_rate: f64,
     /// In each period of 100 ms, the writes are larger or smaller by up to this share.
     pub burst_share: f64,
@@ -40,6 +44,8 @@ impl Conditions {
     pub const FAST_DISK: Self = Self {
         disk_rate: 2000.0 * MIB,
         slice_seconds: None,
+        bucket_seconds: 0.0,
+        max_target_rate: f64::INFINITY,
         foreground_rate: 310.0 * MIB,
         burst_share: 0.0,
         writes_per_second: 2000.0,
@@ -71,6 +77,8 @@ pub struct Model {
     target_count: usize,
     /// The target, cost and permit of the pulls that wait at each node.
     pulls: Vec<VecDeque<(usize, u64, Permit)>>,
+    /// When each target can start its next pull, in seconds.
+    next_pull_times: Vec<f64>,
     completions: BTreeMap<(Duration, u64), Completion>,
     request_count: u64,
     /// When the disk will have served all its requests, in seconds.
@@ -87,6 +95,7 @@ impl Model {
             schedulers: vec![scheduler; 3 * target_count],
             target_count,
             pulls: vec![VecDeque::new(); 3 * target_count],
+            next_pull_times: vec![0.0; target_count],
             completions: BTreeMap::new(),
             request_count: 0,
             queue_end: 0.0,
@@ -101,7 +110,8 @@ impl Model {
         let round_down = |time: f64| {
             conditions.slice_seconds.map_or(time, |slice| (time / slice).floor() * slice)
         };
-        self.queue_end = self.queue_end.max(round_down(now)) + bytes / conditions.disk_rate;
+        let earliest_start = round_down(now) - conditions.bucket_seconds;
+        self.queue_end = self.queue_end.max(earliest_start) + bytes / conditions.disk_rate;
         let base_ms = conditions.base_p99_ms * (1.0 - (1.0 - self.random.f64()).ln()) / 5.6;
         Duration::from_secs_f64((round_down(self.queue_end) - now).max(0.0) + base_ms / 1000.0)
     }
@@ -117,12 +127,16 @@ impl Model {
         }
     }
 
-    fn start_pulls(&mut self) {
+    fn start_pulls(&mut self, conditions: Conditions) {
+        let now = self.now.as_secs_f64();
         for target in 0..self.target_count {
             let scheduler = &mut self.schedulers[target];
-            while scheduler.can_start(Direction::Incoming, Priority::Normal, self.now) {
+            while self.next_pull_times[target] <= now
+                && scheduler.can_start(Direction::Incoming, Priority::Normal, self.now)
+            {
                 let block_count = scheduler.get_batch_blocks(self.now);
                 let cost = block_count * BLOCK_BYTES as u64 + block_count / 4 * OPERATION_COST;
+                self.next_pull_times[target] = now + cost as f64 / conditions.max_target_rate;
                 let source = self.random.usize(self.target_count..3 * self.target_count);
                 let permit = scheduler.take_permit(Direction::Incoming, cost);
                 self.pulls[source].push_back((target, cost, permit));
@@ -191,7 +205,7 @@ impl Model {
                 }
             }
             if is_resyncing {
-                self.start_pulls();
+                self.start_pulls(conditions);
                 self.serve_pulls(conditions);
             }
             throttled_count += u32::from(self.schedulers[0].is_throttled(self.now));
