@@ -84,6 +84,10 @@ impl NodeState {
         self.blocked_time.get_score(now)
     }
 
+    fn get_tolerated_lag(&self, now: Duration) -> Duration {
+        self.queue_delay.get_tolerated_lag(now).max(self.shared_queue_delay.get_tolerated_lag(now))
+    }
+
     fn get_base_timeout(&self, fleet: &FleetState, now: Duration) -> Duration {
         // A saturated node would fill its backlog at once if it were ejected, and then need a resync.
         let lag_timeout = match now < self.saturation_end {
@@ -160,8 +164,7 @@ impl NodeState {
             stall_start: self.stall_start,
             base_timeout,
             stall_timeout,
-            tolerated_lag: (self.queue_delay.get_tolerated_lag(now))
-                .max(self.shared_queue_delay.get_tolerated_lag(now)),
+            tolerated_lag: self.get_tolerated_lag(now),
             needs_probe,
         }
     }
@@ -214,9 +217,15 @@ impl NodeState {
         };
         // Queues make an overloaded fleet's lags persist, so those must be much longer.
         let overload_lag = fleet.median_p99_lag.saturating_sub(fleet.min_timeout) / 2;
-        let min_lag = (fleet.min_timeout / 4)
-            .max(overload_lag)
-            .max(self.shared_queue_delay.get_tolerated_lag(now));
+        // On a congested link the queue forms at the slowest connection, and the peers are late too.
+        let queue_lag = match sample.peer_latency >= fleet.min_timeout / 2 {
+            true => self.get_tolerated_lag(now),
+            false => self.shared_queue_delay.get_tolerated_lag(now),
+        };
+        // A shorter queue is ordinary latency, which must not hide a slow node.
+        let is_congested = queue_lag >= fleet.min_timeout * TIMEOUT_MULTIPLE;
+        let queue_lag = if is_congested { queue_lag } else { Duration::ZERO };
+        let min_lag = (fleet.min_timeout / 4).max(overload_lag).max(queue_lag);
         let is_late = lag >= min_lag.max(sample.peer_latency / 2);
         let late_score =
             self.late_shares[sample.kind as usize].record_sample(is_late, max_score, now);

@@ -73,3 +73,19 @@ fn budget_doubles_its_multiple_after_a_burst_and_refills() {
     }
     assert_eq!(budget.get_multiple(now + 6 * interval), 1);
 }
+
+#[test]
+fn node_with_a_bulk_queue_is_slow_only_if_its_peers_answer_in_time() {
+    for (peer_latency, expected_count) in [(MILLISECOND, 1), (20 * MILLISECOND, 0)] {
+        let (mut health, latency) = (create_health(OwnerKind::Gateway), 700 * MILLISECOND);
+        for step in 0..150 {
+            let (kind, start_time) = (RequestKind::Commit, step * 20 * MILLISECOND);
+            let time = start_time + latency;
+            let samples = &[LatencySample { kind, start_time, latency, peer_latency }];
+            let answer = Answer { time, queue_start: Some(start_time), shared_queue_start: None };
+            let report = NodeReport { samples, answer: Some(answer), ..NodeReport::default() };
+            health.assess_node(&"node".parse().unwrap(), &report, time);
+        }
+        assert_eq!(health.list_slow_nodes().count(), expected_count, "{peer_latency:?}");
+    }
+}
