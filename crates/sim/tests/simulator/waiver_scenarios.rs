@@ -145,3 +145,28 @@ fn waiver_in_a_restored_record_does_not_apply() {
     script.attach_writer();
     script.assert_awaited(&[C]);
 }
+
+/// Known issue: D is blank, so it cannot show that it did not continue from the entry that names it.
+#[test]
+#[should_panic(expected = "the volume waits for the dead node")]
+fn waiver_ends_the_wait_if_a_prepared_generation_names_a_blank_node() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.inject_fault(Fault::BackUpDisk(D));
+    script.assign_node(D);
+    script.wait_until("the entry", |script| {
+        let prepared = &script.get_summary(A).prepared;
+        prepared.as_ref().is_some_and(|entry| entry.find_member(&get_node_name(D)).is_some())
+    });
+    script.abandon_writer();
+    script.run_for(SECOND);
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[A, B]);
+    script.restart_from_backup(D);
+    script.simulation.cluster.restart_metadata();
+    script.attach_writer();
+    waive_node(&mut script, C);
+    script.run_for(10 * SECOND);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the volume waits for the dead node");
+}
