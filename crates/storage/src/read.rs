@@ -48,6 +48,7 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
         let mut reads = VecDeque::from_iter(runs.into_iter().map(submit_read));
         // Scattered extents come from a resync, which reads each page once.
         let checksums = read_missing_checksums(&view, &slots, uses_cache && reads.len() == 1).await;
+        let mut whole_read = None;
         while let Some((run, read)) = reads.pop_front() {
             let Ok(mut data) = read.await else {
                 // One bad sector must not make the adjacent blocks unreadable.
@@ -56,6 +57,9 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
                 }
                 continue;
             };
+            if run.block_count as usize == slots.len() {
+                whole_read = Some(data.clone());
+            }
             let index = slots.partition_point(|slot| slot.block < run.first_block);
             for slot in &mut slots[index..][..run.block_count as usize] {
                 slot.data = Some(data.split_to(BLOCK_BYTES));
@@ -74,8 +78,9 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
                 stored.push(data.as_deref().unwrap_or(&ZERO_BLOCK));
             }
         }
-        // A copy, so that a slow peer's replies reference no chunk of the overlay.
-        let data = stored.concat().into();
+        // Otherwise a copy, so that a slow peer's replies reference no chunk of the overlay.
+        let data = whole_read.filter(|_| stored.len() == slots.len());
+        let data = data.unwrap_or_else(|| stored.concat().into());
         let has_read_error = !corrupt_blocks.is_empty() && disk.has_error();
         ReadResult::Blocks { blocks: Blocks { checksums, data }, corrupt_blocks, has_read_error }
     })

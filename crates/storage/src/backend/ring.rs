@@ -32,8 +32,17 @@ unsafe impl Send for Vectors {}
 unsafe impl Sync for Vectors {}
 
 enum Direction {
-    Read { buffer: BytesMut, filled_bytes: usize, is_buffered: bool },
-    Write { buffers: VecDeque<Bytes>, vectors: Vectors, is_durable: bool },
+    /// `buffer` has the bytes read so far, and the capacity for `length`.
+    Read {
+        buffer: BytesMut,
+        length: usize,
+        is_buffered: bool,
+    },
+    Write {
+        buffers: VecDeque<Bytes>,
+        vectors: Vectors,
+        is_durable: bool,
+    },
 }
 
 /// One contiguous read or write. It is issued again for the remainder after a short result.
@@ -100,10 +109,11 @@ impl Ring {
             Operation::Read { file, range } => {
                 let (length, is_buffered) =
                     ((range.end - range.start) as usize, file.is_buffered());
-                let mut buffer =
-                    if is_buffered { BytesMut::new() } else { allocate_aligned(length) };
-                buffer.resize(length, 0);
-                let direction = Direction::Read { buffer, filled_bytes: 0, is_buffered };
+                let buffer = match is_buffered {
+                    true => BytesMut::with_capacity(length),
+                    false => allocate_aligned(length),
+                };
+                let direction = Direction::Read { buffer, length, is_buffered };
                 self.queued_keys.push_back(insert_transfer(range.start, direction));
             }
             // A commit must not wait behind queued reads.
@@ -197,9 +207,10 @@ impl Transfer {
     fn build_entry(&mut self) -> squeue::Entry {
         let file = Fd(self.file.as_raw_fd());
         match &mut self.direction {
-            Direction::Read { buffer, filled_bytes, .. } => {
-                let remainder = &mut buffer[*filled_bytes..];
-                opcode::Read::new(file, remainder.as_mut_ptr(), remainder.len() as u32)
+            Direction::Read { buffer, length, .. } => {
+                let remaining_bytes = *length - buffer.len();
+                let remainder = &mut buffer.spare_capacity_mut()[..remaining_bytes];
+                opcode::Read::new(file, remainder.as_mut_ptr().cast(), remainder.len() as u32)
                     .offset(self.offset)
                     .build()
             }
@@ -232,11 +243,14 @@ impl Transfer {
         };
         self.offset += count as u64;
         match &mut self.direction {
-            Direction::Read { buffer, filled_bytes, is_buffered } => {
-                *filled_bytes += count;
-                let is_end_of_file = count == 0 || !*is_buffered && count % PAGE_BYTES != 0;
-                (is_end_of_file || *filled_bytes == buffer.len())
-                    .then(|| Ok(std::mem::take(buffer).freeze()))
+            Direction::Read { buffer, length, is_buffered } => {
+                assert!(count <= *length - buffer.len(), "a read returned count={count}");
+                // SAFETY: the kernel has filled that many bytes of the spare capacity.
+                unsafe { buffer.set_len(buffer.len() + count) };
+                if count == 0 || !*is_buffered && count % PAGE_BYTES != 0 {
+                    buffer.resize(*length, 0);
+                }
+                (buffer.len() == *length).then(|| Ok(std::mem::take(buffer).freeze()))
             }
             Direction::Write { .. } if count == 0 => {
                 Some(Err(io::Error::from(io::ErrorKind::WriteZero).into()))
