@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mirrorvol_core::format::{ActiveFormat, Feature, Format};
 
-use crate::buffer::PAGE_BYTES;
+use crate::{buffer::PAGE_BYTES, log::MAX_OVERLAPPED_BYTES};
 
 /// The smallest log that fits the default `max_append_bytes`.
 pub const MIN_LOG_BYTES: u64 = 4 << 20;
@@ -66,7 +66,7 @@ impl Default for StorageConfig {
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
             active_format: ActiveFormat::default(),
-            commit_depth: 2,
+            commit_depth: 4,
             apply_window_bytes: 2 << 20,
             min_apply_bytes_per_second: 8 << 20,
             idle_timeout: Duration::from_secs(10),
@@ -133,9 +133,11 @@ impl StorageConfig {
         self.overlay_bytes / 48
     }
 
-    /// Returns the most log space that concurrent commits cover.
+    /// Returns the most log space that concurrent commits cover. Earlier releases overlapped two
+    /// batches of any size.
     pub(crate) fn get_in_flight_bytes(&self) -> u64 {
-        self.commit_depth as u64 * (self.batch_bytes + self.max_append_bytes)
+        let batch_bytes = self.batch_bytes + self.max_append_bytes;
+        batch_bytes + batch_bytes.max(MAX_OVERLAPPED_BYTES)
     }
 
     /// The log space that one checkpoint covers. Two of these leave a quarter of the log for

@@ -26,7 +26,7 @@ const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 
 /// A commit starts beside running ones only if they are smaller than this. Large ones keep the
 /// device busy, and a further commit would only add a flush.
-const MAX_OVERLAPPED_BYTES: u64 = 256 << 10;
+pub const MAX_OVERLAPPED_BYTES: u64 = 256 << 10;
 
 /// A batch that is closed but not yet durable along with all earlier ones.
 struct ClosedBatch {
