@@ -1,6 +1,10 @@
 //! One replica's logged changes that its image and checksum table do not hold yet.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, btree_map},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use mirrorvol_core::{
@@ -15,6 +19,31 @@ pub struct OverlayBlock {
     pub checksum: Checksum,
     /// `None` if the block keeps the bytes that it had before this overlay, or in its zero range.
     pub data: Option<Bytes>,
+}
+
+/// The blocks of applied overlays. Dropping all of them at once would stop the thread for 4 ms.
+#[derive(Default)]
+pub struct AppliedBlocks(Vec<btree_map::IntoIter<u64, OverlayBlock>>);
+
+impl AppliedBlocks {
+    /// A step takes about 0.15 ms.
+    const STEP_BLOCK_COUNT: usize = 1024;
+
+    pub fn add_overlay(&mut self, overlay: Arc<Overlay>) {
+        self.0.extend(Arc::into_inner(overlay).map(|overlay| overlay.blocks.into_iter()));
+    }
+
+    /// Returns whether any remain.
+    pub fn drop_some(&mut self) -> bool {
+        let mut remaining_count = Self::STEP_BLOCK_COUNT;
+        while remaining_count > 0
+            && let Some(blocks) = self.0.last_mut()
+        {
+            remaining_count -= blocks.take(remaining_count).count();
+            self.0.pop_if(|blocks| blocks.len() == 0);
+        }
+        !self.0.is_empty()
+    }
 }
 
 /// `blocks` are newer than the `zero_ranges` that they overlap.

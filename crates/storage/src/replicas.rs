@@ -50,6 +50,8 @@ pub struct FrozenOverlay {
     pub files: FileState,
     /// Its zero blocks that the checkpoint leaves unpunched.
     pub deferred_blocks: BlockSet,
+    /// Those and the earlier ones, as the checkpoint stores them.
+    pub unpunched_blocks: BlockSet,
 }
 
 /// A block's content comes from `active`, else from `frozen`, else from the files. There, an
@@ -167,13 +169,13 @@ impl ReplicaMap {
         }
     }
 
-    fn insert_replica(&mut self, mut stored: StoredReplica) {
+    fn insert_replica(&mut self, stored: StoredReplica) {
         let volume = stored.replica.volume.id;
         self.retention.update_replica(&stored.replica, stored.replica.retained_writes.len());
         let (active, stamp_policy, bytes_outside_image, installing_blocks, unlogged_writes) =
             Default::default();
         let table = Arc::new(Table::new(&stored.replica.volume, self.tables.clone()));
-        *table.unpunched_blocks.lock() = std::mem::take(&mut stored.unpunched_blocks);
+        *table.unpunched_blocks.lock() = stored.unpunched_blocks.clone();
         let state = ReplicaState {
             initial_block_count: stored.replica.volume.get_block_count(),
             stored,
@@ -213,7 +215,6 @@ impl ReplicaMap {
             } else if !data.is_empty() {
                 // No checkpoint may punch the block once the log says that the image has it.
                 state.active.zero_ranges.remove(block..block + 1);
-                state.table.unpunched_blocks.lock().remove_range(block..block + 1);
                 state.active.insert_block(block, checksum, Some(data.split_to(BLOCK_BYTES)));
             }
         }

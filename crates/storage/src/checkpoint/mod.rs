@@ -99,6 +99,10 @@ impl Checkpoint {
         self.completed_cost_bytes.min(self.total_cost_bytes) * FULL / self.total_cost_bytes
     }
 
+    pub fn get_total_cost_bytes(&self) -> u64 {
+        self.total_cost_bytes
+    }
+
     pub fn has_steps_in_flight(&self) -> bool {
         self.in_flight_bytes > 0
     }

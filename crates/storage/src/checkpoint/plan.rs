@@ -85,7 +85,9 @@ impl Checkpoint {
                 self.plan_overlay(FileId::Image(volume), &overlay, defers_punches);
             snapshot.unpunched_blocks.insert_all(&deferred_blocks);
             snapshot.files = Some(files);
-            state.frozen = Some(FrozenOverlay { overlay, files, deferred_blocks });
+            let unpunched_blocks = snapshot.unpunched_blocks.clone();
+            state.frozen =
+                Some(FrozenOverlay { overlay, files, deferred_blocks, unpunched_blocks });
             state.stamp_policy = match state.stamp_policy {
                 StampPolicy::Defer => StampPolicy::Always,
                 _ => StampPolicy::IfChanged,

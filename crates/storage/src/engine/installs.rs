@@ -40,8 +40,6 @@ use crate::{
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// They are closed earlier once they hold this fraction of the install window.
 const BATCHES_PER_WINDOW: u64 = 8;
-/// A write takes no more runs once it has this cost.
-const MAX_WRITE_COST_BYTES: u64 = 1 << 20;
 
 /// Consecutive blocks, none of them zero, in aligned memory.
 struct Run {
@@ -180,9 +178,10 @@ impl Engine {
         for extent in Extent::merge_blocks(stored.map(|(block, _)| block)) {
             let data = data.split_to(extent.block_count as usize * BLOCK_BYTES);
             let frozen = state.frozen.as_ref();
-            // The running checkpoint, a punch or an earlier install could overwrite it.
+            // The running checkpoint, a punch or an earlier install could overwrite it. Nor could
+            // recovery tell the unpunched bytes in an old copy of the image from corruption.
             if frozen.is_some_and(|frozen| frozen.overlay.has_changes(extent.to_range()))
-                || self.punches.is_punching(volume, extent.to_range())
+                || state.stored.unpunched_blocks.count_in_range(extent.to_range()) > 0
                 || state.installing_blocks.overlaps(&extent.to_range())
             {
                 self.replicas.active_bytes += data.len() as u64;
@@ -328,8 +327,7 @@ impl Engine {
                 && batch.first_read_number <= oldest_read_number
                 && installs.in_flight_cost_bytes < window_bytes
             {
-                let max_cost_bytes = MAX_WRITE_COST_BYTES.min(window_bytes / 2);
-                let (write, cost_bytes) = batch.build_write(*seek_cost_bytes, max_cost_bytes);
+                let (write, cost_bytes) = batch.build_write(*seek_cost_bytes, window_bytes / 2);
                 installs.in_flight_cost_bytes += cost_bytes;
                 let step = InstallStep::Write { batch_number, cost_bytes };
                 operations.submit_operation(write, Purpose::Install(step));

@@ -46,6 +46,7 @@ use crate::{
     format::{DiskLabel, batch::LogEntry},
     job::Job,
     log::LogWriter,
+    overlay::AppliedBlocks,
     read::{start_block_read, start_checksum_read, start_digest_read, start_search},
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
@@ -67,7 +68,7 @@ pub struct StorageStatistics {
     pub read_error_count: u64,
     /// How often a page of checksums or digests was unreadable or did not have its digest.
     pub invalid_page_count: u64,
-    /// The memory of the checksums that are not yet in their table files.
+    /// The memory of the checksums that are not yet in their table files, as of the last checkpoint.
     pub table_backlog_bytes: u64,
 }
 
@@ -100,6 +101,7 @@ pub struct Engine {
     log: LogWriter,
     installs: Installs,
     punches: Punches,
+    applied_blocks: AppliedBlocks,
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
@@ -143,6 +145,7 @@ impl Engine {
             log: LogWriter::new(config.clone(), hasher.clone(), nonce, tail_position, head),
             installs: Installs::new(&config),
             punches: Punches::default(),
+            applied_blocks: AppliedBlocks::default(),
             config,
             label,
             hasher,
@@ -173,6 +176,7 @@ impl Engine {
             has_merged_for_shutdown: false,
             statistics: StorageStatistics::default(),
         };
+        engine.statistics.table_backlog_bytes = engine.replicas.get_backlog_bytes();
         if state.needs_checkpoint {
             engine.begin_checkpoint();
         }
@@ -272,7 +276,6 @@ impl Engine {
             overlay_used_bytes: self.replicas.active_bytes
                 + frozen_bytes
                 + self.installs.unfinished_bytes,
-            table_backlog_bytes: self.replicas.get_backlog_bytes(),
             ..self.statistics
         }
     }
@@ -355,6 +358,7 @@ impl Engine {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
             }
             (Purpose::Checkpoint(step), result) => self.handle_step(step, result, now),
+            (Purpose::DropBlocks, _) => self.drop_applied_blocks(),
             (Purpose::Punch, result) => self.handle_punch(result, now),
             (Purpose::Reserve, result) => self.handle_measurement(result),
             (Purpose::Probe, Ok(_)) => {}
@@ -381,7 +385,7 @@ impl Engine {
             if self.log.get_durable_index() < index
                 || self.has_reads_before(first_read_number)
                 || self.installs.has_batches_up_to(index)
-                || self.punches.is_punching(volume, 0..u64::MAX)
+                || self.punches.is_punching(volume)
             {
                 return;
             }
@@ -502,6 +506,7 @@ impl Store for Engine {
     fn delete_replica(&mut self, volume: VolumeId) {
         self.append_entry(LogEntry::Delete(volume));
         self.space.remove_replica(volume);
+        self.statistics.table_backlog_bytes = self.replicas.get_backlog_bytes();
         let (index, first_read_number) = (self.log.get_appended_index(), self.next_read_number);
         self.deletions.push_back(Deletion { volume, index, first_read_number });
     }

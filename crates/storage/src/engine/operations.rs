@@ -30,6 +30,7 @@ pub enum Purpose {
         key: usize,
     },
     Punch,
+    DropBlocks,
     Removal(FileId),
     Reserve,
     Probe,

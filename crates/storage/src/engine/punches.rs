@@ -5,8 +5,8 @@
 //!
 //! Invariants:
 //! - A block is punched only after the checkpoint that zeroed it is durable.
-//! - A checkpoint or an install removes a block from the set before it writes that block, and does
-//!   not write it while a punch that began earlier is running.
+//! - A checkpoint removes a block from the set before it writes that block, and waits for a running
+//!   punch of it. No unlogged install writes a block of the stored set.
 //! - A checkpoint omits a punched block from the stored set only if it syncs the image.
 
 use std::{ops::Range, time::Duration};
@@ -58,9 +58,8 @@ impl Punches {
         self.queue.is_empty() && self.running.is_none()
     }
 
-    pub fn is_punching(&self, volume: VolumeId, blocks: Range<u64>) -> bool {
-        let overlaps = |run: &Range<u64>| run.start < blocks.end && blocks.start < run.end;
-        self.running.as_ref().is_some_and(|it| it.volume == volume && it.runs.iter().any(overlaps))
+    pub fn is_punching(&self, volume: VolumeId) -> bool {
+        self.running.as_ref().is_some_and(|running| running.volume == volume)
     }
 
     /// Makes `is_blocking_checkpoint` true while the running punch could erase a block that the

@@ -1,7 +1,7 @@
 //! When checkpoints start, how fast they run, and when writers must wait for them.
 //!
 //! Changes collect in the active overlays. When those are full, a checkpoint freezes and applies
-//! them while new ones fill. It runs in proportion to that fill, so its I/O is as even as the load.
+//! them while new ones fill. It runs in proportion to that fill, and spreads a burst over seconds.
 //! Appends are admitted in proportion to its progress, so overload slows writers evenly too.
 //!
 //! Invariant: whenever an append is refused for lack of progress, the checkpoint is behind schedule.
@@ -24,6 +24,13 @@ use crate::{
 const MAX_LAG: u64 = FULL * 20 / 100;
 /// The lag at which a checkpoint runs at full speed, and resync waits. The rest is for writers.
 const MAX_BACKGROUND_LAG: u64 = FULL * 14 / 100;
+/// From this lag on, only the window limits a checkpoint's rate.
+const MAX_PACED_LAG: u64 = FULL * 10 / 100;
+/// A checkpoint spreads a small lag over this time, and a larger one over less. So a burst of writes
+/// does not cause a burst of image writes, which would delay its commits.
+const LAG_RECOVERY_TIME: Duration = Duration::from_secs(2);
+/// A late step shortens the next pause by at most this, the resolution of a timer.
+const MAX_STEP_CREDIT: Duration = Duration::from_millis(2);
 /// The most that a frozen and an active overlay should hold together. The log fits 2.66 `FULL`.
 const MAX_TOTAL_FILL: u64 = FULL * 5 / 2;
 
@@ -50,9 +57,9 @@ pub(super) struct RunningCheckpoint {
     pub overlay_bytes: u64,
     /// The fill level by which it should finish.
     target_fill: u64,
-    /// When it takes a step although it is on schedule.
-    next_step_time: Duration,
-    /// Set while it waits for nothing but that time.
+    /// When its last step was due, and that step's cost.
+    last_step: (Duration, u64),
+    /// Set while it waits for nothing but the time of its next step.
     pub deadline: Option<Duration>,
 }
 
@@ -219,7 +226,7 @@ impl Engine {
             last_index: self.log.get_appended_index(),
             overlay_bytes: std::mem::take(&mut self.replicas.active_bytes),
             target_fill: target_fill.saturating_sub(MAX_LAG),
-            next_step_time: Duration::ZERO,
+            last_step: (Duration::ZERO, 0),
             deadline: None,
         });
         self.active_position = stamp.cursor.position;
@@ -235,15 +242,20 @@ impl Engine {
         let Some(mut running) = self.running.take() else { return };
         running.deadline = None;
         if self.can_continue(&running) {
-            let window_bytes = self.choose_window(&running, now);
-            while let Some(step) = running.checkpoint.poll_step(window_bytes) {
-                let seconds =
-                    step.cost_bytes as f64 / self.config.min_apply_bytes_per_second as f64;
-                running.next_step_time = now + Duration::from_secs_f64(seconds);
+            let (window_bytes, bytes_per_second) = self.choose_pace(&running);
+            let get_due_time = |(time, cost_bytes): (Duration, u64)| {
+                // A clean stop has no clock.
+                time.min(now) + Duration::from_secs_f64(cost_bytes as f64 / bytes_per_second)
+            };
+            while get_due_time(running.last_step) <= now
+                && let Some(step) = running.checkpoint.poll_step(window_bytes)
+            {
+                let time = get_due_time(running.last_step).max(now.saturating_sub(MAX_STEP_CREDIT));
+                running.last_step = (time, step.cost_bytes);
                 self.start_step(step);
             }
             if !running.checkpoint.has_steps_in_flight() {
-                running.deadline = Some(running.next_step_time);
+                running.deadline = Some(get_due_time(running.last_step));
             }
         }
         self.running = Some(running);
@@ -317,8 +329,9 @@ impl Engine {
             && !self.punches.is_blocking_checkpoint()
     }
 
-    /// Returns the cost that may be in flight. Any window but 0 admits one step.
-    fn choose_window(&self, running: &RunningCheckpoint, now: Duration) -> u64 {
+    /// Returns the cost that may be in flight, and the cost that may start each second. Any window
+    /// admits one step.
+    fn choose_pace(&self, running: &RunningCheckpoint) -> (u64, f64) {
         let max_bytes = self.config.apply_window_bytes;
         // In these states a client or a resync waits for the end of the checkpoint.
         if self.is_shutting_down
@@ -327,12 +340,24 @@ impl Engine {
             || running.target_fill == 0
             || self.space.ledger.is_checkpoint_urgent()
         {
-            return max_bytes.max(1);
+            return (max_bytes.max(1), f64::INFINITY);
         }
-        // The square lets a short burst of writes pass without a burst of checkpoint I/O.
-        match self.get_lag(running).min(MAX_BACKGROUND_LAG) {
-            0 => u64::from(running.next_step_time <= now),
-            lag => (max_bytes * lag / MAX_BACKGROUND_LAG * lag / MAX_BACKGROUND_LAG).max(1),
+        let lag = self.get_lag(running).min(MAX_BACKGROUND_LAG);
+        let window_bytes = (max_bytes * lag / MAX_BACKGROUND_LAG * lag / MAX_BACKGROUND_LAG).max(1);
+        if lag >= MAX_PACED_LAG {
+            return (window_bytes, f64::INFINITY);
+        }
+        let lag_cost_bytes = running.checkpoint.get_total_cost_bytes() as f64 * lag as f64
+            / running.target_fill as f64;
+        let headroom = 1.0 - lag as f64 / MAX_PACED_LAG as f64;
+        let bytes_per_second =
+            lag_cost_bytes / (LAG_RECOVERY_TIME.as_secs_f64() * headroom * headroom);
+        (window_bytes, bytes_per_second.max(self.config.min_apply_bytes_per_second as f64))
+    }
+
+    pub(super) fn drop_applied_blocks(&mut self) {
+        if self.applied_blocks.drop_some() {
+            self.submit_operation(Operation::Yield, Purpose::DropBlocks);
         }
     }
 
@@ -343,12 +368,15 @@ impl Engine {
         for state in self.replicas.states.values_mut() {
             if let Some(frozen) = state.frozen.take() {
                 state.stored.files = Some(frozen.files);
+                state.stored.unpunched_blocks = frozen.unpunched_blocks;
+                self.applied_blocks.add_overlay(frozen.overlay);
                 if !frozen.deferred_blocks.is_empty() {
                     state.table.unpunched_blocks.lock().insert_all(&frozen.deferred_blocks);
                     self.punches.add_replica(state.table.volume);
                 }
             }
         }
+        self.drop_applied_blocks();
         self.log.trim_log(frames.header.stamp.cursor.position);
         self.replicas.tables.index_file.free_expired_blobs();
         if self.replicas.active_bytes == 0 {
@@ -357,6 +385,7 @@ impl Engine {
         }
         self.restamp_checkpoint_count = self.restamp_checkpoint_count.saturating_sub(1);
         self.statistics.checkpoint_count += 1;
+        self.statistics.table_backlog_bytes = self.replicas.get_backlog_bytes();
         self.space.ledger.finish_checkpoint(frames.slot, frames.header.length);
         self.health = StoreHealth::Ready;
     }

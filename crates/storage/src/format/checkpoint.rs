@@ -60,7 +60,7 @@ pub struct StoredReplica {
     /// No recovery has rebuilt the digest tree from the files, which may be old copies, since the
     /// replica was last intact. It is false in the checkpoints of earlier formats.
     pub has_exact_digests: bool,
-    /// `Table::unpunched_blocks`, which holds them while the engine runs.
+    /// `Table::unpunched_blocks` as of the checkpoint.
     pub unpunched_blocks: BlockSet,
 }
 

@@ -104,6 +104,7 @@ impl ReplayedInstalls {
         for &(block, checksum) in &blocks {
             match outcome {
                 InstallOutcome::Written => {
+                    // The checkpoint that omitted it from the set may be lost.
                     state.table.unpunched_blocks.lock().remove_range(block..block + 1);
                     state.active.insert_block(block, checksum, None);
                 }

@@ -8,6 +8,7 @@ mod damage;
 mod installs;
 mod migration;
 mod model;
+mod pacing;
 mod page_cache;
 mod punches;
 mod read_errors;

@@ -82,3 +82,27 @@ fn slow_punch_erases_no_later_write_or_install() {
         store.recover_copy().verify_shutdown();
     }
 }
+
+#[test]
+fn loss_of_a_checkpoint_does_not_punch_a_later_install() {
+    let mut store = create_trimmed_store(1);
+    let stream_start = Sequence(2);
+    store.append_record(TRIMMED, ReplicaRecord::BeginResync { stream_start, generation: None });
+    store.complete_operations();
+    store.write_blocks(NEIGHBOR, 0..1);
+    store.run_checkpoint();
+    let extents = vec![Extent::from_block(0)];
+    let blocks = store.generate_blocks(TRIMMED, &extents, 0);
+    store.append_record(TRIMMED, ReplicaRecord::Install { extents, blocks });
+    while !store.engine.poll_install_durability(TRIMMED) {
+        store.complete_operations();
+    }
+    assert_eq!(store.engine.get_statistics().direct_bytes, BLOCK_LENGTH);
+    store.append_record(TRIMMED, build_finish_record(&store.get_state()[&TRIMMED].replica));
+    store.complete_operations();
+    for slot in [0, 1] {
+        let mut disk = store.crash_copy();
+        disk.remove_file(FileId::Checkpoint(slot));
+        TestStore::recover(disk, store.config.clone(), 2, store.get_candidates()).verify_shutdown();
+    }
+}

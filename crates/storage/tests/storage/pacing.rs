@@ -1,0 +1,52 @@
+//! A checkpoint follows the mean rate of the writes, not their bursts.
+
+use std::time::Duration;
+
+use mirrorvol_core::{block::BLOCK_LENGTH, id::VolumeId};
+use mirrorvol_storage::{SimulatedDisk, StorageConfig};
+
+use crate::model::TestStore;
+
+const VOLUME: VolumeId = VolumeId(0);
+const WRITE_BLOCKS: u64 = 8;
+const BURST_WRITE_COUNT: u64 = 32;
+
+/// Makes the writes of 100 ms, and returns the bytes that images have received meanwhile.
+fn run_interval(store: &mut TestStore, write_count: u64) -> u64 {
+    let old_bytes = store.engine.get_statistics().applied_bytes;
+    for index in 0..100 {
+        for _ in index * write_count / 100..(index + 1) * write_count / 100 {
+            let first_block = store.random.u64(0..1 << 16) * WRITE_BLOCKS;
+            store.write_blocks(VOLUME, first_block..first_block + WRITE_BLOCKS);
+        }
+        store.now += Duration::from_millis(1);
+        store.complete_operations();
+    }
+    store.engine.get_statistics().applied_bytes - old_bytes
+}
+
+#[test]
+fn burst_of_writes_causes_no_burst_of_image_writes() {
+    let config = StorageConfig {
+        log_bytes: 128 << 20,
+        overlay_bytes: 64 << 20,
+        min_apply_bytes_per_second: 1 << 20,
+        ..StorageConfig::default()
+    };
+    let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+    store.create_replica(VOLUME, WRITE_BLOCKS << 16);
+    while store.engine.get_statistics().checkpoint_count < 1 || run_interval(&mut store, 4) == 0 {
+        run_interval(&mut store, 4);
+    }
+    for _ in 0..20 {
+        run_interval(&mut store, 4);
+    }
+    let applied_bytes = run_interval(&mut store, BURST_WRITE_COUNT);
+    let burst_bytes = BURST_WRITE_COUNT * WRITE_BLOCKS * BLOCK_LENGTH;
+    assert!(
+        applied_bytes <= burst_bytes * 3 / 4,
+        "{applied_bytes} bytes for a burst of {burst_bytes}"
+    );
+    let later_bytes: u64 = (0..20).map(|_| run_interval(&mut store, 0)).sum();
+    assert!(later_bytes >= burst_bytes, "later_bytes={later_bytes}");
+}
