@@ -6,6 +6,7 @@
 mod appends;
 mod installs;
 mod operations;
+mod pacing;
 mod punches;
 mod reads;
 mod scheduling;
@@ -35,6 +36,7 @@ pub(crate) use self::space::Space;
 use self::{
     installs::Installs,
     operations::{Operations, Purpose},
+    pacing::CheckpointPacer,
     punches::Punches,
     reads::RunningRead,
     scheduling::RunningCheckpoint,
@@ -105,6 +107,7 @@ pub struct Engine {
     /// The log position at which the active overlays begin.
     active_position: u64,
     running: Option<RunningCheckpoint>,
+    pacer: CheckpointPacer,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
     slot_lineages: [SlotLineages; 2],
@@ -155,6 +158,7 @@ impl Engine {
             space,
             active_position: tail_position,
             running: None,
+            pacer: CheckpointPacer::default(),
             next_checkpoint_number: state.next_checkpoint_number,
             next_checkpoint_slot: state.next_checkpoint_slot,
             slot_lineages: Default::default(),
@@ -335,7 +339,7 @@ impl Engine {
     }
 
     fn handle_completion(&mut self, Completion { id, result }: Completion, now: Duration) {
-        let purpose = self.operations.finish_operation(id);
+        let (purpose, start_time) = self.operations.finish_operation(id);
         if self.is_failed() {
             return;
         }
@@ -351,6 +355,7 @@ impl Engine {
             (Purpose::Commit { end_position }, Ok(_)) => {
                 let old_position = self.log.get_durable_position();
                 self.log.handle_commit(end_position);
+                self.pacer.record_commit(now.saturating_sub(start_time), now);
                 self.statistics.commit_count += 1;
                 self.statistics.committed_bytes += self.log.get_durable_position() - old_position;
             }

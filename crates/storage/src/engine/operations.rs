@@ -78,10 +78,11 @@ impl Operations {
         self.queued.clear();
     }
 
-    pub fn finish_operation(&mut self, id: OperationId) -> Purpose {
-        let (purpose, _) = self.unfinished.remove(id.0);
+    /// Also returns when the disk received it.
+    pub fn finish_operation(&mut self, id: OperationId) -> (Purpose, Duration) {
+        let (purpose, time) = self.unfinished.remove(id.0);
         self.background_count -= usize::from(purpose.is_background());
-        purpose
+        (purpose, time.expect("only a submitted operation completes"))
     }
 
     pub fn is_empty(&self) -> bool {

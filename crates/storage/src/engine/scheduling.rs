@@ -1,7 +1,7 @@
 //! When checkpoints start, how fast they run, and when writers must wait for them.
 //!
 //! Changes collect in the active overlays. When those are full, a checkpoint freezes and applies
-//! them while new ones fill. It runs in proportion to that fill, and spreads a burst over seconds.
+//! them while new ones fill. It runs in proportion to that fill, at the rate of `pacing.rs`.
 //! Appends are admitted in proportion to its progress, so overload slows writers evenly too.
 //!
 //! Invariant: whenever an append is refused for lack of progress, the checkpoint is behind schedule.
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use mirrorvol_core::store::{LogIndex, StoreHealth};
 
-use super::{Engine, Purpose};
+use super::{Engine, Purpose, pacing::MAX_PACED_LAG};
 use crate::{
     checkpoint::{Checkpoint, FULL, FrameWriter, Step, Work},
     config::StorageConfig,
@@ -24,11 +24,6 @@ use crate::{
 const MAX_LAG: u64 = FULL * 20 / 100;
 /// The lag at which a checkpoint runs at full speed, and resync waits. The rest is for writers.
 const MAX_BACKGROUND_LAG: u64 = FULL * 14 / 100;
-/// From this lag on, only the window limits a checkpoint's rate.
-const MAX_PACED_LAG: u64 = FULL * 10 / 100;
-/// A checkpoint spreads a small lag over this time, and a larger one over less. So a burst of writes
-/// does not cause a burst of image writes, which would delay its commits.
-const LAG_RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// A late step shortens the next pause by at most this, the resolution of a timer.
 const MAX_STEP_CREDIT: Duration = Duration::from_millis(2);
 /// The most that a frozen and an active overlay should hold together. The log fits 2.66 `FULL`.
@@ -46,6 +41,14 @@ const DELETION_LOG_DIVISOR: u64 = 32;
 
 /// A clean stop merges a backlog of up to this size into the table files.
 const MAX_SHUTDOWN_BACKLOG_BYTES: u64 = 512 << 10;
+
+/// Limits on the steps of a checkpoint, in their cost.
+struct Pace {
+    /// What may be in flight. Any window admits one step.
+    window_bytes: u64,
+    bytes_per_second: f64,
+    pause_end: Duration,
+}
 
 pub(super) struct RunningCheckpoint {
     pub checkpoint: Checkpoint,
@@ -148,6 +151,7 @@ impl Engine {
     }
 
     pub(super) fn schedule_checkpoint(&mut self, now: Duration) {
+        self.pacer.record_fill_level(self.get_fill_level(), now);
         // A checkpoint replaces the table pages that reads have rebuilt.
         let invalid_page_count = self.replicas.tables.get_invalid_page_count();
         if self.replicas.active_bytes != self.observed_active_bytes
@@ -242,10 +246,12 @@ impl Engine {
         let Some(mut running) = self.running.take() else { return };
         running.deadline = None;
         if self.can_continue(&running) {
-            let (window_bytes, bytes_per_second) = self.choose_pace(&running);
+            let Pace { window_bytes, bytes_per_second, pause_end } = self.choose_pace(&running);
             let get_due_time = |(time, cost_bytes): (Duration, u64)| {
                 // A clean stop has no clock.
-                time.min(now) + Duration::from_secs_f64(cost_bytes as f64 / bytes_per_second)
+                pause_end.max(
+                    time.min(now) + Duration::from_secs_f64(cost_bytes as f64 / bytes_per_second),
+                )
             };
             while get_due_time(running.last_step) <= now
                 && let Some(step) = running.checkpoint.poll_step(window_bytes)
@@ -329,10 +335,13 @@ impl Engine {
             && !self.punches.is_blocking_checkpoint()
     }
 
-    /// Returns the cost that may be in flight, and the cost that may start each second. Any window
-    /// admits one step.
-    fn choose_pace(&self, running: &RunningCheckpoint) -> (u64, f64) {
+    fn choose_pace(&self, running: &RunningCheckpoint) -> Pace {
         let max_bytes = self.config.apply_window_bytes;
+        let unlimited = Pace {
+            window_bytes: max_bytes.max(1),
+            bytes_per_second: f64::INFINITY,
+            pause_end: Duration::ZERO,
+        };
         // In these states a client or a resync waits for the end of the checkpoint.
         if self.is_shutting_down
             || self.health == StoreHealth::Full
@@ -340,19 +349,18 @@ impl Engine {
             || running.target_fill == 0
             || self.space.ledger.is_checkpoint_urgent()
         {
-            return (max_bytes.max(1), f64::INFINITY);
+            return unlimited;
         }
         let lag = self.get_lag(running).min(MAX_BACKGROUND_LAG);
         let window_bytes = (max_bytes * lag / MAX_BACKGROUND_LAG * lag / MAX_BACKGROUND_LAG).max(1);
         if lag >= MAX_PACED_LAG {
-            return (window_bytes, f64::INFINITY);
+            return Pace { window_bytes, ..unlimited };
         }
-        let lag_cost_bytes = running.checkpoint.get_total_cost_bytes() as f64 * lag as f64
-            / running.target_fill as f64;
-        let headroom = 1.0 - lag as f64 / MAX_PACED_LAG as f64;
-        let bytes_per_second =
-            lag_cost_bytes / (LAG_RECOVERY_TIME.as_secs_f64() * headroom * headroom);
-        (window_bytes, bytes_per_second.max(self.config.min_apply_bytes_per_second as f64))
+        let (pause_end, fill_rate) = self.pacer.choose_rate(lag);
+        let cost_bytes = running.checkpoint.get_total_cost_bytes() as f64;
+        let bytes_per_second = (fill_rate * cost_bytes / running.target_fill as f64)
+            .max(self.config.min_apply_bytes_per_second as f64);
+        Pace { window_bytes, bytes_per_second, pause_end }
     }
 
     pub(super) fn drop_applied_blocks(&mut self) {

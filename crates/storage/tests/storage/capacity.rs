@@ -207,7 +207,7 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
         let written_bytes = ((index + 1) * WRITE_BYTES).saturating_sub(FROZEN_BYTES);
         let applied_bytes = store.engine.get_statistics().applied_bytes;
         // No time passes, so these writes are one burst, which the checkpoint follows at a distance.
-        let scheduled_bytes = written_bytes.saturating_sub(FROZEN_BYTES / 10) * 100 / 80;
+        let scheduled_bytes = written_bytes.saturating_sub(FROZEN_BYTES * 12 / 100) * 100 / 80;
         assert!(applied_bytes.abs_diff(scheduled_bytes) < 2 << 20, "write {index}");
     }
     finish_checkpoints(&mut store, 2);

@@ -1,4 +1,4 @@
-//! A checkpoint follows the mean rate of the writes, not their bursts.
+//! A checkpoint follows the mean rate of the writes, not their bursts, and yields to slow commits.
 
 use std::time::Duration;
 
@@ -25,8 +25,8 @@ fn run_interval(store: &mut TestStore, write_count: u64) -> u64 {
     store.engine.get_statistics().applied_bytes - old_bytes
 }
 
-#[test]
-fn burst_of_writes_causes_no_burst_of_image_writes() {
+/// Returns a store in the middle of a checkpoint, under steady writes.
+fn create_busy_store() -> TestStore {
     let config = StorageConfig {
         log_bytes: 128 << 20,
         overlay_bytes: 64 << 20,
@@ -41,6 +41,12 @@ fn burst_of_writes_causes_no_burst_of_image_writes() {
     for _ in 0..20 {
         run_interval(&mut store, 4);
     }
+    store
+}
+
+#[test]
+fn burst_of_writes_causes_no_burst_of_image_writes() {
+    let mut store = create_busy_store();
     let applied_bytes = run_interval(&mut store, BURST_WRITE_COUNT);
     let burst_bytes = BURST_WRITE_COUNT * WRITE_BLOCKS * BLOCK_LENGTH;
     assert!(
@@ -49,4 +55,22 @@ fn burst_of_writes_causes_no_burst_of_image_writes() {
     );
     let later_bytes: u64 = (0..20).map(|_| run_interval(&mut store, 0)).sum();
     assert!(later_bytes >= burst_bytes, "later_bytes={later_bytes}");
+}
+
+#[test]
+fn slow_commits_pause_a_checkpoint_but_never_make_writers_wait() {
+    let mut store = create_busy_store();
+    let old_statistics = store.engine.get_statistics();
+    for index in 0..1200 {
+        assert!(store.engine.has_capacity() && store.engine.has_background_capacity(), "{index}");
+        let first_block = store.random.u64(0..1 << 16) * WRITE_BLOCKS;
+        store.write_blocks(VOLUME, first_block..first_block + WRITE_BLOCKS);
+        store.drive();
+        store.now += Duration::from_millis(25);
+        store.complete_operations();
+        if index == 40 {
+            assert_eq!(store.engine.get_statistics().applied_bytes, old_statistics.applied_bytes);
+        }
+    }
+    assert!(store.engine.get_statistics().checkpoint_count > old_statistics.checkpoint_count);
 }
