@@ -439,3 +439,14 @@ fn paced_scrub_is_not_charged_for_the_holes_between_the_maps_of_snapshots() {
     // An inspection with data costs 256 KiB, so the maps need 4 s.
     assert!(matches!(elapsed_seconds, Some(4..=10)), "the scrub took {elapsed_seconds:?} s");
 }
+
+/// A node reads its image while it commits later writes, so the answer can follow their acknowledgement.
+#[test]
+fn read_that_is_answered_after_a_conflict_mark_returns_no_copy() {
+    for seed in 0..200 {
+        let (mut script, _) = start_with_migrated_volume([A, B, C][seed % 3]);
+        script.simulation.rng.seed(seed as u64);
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCK), None, "seed={seed}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{block::BLOCK_LENGTH, id::VolumeId};
+use mirrorvol_core::{block::BLOCK_LENGTH, id::VolumeId, store::Store};
 use mirrorvol_storage::{SimulatedDisk, StorageConfig};
 
 use crate::model::TestStore;

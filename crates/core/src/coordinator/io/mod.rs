@@ -386,7 +386,8 @@ impl Io {
     fn dispatch_reads(&mut self, volume: &mut VolumeAccess) {
         self.comparison.run_comparisons(volume, &mut self.losses, self.reads.list_unsent_extents());
         let can_read = |extent| self.comparison.can_read(extent);
-        for id in self.reads.send_reads(volume, can_read).into_iter().rev() {
+        let conflicts = self.losses.get_conflicting_blocks();
+        for id in self.reads.send_reads(volume, can_read, conflicts).into_iter().rev() {
             match self.reads.defer_read(
                 volume,
                 id,

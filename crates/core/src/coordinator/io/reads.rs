@@ -67,6 +67,8 @@ struct Read {
     assembly: ReadAssembly,
     /// Some member has answered with their conflict mark, so no other's copy is valid.
     marked_blocks: BTreeSet<u64>,
+    /// The unmarked conflicts when `attempts` were sent. An answer may precede the write that ends one.
+    sent_conflicts: Vec<u64>,
     /// Every member has failed once, and is being asked again.
     is_last_pass: bool,
     /// Since when the read has delayed writes, with an invalid answer and no other member to ask.
@@ -153,6 +155,7 @@ impl Reads {
             read_error_node: None,
             assembly: ReadAssembly::default(),
             marked_blocks: BTreeSet::new(),
+            sent_conflicts: Vec::new(),
             is_last_pass: false,
             exhaustion_time: None,
             min_silence_timeout: Duration::ZERO,
@@ -219,6 +222,7 @@ impl Reads {
         &mut self,
         volume: &mut VolumeAccess,
         can_read: impl Fn(Extent) -> bool,
+        conflicting_blocks: &BlockSet,
     ) -> Vec<u64> {
         let round = self.round + 1;
         // The sessions that serve this round's client reads, as a bit mask.
@@ -251,7 +255,10 @@ impl Reads {
             }
             if read.attempts.is_empty() {
                 self.sent_block_count += read.extent.block_count;
+                read.sent_conflicts.clear();
             }
+            read.sent_conflicts
+                .extend(conflicting_blocks.iterate_ranges(read.extent.to_range()).flatten());
             (read.barrier, read.sent_time) = (read.barrier.max(barrier), volume.get_time());
             read.attempts.push(volume.get_replica(index).get_session_id());
             self.last_block = Some(read.extent.first_block);
@@ -412,8 +419,9 @@ impl Reads {
         read.marked_blocks.extend(blocks.checksums.list_marked_blocks(range.clone()));
         let marked_blocks = read.marked_blocks.clone();
         let unmarked_blocks = conflicting_blocks.iterate_ranges(range.clone()).flatten();
-        let unusable_blocks: Vec<_> =
-            unmarked_blocks.chain(marked_blocks.iter().copied()).collect();
+        let unusable_blocks: Vec<_> = unmarked_blocks
+            .chain(marked_blocks.iter().chain(&read.sent_conflicts).copied())
+            .collect();
         invalid_blocks.extend(&unusable_blocks);
         invalid_blocks.extend(blocks.find_mismatches(volume.get_hasher(), range));
         let mut fetched_block = None;
