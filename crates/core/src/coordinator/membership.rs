@@ -23,7 +23,7 @@ use crate::{
     },
     counter::Sequence,
     id::Name,
-    lineage::{ChangeReason, Generation, Lineage, Member},
+    lineage::{ChangeReason, Generation, Lineage, Member, WriteQuorum},
     message::{OwnerRequest, SessionId},
     proof::find_unproven_fork,
 };
@@ -300,8 +300,12 @@ impl Membership {
             || !self.poll_lag_check(volume, indexes)
     }
 
-    /// Returns whether the resynced replicas at `indexes` lag by less than would eject a member.
+    /// Returns whether the resynced replicas at `indexes` lag by less than would eject a member, or
+    /// would join a majority, which does not wait for them.
     fn poll_lag_check(&mut self, volume: &mut OwnedVolume, indexes: &[usize]) -> bool {
+        if volume.record.get_stored().select_quorum(indexes.len()) == WriteQuorum::Majority {
+            return true;
+        }
         let (now, acked_sequence) = (volume.context.get_time(), volume.window.get_acked_sequence());
         let resynced = indexes.iter().map(|&index| &volume.sessions[index]).filter_map(|session| {
             let open = session.get_open().filter(|open| open.was_resynced())?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     counter::Sequence,
+    lineage::WriteQuorum,
     message::{OwnerRequest, Priority},
     record::ReplicaState,
 };
@@ -116,4 +117,18 @@ fn resync_from_the_last_current_replica_is_unpaced_although_writes_continue() {
     });
     script.start_nodes(&[C]);
     script.wait_until_in_sync(&[A, C]);
+}
+
+#[test]
+fn lagging_target_joins_a_majority_because_no_write_waits_for_it() {
+    let mut script = Script::start(1);
+    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[1]);
+    script.wait_until("the removal of C", |script| script.count_members() == 2);
+    script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::from_link(60 * MILLISECOND)));
+    script.start_nodes(&[C]);
+    let longest = script.run_open_loop(&[Write], 4 * SECOND).into_iter().max().unwrap();
+    assert_eq!(script.count_members(), 3);
+    assert!(longest < 10 * MILLISECOND, "longest={longest:?}");
 }
