@@ -5,6 +5,7 @@ mod checklist;
 mod cli;
 mod config_check;
 mod credentials;
+mod descriptor_table;
 mod init;
 mod local;
 mod manual;

@@ -115,6 +115,8 @@ fn serve_daemon<T: DaemonConfig>(options: Options<T>) -> Result<()> {
     );
     initialize_logging(options.log_format, &options.log_level)?;
     rustix::process::umask(Mode::RWXO | Mode::WGRP);
+    // After a failure the table still grows on demand.
+    let _ = crate::descriptor_table::preallocate_descriptor_table();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(thread_count).enable_all().build()?;
     let result = runtime.block_on(async {

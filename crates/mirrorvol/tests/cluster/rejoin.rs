@@ -107,3 +107,13 @@ fn resync_skips_only_the_holes_that_source_and_target_share() {
     assert!((BLOCK_BYTES..MIB).contains(&moved_bytes), "moved_bytes={moved_bytes}");
     cluster.assert_images_converge(&[VOLUME]);
 }
+
+/// Growing the table would stop the node for an RCU grace period while its sessions are reopened.
+#[test]
+fn node_starts_with_a_large_table_of_file_descriptors() {
+    let cluster = TestCluster::start(Topology::default());
+    let pid = cluster.get_process(NODE_A).read_pid().unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    assert!(size.trim().parse::<u64>().unwrap() >= 1024, "FDSize={size}");
+}
