@@ -28,6 +28,7 @@ export function runLocalCommand(action, ...commandArguments) {
 export async function startCluster() {
   await runLocalCommand(
     "up",
+    "--cluster-format=5",
     "--nodes-per-rack=1",
     "--set=gateway.io_timeout=10s",
     "--set=node.log_bytes=32MiB",

@@ -28,6 +28,12 @@ test("a wrong token shows an error and no data", async () => {
   assert.equal(await page.locator("#dashboard").isVisible(), false);
 });
 
+test("the header shows an upgrade until it is finalized", async () => {
+  await waitForText("#controller", /format 5; upgrade to 6 installed on (\d+) of \1 daemons/);
+  await runCommand("cluster", "upgrade", "finalize", "--yes");
+  await waitForText("#controller", /format 6$/);
+});
+
 test("a rack's failure and resync appear without a reload", async () => {
   await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
   await runLocalCommand("kill", "rack-1");
