@@ -43,6 +43,16 @@ so each line also has the fields by name.
 **The check of a full stop uses the former controller's API,** not etcd. A volume's health is computed by the controller, and any other use of etcd by the
 new build would raise the format once no former daemon was registered.
 
+## Runs
+
+All on debug builds, tmpfs and a loaded machine.
+
+| run | result |
+| --- | --- |
+| `scripts/test-upgrade --guest`, twice, at 600 requests/s | No failed request, wrong answer or guest error. The longest request took 130 and 116 ms, crashes included |
+| The six steps from 6e9e929, with 6 nodes and 3 volumes, twice | The check named a stopped node, its volumes and a plain client. From the first stop to healthy volumes took 655 and 543 ms. Images and a snapshot were equal |
+| Each of four rules removed: the guard, the registration's condition, the file's format, storing before activating | One test of `formats::negotiation` failed for each |
+
 ## Not covered
 
 - etcd has no record of a stopped controller, or of a stopped gateway without attachments, so `finalize` cannot list them.
