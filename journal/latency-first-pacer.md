@@ -37,6 +37,15 @@ twenty conditions with four seeds each. The model's figures are means of those s
 | One overloaded interval sets the next one to 1 MiB/s | A token bucket that ten targets at 35 MiB/s empty: 22.6 to 9.6 ms, at the same rate. A quiet machine's disk has such a bucket |
 | The mean's margin is 20%, not 30% | A healthy p99 of 8.9 ms on a throttled disk: 13.5 to 12.0 ms |
 
+On real processes, each in one run on a loaded machine unless noted:
+
+| case | 6e9e929 | all changes, with those of the store and the gateway |
+| --- | --- | --- |
+| nine nodes on tmpfs, 60 s outage: catch-up ratio | 13 | 20, at a p99 of 10.1 ms. The copy ran at 320 to 460 MiB/s for 1.9 s; the nodes' start and the ramp took 0.7 s |
+| a blank replica of 2 GiB on a disk | 300 MiB/s | 480 MiB/s |
+
+The blank replica on tmpfs stays at 740 MiB/s. Its event loop is no longer the limit: seven writer threads spin on the image's inode lock, so a larger window of pulls cannot help.
+
 ## What failed
 
 - **A search that forgives its first stall.** One stall of 30 ms ends the search for 4 s, and cost a real node that long. Forgiving it raised the p99 under stalls that the resync causes from 12.6 to 17.5 ms.

@@ -1,5 +1,7 @@
 # One pacer instead of three
 
+[latency-first-pacer.md](latency-first-pacer.md) has replaced this design.
+
 ## Problem
 
 At a8a0650 three controllers took turns, on the target and on both sources of each resync. The lowest of three random walks set the rate, and requests that waited at a slow source

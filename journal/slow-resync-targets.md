@@ -28,6 +28,8 @@ An attempt that has lasted 1 s is repeated without a backoff, so an occasional s
 | The overflow ends the attempt: a guest at 60 MiB/s, one link at 100 Mbit/s | 16 to 33 MiB/s | 60.0 MiB/s, in one run of a debug build |
 | A target joins only while it lags by less than the stall timeout: a simulated link delay of 60 ms | it joins, and writes wait for its ejection | the longest write takes under 10 ms |
 
+The cost: beside a guest that saturates its volume with writes of 1 MiB on tmpfs, a replica that was away for 2 s took 10.1 s to rejoin instead of 1.8 s. The guest wrote 403 instead of 333 MiB/s.
+
 My first rule for the join was a backlog within the window of 2 MiB. A guest with small writes never reaches that, however late the target is, so the rule is now a time.
 
 ## Replacing a replica without progress
