@@ -15,11 +15,21 @@ pub const LOADED_MULTIPLE: u32 = 8;
 const NODES_PER_TIMEOUT: u32 = 30;
 /// This many nodes that lag at once suggest a failed rack, which has a budget of its own.
 const GROUP_NODE_COUNT: usize = 5;
+/// A rack of which few volumes are busy is found one node at a time. So while this many nodes have
+/// stalled within `OUTAGE_DURATION` and not resumed, further stalls belong to the same failure.
+const OUTAGE_NODE_COUNT: usize = 2;
+const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 /// A volume with an overdue request reports more often than this.
 pub const REPORT_VALIDITY: Duration = Duration::from_millis(12);
 const STALL_REFILL_INTERVAL: Duration = Duration::from_secs(10);
 const SLOW_REFILL_INTERVAL: Duration = Duration::from_secs(40);
 const METADATA_LATENCY_VALIDITY: Duration = Duration::from_secs(3);
+
+struct NodeStall {
+    node: Name,
+    verdict_time: Duration,
+    is_charged: bool,
+}
 
 /// What applies to all nodes.
 pub struct FleetState {
@@ -34,6 +44,8 @@ pub struct FleetState {
     metadata_latencies: [(Duration, Duration); 2],
     /// The last distinct nodes that lagged by the base timeout, and when, newest last.
     lagging_nodes: Vec<(Name, Duration)>,
+    /// The recent verdicts on nodes that have not resumed, oldest first.
+    node_stalls: Vec<NodeStall>,
     /// For a stall of a single node, and of a group.
     stall_budgets: [Budget; 2],
     pub slow_budget: Budget,
@@ -51,6 +63,7 @@ impl FleetState {
             free_slow_count: 0,
             metadata_latencies: Default::default(),
             lagging_nodes: Vec::new(),
+            node_stalls: Vec::new(),
             stall_budgets: [STALL_REFILL_INTERVAL; 2].map(Budget::new),
             slow_budget: Budget::new(SLOW_REFILL_INTERVAL),
             events: Vec::new(),
@@ -63,6 +76,31 @@ impl FleetState {
 
     pub fn charge_stall(&mut self, now: Duration) {
         self.stall_budgets[self.select_stall_budget(now)].charge_verdict(now);
+    }
+
+    /// A stall during an outage is charged only if the node resumes soon, which shows that it was none.
+    pub fn record_node_stall(&mut self, node: &Name, now: Duration) {
+        let is_charged = !self.has_outage(now);
+        if is_charged {
+            self.charge_stall(now);
+        }
+        self.node_stalls.retain(|stall| now < stall.verdict_time + OUTAGE_DURATION);
+        self.node_stalls.push(NodeStall { node: node.clone(), verdict_time: now, is_charged });
+        self.events.push(HealthEvent::Stalled(node.clone()));
+    }
+
+    pub fn record_node_resumption(&mut self, node: &Name, now: Duration) {
+        for stall in self.node_stalls.extract_if(.., |stall| stall.node == *node) {
+            if !stall.is_charged && now < stall.verdict_time + OUTAGE_DURATION {
+                self.stall_budgets.iter_mut().for_each(|budget| budget.charge_verdict(now));
+            }
+        }
+        self.events.push(HealthEvent::Resumed(node.clone()));
+    }
+
+    fn has_outage(&self, now: Duration) -> bool {
+        let stall = self.node_stalls.iter().nth_back(OUTAGE_NODE_COUNT - 1);
+        stall.is_some_and(|stall| now < stall.verdict_time + OUTAGE_DURATION)
     }
 
     /// A healthy node of this fleet rarely lags by this much.
@@ -87,7 +125,7 @@ impl FleetState {
     /// Returns the index of the budget that a stall would be charged to.
     fn select_stall_budget(&self, now: Duration) -> usize {
         let lagging = self.lagging_nodes.iter().filter(|&&(_, time)| now < time + REPORT_VALIDITY);
-        usize::from(lagging.count() == GROUP_NODE_COUNT)
+        usize::from(lagging.count() == GROUP_NODE_COUNT || self.has_outage(now))
     }
 
     /// An ejection cannot end a wait sooner than a commit in etcd. It rarely pays for the pause of a

@@ -125,17 +125,18 @@ impl NodeState {
             self.record_sample(node, sample, fleet, now);
         }
         if self.stall_start.take_if(|start| *start < self.last_timely_commit_time).is_some() {
-            fleet.events.push(HealthEvent::Resumed(node.clone()));
+            fleet.record_node_resumption(node, now);
         }
         if let Some(start) = report.stall_start
             && self.stall_start.is_none()
             && self.slow_period.is_none()
         {
-            fleet.charge_stall(now);
             // A node that has served other volumes meanwhile has stalled only for this one.
             if fleet.has_guests && start >= self.last_timely_commit_time {
                 self.stall_start = Some(start);
-                fleet.events.push(HealthEvent::Stalled(node.clone()));
+                fleet.record_node_stall(node, now);
+            } else {
+                fleet.charge_stall(now);
             }
         }
     }

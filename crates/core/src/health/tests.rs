@@ -89,3 +89,26 @@ fn node_with_a_bulk_queue_is_slow_only_if_its_peers_answer_in_time() {
         assert_eq!(health.list_slow_nodes().count(), expected_count, "{peer_latency:?}");
     }
 }
+
+#[test]
+fn rack_that_is_found_node_by_node_exhausts_no_budget_unless_its_nodes_resume() {
+    for (do_nodes_resume, expected_timeout) in
+        [(false, 20 * MILLISECOND), (true, 640 * MILLISECOND)]
+    {
+        let mut health = create_health(OwnerKind::Gateway);
+        let mut stall_timeout = Duration::ZERO;
+        for index in 1..=14_u32 {
+            let (node, now) = (index.to_string().parse().unwrap(), index * 150 * MILLISECOND);
+            let report = NodeReport { stall_start: Some(now), ..NodeReport::default() };
+            stall_timeout = health.assess_node(&node, &report, now).stall_timeout;
+            if do_nodes_resume && index > 2 {
+                let (kind, start_time) = (RequestKind::Commit, now + MILLISECOND);
+                let (latency, peer_latency) = (MILLISECOND, MILLISECOND);
+                let samples = &[LatencySample { kind, start_time, latency, peer_latency }];
+                let report = NodeReport { samples, ..NodeReport::default() };
+                health.assess_node(&node, &report, start_time + latency);
+            }
+        }
+        assert_eq!(stall_timeout, expected_timeout, "do_nodes_resume={do_nodes_resume}");
+    }
+}
