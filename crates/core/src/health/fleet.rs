@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{HealthEvent, budget::Budget};
+use super::{HealthEvent, budget::Budget, widespread_lag::WidespreadLag};
 use crate::id::Name;
 
 /// The base timeout is this multiple of the median node's p99 lag, and at least this multiple of
@@ -48,6 +48,7 @@ pub struct FleetState {
     node_stalls: Vec<NodeStall>,
     /// For a stall of a single node, and of a group.
     stall_budgets: [Budget; 2],
+    pub widespread_lag: WidespreadLag,
     pub slow_budget: Budget,
     pub events: Vec<HealthEvent>,
 }
@@ -65,6 +66,7 @@ impl FleetState {
             lagging_nodes: Vec::new(),
             node_stalls: Vec::new(),
             stall_budgets: [STALL_REFILL_INTERVAL; 2].map(Budget::new),
+            widespread_lag: WidespreadLag::default(),
             slow_budget: Budget::new(SLOW_REFILL_INTERVAL),
             events: Vec::new(),
         }

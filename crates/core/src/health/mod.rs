@@ -20,6 +20,7 @@ mod node;
 mod queue_delay;
 #[cfg(test)]
 mod tests;
+mod widespread_lag;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -105,7 +106,8 @@ pub struct Assessment {
     pub base_timeout: Duration,
     /// For how long a replica may make no progress while enough others are ahead.
     pub stall_timeout: Duration,
-    /// The queue of this process's own requests explains a lag of up to this. No timeout is shorter.
+    /// The queue of this process's own requests, or a shortage on many nodes, explains a lag of up
+    /// to this. No timeout is shorter.
     pub tolerated_lag: Duration,
     /// Nothing else would show the node's recovery. No other volume is asked to probe it meanwhile.
     pub needs_probe: bool,

@@ -12,6 +12,10 @@ use crate::{id::Name, record::Slowness};
 
 /// Lags raise the configured timeout by at most this factor, which bounds the wait for a failed rack.
 const MAX_BASE_MULTIPLE: u32 = 2;
+/// Lags of this many configured timeouts are rare even in a fleet with a heavy tail.
+const WIDESPREAD_LAG_MULTIPLE: u32 = 4;
+/// A node's own queue excuses at most this multiple of its peers' latency. That of a slow node grows.
+const MAX_QUEUE_MULTIPLE: u32 = 50;
 /// A node is saturated once this much nominal service time is queued on it.
 const SATURATION_BACKLOG: Duration = Duration::from_millis(64);
 const SATURATION_TIME: Duration = Duration::from_millis(500);
@@ -165,7 +169,9 @@ impl NodeState {
             stall_start: self.stall_start,
             base_timeout,
             stall_timeout,
-            tolerated_lag: self.get_tolerated_lag(now),
+            tolerated_lag: self
+                .get_tolerated_lag(now)
+                .max(fleet.widespread_lag.get_tolerated_lag(now)),
             needs_probe,
         }
     }
@@ -178,6 +184,9 @@ impl NodeState {
         now: Duration,
     ) {
         self.last_sample_time = now;
+        if sample.get_lag() >= fleet.min_timeout * WIDESPREAD_LAG_MULTIPLE && !self.is_slow() {
+            fleet.widespread_lag.record_lag(node, sample.get_lag(), now);
+        }
         if sample.kind != RequestKind::Confirmation {
             self.mean_peer_latency = (self.mean_peer_latency * 7 + sample.peer_latency) / 8;
         }
@@ -220,7 +229,7 @@ impl NodeState {
         let overload_lag = fleet.median_p99_lag.saturating_sub(fleet.min_timeout) / 2;
         // On a congested link the queue forms at the slowest connection, and the peers are late too.
         let queue_lag = match sample.peer_latency >= fleet.min_timeout / 2 {
-            true => self.get_tolerated_lag(now),
+            true => self.get_tolerated_lag(now).min(sample.peer_latency * MAX_QUEUE_MULTIPLE),
             false => self.shared_queue_delay.get_tolerated_lag(now),
         };
         // A shorter queue is ordinary latency, which must not hide a slow node.

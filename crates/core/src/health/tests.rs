@@ -112,3 +112,23 @@ fn rack_that_is_found_node_by_node_exhausts_no_budget_unless_its_nodes_resume() 
         assert_eq!(stall_timeout, expected_timeout, "do_nodes_resume={do_nodes_resume}");
     }
 }
+
+#[test]
+fn very_late_answers_of_five_nodes_lengthen_the_timeouts_of_all_for_a_while() {
+    for (late_count, expected_lag) in [(4, Duration::ZERO), (5, 600 * MILLISECOND)] {
+        let (mut health, now) = (create_health(OwnerKind::Gateway), 201 * MILLISECOND);
+        let (kind, start_time) = (RequestKind::Commit, Duration::ZERO);
+        let samples =
+            &[LatencySample { kind, start_time, latency: now, peer_latency: MILLISECOND }];
+        for index in 0..late_count {
+            let report = NodeReport { samples, ..NodeReport::default() };
+            health.assess_node(&index.to_string().parse().unwrap(), &report, now);
+        }
+        let lags = [now, now + 1000 * MILLISECOND].map(|time| {
+            health
+                .assess_node(&"other".parse().unwrap(), &NodeReport::default(), time)
+                .tolerated_lag
+        });
+        assert_eq!(lags, [expected_lag, Duration::ZERO], "late_count={late_count}");
+    }
+}
