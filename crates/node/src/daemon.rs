@@ -32,8 +32,8 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     Config, ConfigError, cluster_format::wait_for_cluster_format, driver::Driver,
     file_size_limit::measure_max_file_bytes, known_nodes::start_known_nodes,
-    metrics::build_registry, preparation::RequestPreparer, requests::RequestSource,
-    revocation_file::start_revocation_file, shared_node::SharedNode, status::Status,
+    metrics::build_registry, node_state::NodeState, preparation::RequestPreparer,
+    requests::RequestSource, revocation_file::start_revocation_file, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -139,7 +139,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (links, link_events) = create_links(&shard, &credentials, &client, resync_received_bytes);
     let mut node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
     node.set_max_file_bytes(max_file_bytes);
-    let node = SharedNode::new(node, requests, links, witness.clone(), status.clone(), data_dir);
+    let node = NodeState::new(node, requests, links, witness.clone(), status.clone(), data_dir);
     let driver = {
         let _guard = shard.enter();
         Driver::new(disk, link_events).map_err(ShardError::Start)?

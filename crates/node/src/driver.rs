@@ -25,8 +25,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    node_state::{NodeState, Step},
     planned_stop::hand_off_replicas,
-    shared_node::{SharedNode, Step},
 };
 
 pub(crate) struct Driver {
@@ -57,7 +57,7 @@ impl Driver {
     /// are still running when it returns.
     pub async fn run_steps(
         mut self,
-        node: SharedNode,
+        node: NodeState,
         shutdown: CancellationToken,
         service_end: CancellationToken,
     ) -> (Engine, FileDisk) {
@@ -80,7 +80,7 @@ impl Driver {
         (node.into_inner().into_engine(), self.disk)
     }
 
-    fn run_step(&mut self, node: &mut SharedNode, context: &mut Context) {
+    fn run_step(&mut self, node: &mut NodeState, context: &mut Context) {
         let step = &mut self.step;
         // Cleared before the completions are taken, so that none is missed.
         while let Poll::Ready(Ok(mut readiness)) = self.disk_notifier.poll_read_ready(context) {

@@ -7,14 +7,14 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::shared_node::SharedNode;
+use crate::node_state::NodeState;
 
 /// After this long the owners of the remaining replicas treat the exit as a failure.
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The driver and the listener must still run.
-pub(crate) async fn hand_off_replicas(node: &Mutex<SharedNode>) {
+pub(crate) async fn hand_off_replicas(node: &Mutex<NodeState>) {
     let start_time = Instant::now();
     let wakers = node.lock().begin_handoff();
     wakers.into_iter().for_each(Waker::wake);

@@ -47,7 +47,7 @@ pub(crate) struct Step {
     pub has_more_inputs: bool,
 }
 
-pub(crate) struct SharedNode {
+pub(crate) struct NodeState {
     node: Node<Engine>,
     links: LinkPool,
     witness: Arc<Witness>,
@@ -66,7 +66,7 @@ pub(crate) struct SharedNode {
     next_probe_time: Duration,
 }
 
-impl SharedNode {
+impl NodeState {
     pub fn new(
         node: Node<Engine>,
         requests: RequestSource,
