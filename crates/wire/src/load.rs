@@ -5,8 +5,6 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-
 /// The time constant of the moving averages.
 const AVERAGING_TIME: Duration = Duration::from_millis(40);
 /// A thread must be overloaded for this long before a task leaves it.
@@ -17,8 +15,6 @@ const MAX_LOAD: f64 = 0.8;
 const TARGET_LOAD: f64 = 0.6;
 /// A move must lower the load of the busier thread by this much.
 const MIN_LOAD_GAIN: f64 = 0.1;
-/// With a lower load, a thread of a pipeline sleeps at once instead of polling.
-const MIN_POLLING_LOAD: f64 = 0.25;
 /// A task returns to its shard once it has fitted there for this long.
 const RETURN_DELAY: Duration = Duration::from_secs(1);
 
@@ -60,18 +56,11 @@ pub(crate) struct ThreadLoad {
     sample: Option<OverloadSample>,
     /// After a sample that confirmed an overload, tasks of this load or more may leave.
     min_leaving_load: Option<f64>,
-    /// Until then, a shard has a busy task on an offload thread.
-    pipeline_end_time: Instant,
 }
 
 impl ThreadLoad {
     pub fn new(now: Instant) -> Self {
-        Self {
-            meter: LoadMeter::new(now),
-            sample: None,
-            min_leaving_load: None,
-            pipeline_end_time: now,
-        }
+        Self { meter: LoadMeter::new(now), sample: None, min_leaving_load: None }
     }
 
     pub fn get_load(&self, now: Instant) -> f64 {
@@ -122,11 +111,6 @@ impl ThreadLoad {
         self.meter = LoadMeter { load: 1000.0, time: now };
         self.sample = Some(OverloadSample { start_time, start_cpu_time, max_task_load: 0.0 });
         self.min_leaving_load = Some(0.0);
-    }
-
-    /// Returns whether the thread is a busy stage of a pipeline, whose next batch is about to arrive.
-    pub fn should_poll(&self, is_shard: bool, now: Instant) -> bool {
-        self.meter.load >= MIN_POLLING_LOAD && (!is_shard || now < self.pipeline_end_time)
     }
 
     /// Returns whether a task with `task_load` should leave this thread.
@@ -184,16 +168,12 @@ impl TaskLoad {
     }
 
     /// Returns whether a task on an offload thread should return to its shard.
-    pub fn should_return(&mut self, now: Instant, shard: &Mutex<ThreadLoad>) -> bool {
+    pub fn should_return(&mut self, now: Instant, get_shard_load: impl FnOnce() -> f64) -> bool {
         if now < self.next_check_time {
             return false;
         }
         self.next_check_time = now + SAMPLE_DURATION;
-        let (mut shard, task_load) = (shard.lock(), self.get_load(now));
-        if task_load >= MIN_POLLING_LOAD {
-            shard.pipeline_end_time = now + 2 * SAMPLE_DURATION;
-        }
-        if shard.get_load(now) + task_load > TARGET_LOAD {
+        if get_shard_load() + self.get_load(now) > TARGET_LOAD {
             self.last_excess_time = now;
         }
         now >= self.last_excess_time + RETURN_DELAY
@@ -278,26 +258,11 @@ mod tests {
     }
 
     #[test]
-    fn shard_polls_only_while_it_has_a_busy_task_elsewhere() {
-        let now = Instant::now();
-        let (shard, mut task) = (Mutex::new(ThreadLoad::new(now)), TaskLoad::new(now));
-        shard.lock().add_load(0.6, now);
-        assert!(!shard.lock().should_poll(true, now));
-        task.record_poll(AVERAGING_TIME / 2, now);
-        task.should_return(now, &shard);
-        assert!(shard.lock().should_poll(true, now));
-        assert!(!shard.lock().should_poll(true, now + RETURN_DELAY));
-    }
-
-    #[test]
     fn task_returns_after_it_has_fitted_for_the_delay() {
         let start_time = Instant::now();
         let mut task = TaskLoad::new(start_time);
         let mut should_return = |millis, shard_load| {
-            let now = start_time + Duration::from_millis(millis);
-            let mut shard = ThreadLoad::new(now);
-            shard.add_load(shard_load, now);
-            task.should_return(now, &shard.into())
+            task.should_return(start_time + Duration::from_millis(millis), || shard_load)
         };
         assert!(!should_return(900, 0.1));
         assert!(!should_return(1100, 0.7));

@@ -20,9 +20,6 @@ use crate::{
     shard::{ThreadState, access_current},
 };
 
-/// A busy thread of a pipeline polls for this long before it sleeps. A wake-up takes about as long.
-const POLL_DURATION: Duration = Duration::from_micros(50);
-
 fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
@@ -31,9 +28,6 @@ fn read_thread_cpu_time() -> Duration {
 fn record_poll(thread: &ThreadState, duration: Duration, task_load: f64, now: Instant) -> bool {
     let mut load = thread.load.lock();
     load.record_poll(duration, task_load, now, read_thread_cpu_time);
-    if load.should_poll(thread.is_shard, now) {
-        thread.poller.poll_for(POLL_DURATION);
-    }
     load.should_leave(task_load)
 }
 
@@ -112,8 +106,8 @@ impl<F: Future> MovableTask<F> {
         let destination = if record_poll(thread, now - start_time, task_load, now) {
             self.find_destination(thread, now)
         } else {
-            let should_return =
-                !Arc::ptr_eq(thread, &self.shard) && self.load.should_return(now, &self.shard.load);
+            let should_return = !Arc::ptr_eq(thread, &self.shard)
+                && self.load.should_return(now, || self.shard.load.lock().get_load(now));
             should_return.then(|| self.shard.clone())
         };
         let Some(destination) = destination else { return Poll::Pending };

@@ -63,7 +63,6 @@ struct RunningThread {
 pub(crate) struct OffloadThreads {
     threads: Vec<RunningThread>,
     max_count: usize,
-    has_busy_polling: bool,
 }
 
 impl OffloadThreads {
@@ -81,7 +80,7 @@ impl OffloadThreads {
         match start_thread(
             name,
             false,
-            self.has_busy_polling,
+            false,
             source.workers.clone(),
             source.offload_threads.clone(),
         ) {
@@ -132,11 +131,8 @@ impl<T> ShardSet<T> {
             return Err(ShardError::InvalidCount(shard_count));
         }
         let max_count = (count_cores() / 2).clamp(1, MAX_OFFLOAD_THREAD_COUNT);
-        let offload_threads = Arc::new(Mutex::new(OffloadThreads {
-            threads: Vec::new(),
-            max_count,
-            has_busy_polling,
-        }));
+        let offload_threads =
+            Arc::new(Mutex::new(OffloadThreads { threads: Vec::new(), max_count }));
         let (mut shards, workers) = (Vec::new(), Handle::current());
         for index in 0..shard_count {
             let (name, siblings) =
