@@ -15,8 +15,13 @@ const MAX_LOAD: f64 = 0.8;
 const TARGET_LOAD: f64 = 0.6;
 /// A move must lower the load of the busier thread by this much.
 const MIN_LOAD_GAIN: f64 = 0.1;
-/// A task returns to its shard once it has fitted there for this long.
-const RETURN_DELAY: Duration = Duration::from_secs(1);
+/// A move adds wake-ups to each batch, which cost more than a shorter poll saves its thread. On a
+/// saturated thread the batches grow until their polls are this long.
+const MIN_BATCH_DURATION: Duration = Duration::from_micros(200);
+/// The load in such polls with which a task may leave. With less than half of it, the task returns.
+const MIN_BATCH_LOAD: f64 = 0.08;
+/// A task returns once it has fitted into its shard, or has had only small batches, for this long.
+const RETURN_DELAY: Duration = Duration::from_millis(500);
 
 /// A moving average of a load.
 #[derive(Clone, Copy, Debug)]
@@ -47,14 +52,14 @@ impl LoadMeter {
 struct OverloadSample {
     start_time: Instant,
     start_cpu_time: Duration,
-    max_task_load: f64,
+    max_batch_load: f64,
 }
 
 #[derive(Debug)]
 pub(crate) struct ThreadLoad {
     meter: LoadMeter,
     sample: Option<OverloadSample>,
-    /// After a sample that confirmed an overload, tasks of this load or more may leave.
+    /// After a sample that confirmed an overload, tasks with this load in large batches may leave.
     min_leaving_load: Option<f64>,
 }
 
@@ -72,11 +77,11 @@ impl ThreadLoad {
         self.meter = LoadMeter { load: (self.get_load(now) + load).max(0.0), time: now };
     }
 
-    /// `task_load` is 0 for a task that cannot move. `read_cpu_time` is called only in an overload.
+    /// `batch_load` is 0 for a task that cannot move. `read_cpu_time` is called only in an overload.
     pub fn record_poll(
         &mut self,
         duration: Duration,
-        task_load: f64,
+        batch_load: f64,
         now: Instant,
         read_cpu_time: impl FnOnce() -> Duration,
     ) {
@@ -89,18 +94,18 @@ impl ThreadLoad {
             return;
         }
         if let Some(sample) = &mut self.sample {
-            sample.max_task_load = sample.max_task_load.max(task_load);
+            sample.max_batch_load = sample.max_batch_load.max(batch_load);
             if now < sample.start_time + SAMPLE_DURATION {
                 return;
             }
         }
         let start_cpu_time = read_cpu_time();
-        let next_sample = OverloadSample { start_time: now, start_cpu_time, max_task_load: 0.0 };
+        let next_sample = OverloadSample { start_time: now, start_cpu_time, max_batch_load: 0.0 };
         // Polls include preemptions. A thread that waits for a core gains nothing from another.
         self.min_leaving_load = self.sample.replace(next_sample).and_then(|sample| {
             let cpu_time = start_cpu_time - sample.start_cpu_time;
             let cpu_share = cpu_time.div_duration_f64(now - sample.start_time);
-            (cpu_share > MAX_LOAD).then_some(sample.max_task_load / 2.0)
+            (cpu_share > MAX_LOAD).then_some(MIN_BATCH_LOAD.max(sample.max_batch_load / 2.0))
         });
     }
 
@@ -109,14 +114,14 @@ impl ThreadLoad {
     pub fn simulate_overload(&mut self, now: Instant) {
         let (start_time, start_cpu_time) = (now + Duration::from_secs(3600), Duration::ZERO);
         self.meter = LoadMeter { load: 1000.0, time: now };
-        self.sample = Some(OverloadSample { start_time, start_cpu_time, max_task_load: 0.0 });
+        self.sample = Some(OverloadSample { start_time, start_cpu_time, max_batch_load: 0.0 });
         self.min_leaving_load = Some(0.0);
     }
 
-    /// Returns whether a task with `task_load` should leave this thread.
-    pub fn should_leave(&self, task_load: f64) -> bool {
-        self.min_leaving_load.is_some_and(|min_load| task_load >= min_load)
-            && self.meter.load > TARGET_LOAD.max(task_load + MIN_LOAD_GAIN)
+    /// Returns whether `task`, which was just polled, should leave this thread.
+    pub fn should_leave(&self, task: &TaskLoad) -> bool {
+        self.min_leaving_load.is_some_and(|min_load| task.batch_meter.load >= min_load)
+            && self.meter.load > TARGET_LOAD.max(task.meter.load + MIN_LOAD_GAIN)
     }
 }
 
@@ -143,24 +148,29 @@ pub(crate) fn select_destination(
 #[derive(Debug)]
 pub(crate) struct TaskLoad {
     meter: LoadMeter,
-    /// When the task last did not fit into its shard.
+    /// Counts only the polls of `MIN_BATCH_DURATION` or more.
+    batch_meter: LoadMeter,
+    /// When the task last needed another thread than its shard.
     last_excess_time: Instant,
     next_check_time: Instant,
 }
 
 impl TaskLoad {
     pub fn new(now: Instant) -> Self {
-        Self { meter: LoadMeter::new(now), last_excess_time: now, next_check_time: now }
+        let meter = LoadMeter::new(now);
+        Self { meter, batch_meter: meter, last_excess_time: now, next_check_time: now }
     }
 
     pub fn get_load(&self, now: Instant) -> f64 {
         self.meter.get_load(now)
     }
 
-    /// Returns the new load.
+    /// Returns the load in large batches.
     pub fn record_poll(&mut self, duration: Duration, now: Instant) -> f64 {
         self.meter.record_poll(duration, now);
-        self.meter.load
+        let is_large = duration >= MIN_BATCH_DURATION;
+        self.batch_meter.record_poll(if is_large { duration } else { Duration::ZERO }, now);
+        self.batch_meter.load
     }
 
     pub fn record_move(&mut self, now: Instant) {
@@ -173,7 +183,9 @@ impl TaskLoad {
             return false;
         }
         self.next_check_time = now + SAMPLE_DURATION;
-        if get_shard_load() + self.get_load(now) > TARGET_LOAD {
+        if self.batch_meter.load >= MIN_BATCH_LOAD / 2.0
+            && get_shard_load() + self.get_load(now) > TARGET_LOAD
+        {
             self.last_excess_time = now;
         }
         now >= self.last_excess_time + RETURN_DELAY
@@ -207,10 +219,10 @@ mod tests {
                 }
                 let duration = PERIOD.mul_f64(task_loads[index]);
                 cpu_time += duration.mul_f64(cpu_share);
-                let task_load = task.record_poll(duration, now);
-                thread.record_poll(duration, task_load, now, || cpu_time);
-                if thread.should_leave(task_load) {
-                    thread.add_load(-task_load, now);
+                let batch_load = task.record_poll(duration, now);
+                thread.record_poll(duration, batch_load, now, || cpu_time);
+                if thread.should_leave(task) {
+                    thread.add_load(-task.get_load(now), now);
                     leaving.push(index);
                 }
             }
@@ -231,9 +243,14 @@ mod tests {
     }
 
     #[test]
-    fn many_small_tasks_leave_only_until_the_target_load() {
-        let leaving_count = list_leaving_tasks(0.0, &[0.01; 95], 1.0, 5000).len();
-        assert!((25..=45).contains(&leaving_count), "{leaving_count} tasks left");
+    fn tasks_with_small_batches_stay_on_a_saturated_thread() {
+        assert_eq!(list_leaving_tasks(0.0, &[0.01; 95], 1.0, 5000), []);
+        assert_eq!(list_leaving_tasks(0.5, &[0.12; 4], 1.0, 5000), []);
+    }
+
+    #[test]
+    fn tasks_leave_only_until_the_target_load() {
+        assert_eq!(list_leaving_tasks(0.0, &[0.24; 4], 1.0, 5000).len(), 2);
     }
 
     #[test]
@@ -257,16 +274,21 @@ mod tests {
         assert_eq!(select_destination(0.3, 0.9, Some(0.6), false), None);
     }
 
-    #[test]
-    fn task_returns_after_it_has_fitted_for_the_delay() {
+    /// Returns whether a task with one poll of `poll_micros` in each period returns in time.
+    fn is_returning(poll_micros: u64, shard_load: f64, duration: Duration) -> bool {
         let start_time = Instant::now();
         let mut task = TaskLoad::new(start_time);
-        let mut should_return = |millis, shard_load| {
-            task.should_return(start_time + Duration::from_millis(millis), || shard_load)
-        };
-        assert!(!should_return(900, 0.1));
-        assert!(!should_return(1100, 0.7));
-        assert!(!should_return(2000, 0.1));
-        assert!(should_return(2100, 0.1));
+        (1..=duration.as_millis() as u32).map(|index| start_time + PERIOD * index).any(|now| {
+            task.record_poll(Duration::from_micros(poll_micros), now);
+            task.should_return(now, || shard_load)
+        })
+    }
+
+    #[test]
+    fn task_returns_once_it_has_fitted_or_had_small_batches_for_the_delay() {
+        assert!(!is_returning(400, 0.1, RETURN_DELAY / 2));
+        assert!(is_returning(400, 0.1, RETURN_DELAY * 2));
+        assert!(!is_returning(400, 0.5, RETURN_DELAY * 10));
+        assert!(is_returning(100, 0.9, RETURN_DELAY * 2));
     }
 }

@@ -24,19 +24,14 @@ fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
-/// Returns whether the task should leave `thread`.
-fn record_poll(thread: &ThreadState, duration: Duration, task_load: f64, now: Instant) -> bool {
-    let mut load = thread.load.lock();
-    load.record_poll(duration, task_load, now, read_thread_cpu_time);
-    load.should_leave(task_load)
-}
-
 /// Counts `operation`, which belongs to a task that cannot move, as load of the calling shard.
 pub fn measure_load<T>(operation: impl FnOnce() -> T) -> T {
     let start_time = Instant::now();
     let output = operation();
     let now = Instant::now();
-    access_current(|thread| record_poll(thread, now - start_time, 0.0, now));
+    access_current(|thread| {
+        thread.load.lock().record_poll(now - start_time, 0.0, now, read_thread_cpu_time)
+    });
     output
 }
 
@@ -102,8 +97,12 @@ impl<F: Future> MovableTask<F> {
             return Poll::Ready(Outcome::Finished(output));
         }
         let now = Instant::now();
-        let task_load = self.load.record_poll(now - start_time, now);
-        let destination = if record_poll(thread, now - start_time, task_load, now) {
+        let batch_load = self.load.record_poll(now - start_time, now);
+        let mut thread_load = thread.load.lock();
+        thread_load.record_poll(now - start_time, batch_load, now, read_thread_cpu_time);
+        let should_leave = thread_load.should_leave(&self.load);
+        drop(thread_load);
+        let destination = if should_leave {
             self.find_destination(thread, now)
         } else {
             let should_return = !Arc::ptr_eq(thread, &self.shard)
@@ -111,6 +110,7 @@ impl<F: Future> MovableTask<F> {
             should_return.then(|| self.shard.clone())
         };
         let Some(destination) = destination else { return Poll::Pending };
+        let task_load = self.load.get_load(now);
         thread.load.lock().add_load(-task_load, now);
         destination.load.lock().add_load(task_load, now);
         self.load.record_move(now);
