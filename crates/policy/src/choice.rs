@@ -257,6 +257,14 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
                  {acked_position}. {node} is not at that position.",
                 head.number
             ));
+        } else if let Some((holder, sequence)) =
+            record.stored_positions.find_write_after(head.id, summary.sequence)
+        {
+            risks.push(format!(
+                "{node} ends at write {}. {holder} has stored write {sequence}, which may have been \
+                 acknowledged.",
+                summary.sequence
+            ));
         }
     }
     let mut acked_positions = record.saved_acked_positions.iter();

@@ -372,8 +372,11 @@ fn list_promotion_options(view: &View, assessment: &Assessment) -> Vec<String> {
     candidates
         .sort_by_key(|&(number, sequence, report)| (report.is_mixed, Reverse((number, sequence))));
     let start_sequence = record.head.as_ref().map_or(Sequence::ZERO, |head| head.start_sequence);
-    let known_sequence =
+    let acked_sequence =
         record.get_head_acked_position().map_or(start_sequence, |it| it.position.sequence);
+    let stored_write =
+        record.stored_positions.find_write_after(record.get_head_id(), acked_sequence);
+    let known_sequence = stored_write.map_or(acked_sequence, |(_, sequence)| sequence);
     options.extend(candidates.iter().map(|&(number, sequence, report)| {
         let node = &report.node;
         let loss = match sequence.map(|sequence| known_sequence.count_writes_since(sequence)) {

@@ -389,6 +389,14 @@ impl Reporter<'_> {
             "its files are damaged".into()
         } else if summary.resync_epoch.is_some() {
             "its resync was interrupted".into()
+        } else if let Some((node, sequence)) = self
+            .takeover
+            .get_stored_positions()
+            .find_write_after(record.get_head_id(), summary.sequence)
+        {
+            format!(
+                "{node} has stored write {sequence}: if that was acknowledged, this disk was rolled back"
+            )
         } else if !self.takeover.is_record_confirmed(self.volume) {
             "all of etcd has restarted, and nothing shows that etcd or this disk was not rolled back".into()
         } else {

@@ -26,6 +26,15 @@ impl StoredPositions {
         !is_known
     }
 
+    /// Returns the last write of `generation` that a replica has shown, if it follows `sequence`.
+    pub fn find_write_after(
+        &self,
+        generation: GenerationId,
+        sequence: Sequence,
+    ) -> Option<(&Name, Sequence)> {
+        self.iterate_sequences(generation).filter(|it| it.1 > sequence).max_by_key(|it| it.1)
+    }
+
     /// Yields each node that has shown a write of `generation`, and the last such write.
     pub fn iterate_sequences(
         &self,

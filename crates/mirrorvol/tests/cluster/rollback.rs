@@ -302,7 +302,9 @@ fn survivor_with_a_corrupt_watermark_is_not_overwritten_by_an_old_copy() {
     fs::write(&watermark, vec![0xff; fs::read(&watermark).unwrap().len()]).unwrap();
     cluster.start_processes(&[NODE_B, NODE_C]);
     cluster.assert_unavailable();
-    assert_contains(&cluster.wait_for_status_text("was rolled back"), "its files are damaged");
+    let status = cluster.wait_for_status_text("was rolled back");
+    assert_contains(&status, "its files are damaged");
+    assert_contains(&status, "lacks: at least 4.");
     assert_eq!(get_replica(&cluster.get_status(VOLUME), NODE_C).state, ReplicaState::Unproven);
 
     cluster.forget_clients(VOLUME);
