@@ -3,6 +3,8 @@
 That commit restored unreleased work, which mixed fixes with speed work and restructuring. The last round keeps the fixes, and reverts what could be separated.
 The other journal files still describe the reverted parts. Nothing was timed again.
 
+Since then, [deferred announcements](deferred-announcements.md) have replaced both deferrals, and the disk's own workers [have returned](sparse-write-wake-ups.md).
+
 ## Reverted
 
 | part | its risk | journal |
