@@ -25,8 +25,8 @@ They were built together. The threads' counts separate them only in part.
 
 | cause | change | gain |
 | --- | --- | --- |
-| On tmpfs io_uring passes each transfer to a kernel thread | Transfers of up to 64 KiB are plain system calls | 2.9 wake-ups of those threads, and most of the shard's 3.0. **Nothing on a disk** |
-| Such a transfer signalled the eventfd, and its result came through `epoll_wait` | The driver takes it in its next poll | INLINE |
+| On tmpfs io_uring passes each transfer to a kernel thread | Transfers of up to 64 KiB are plain system calls | 2.9 wake-ups and 174 us of those threads, and by inference most of the shard's 3.0 and 270 us. **Nothing on a disk** |
+| Such a transfer signalled the eventfd, and its result came through `epoll_wait` | The driver takes it in its next poll. **Not kept** | None in two noisy pairs of runs, whose builds also differed in the offload threads |
 | A write's second step armed a timer, to publish the statistics | That step publishes them | The rest of the shard's 3.0. It should matter more at lower rates |
 | The `blocking` crate's threads exit after 500 ms, so each measurement of the free space created a thread and a ring | The [earlier pool](node-wake-ups.md) returns, with one resident worker | About 10 us |
 | A request's overdue timer fired after its reply. tokio also wakes at the old time after a later `reset` | The reply replaces the timer, at most once in 1 ms | About 35 us of the gateway, which is near the noise, and no visible wake-up |

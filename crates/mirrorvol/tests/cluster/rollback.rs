@@ -17,20 +17,28 @@ use crate::metadata_loss::{
     REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes,
 };
 
-/// Gives the nodes time to store that a write was acknowledged. The periodic message takes 1 s.
-const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(300);
 const RECOVERY_ADVICE: &str = "`mirrorvol cluster recover --without gateway-0`";
 
 /// Crashes the cluster after a write that `nodes` then lose, and starts those nodes. Returns the
 /// content with that write.
 fn start_with_rollback(nodes: &[&str]) -> (TestCluster, Vec<u8>) {
+    start_with_lost_fills(nodes, 1)
+}
+
+/// Like `start_with_rollback`. A second fill has told C that the first one was acknowledged.
+fn start_with_rollback_of_announced_writes(nodes: &[&str]) -> (TestCluster, Vec<u8>) {
+    start_with_lost_fills(nodes, 2)
+}
+
+fn start_with_lost_fills(nodes: &[&str], fill_count: usize) -> (TestCluster, Vec<u8>) {
     let cluster = TestCluster::start_without_ejections();
     let disk = cluster.attach(VOLUME);
     disk.fill_range(get_region(0), 1);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let backups: Vec<_> = nodes.iter().map(|node| cluster.snapshot_data_dir(node)).collect();
-    disk.fill_range(get_region(0), 2);
-    thread::sleep(ANNOUNCEMENT_TIME);
+    for _ in 0..fill_count {
+        disk.fill_range(get_region(0), 2);
+    }
     cluster.crash_cluster();
     for (node, backup) in nodes.iter().zip(&backups) {
         cluster.restore_data_dir(node, backup);
@@ -278,7 +286,7 @@ fn continue_without_disk(cluster: &TestCluster, node: &str, expected: &[u8]) {
 
 #[test]
 fn node_that_returns_after_a_recovery_is_quarantined_with_its_acknowledged_writes() {
-    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
+    let (cluster, expected) = start_with_rollback_of_announced_writes(&[NODE_A, NODE_B]);
     cluster.run(&["cluster", "recover", "--without", NODE_C, "--yes"]);
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_quarantine(&[NODE_C]);
@@ -287,7 +295,7 @@ fn node_that_returns_after_a_recovery_is_quarantined_with_its_acknowledged_write
 
 #[test]
 fn disk_that_returns_after_its_removal_is_quarantined_with_its_writes() {
-    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
+    let (cluster, expected) = start_with_rollback_of_announced_writes(&[NODE_A, NODE_B]);
     continue_without_disk(&cluster, NODE_C, &build_content(&[(0, 1)]));
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_quarantine(&[NODE_C]);
