@@ -124,3 +124,21 @@ That explanation holds. On an 8-core VM with tmpfs, 60 and 180 nodes attached 40
 The gateways' operations grow 2.9 to 3.3 times in both cases. A fleet's hosts start their guests independently, so `scripts/fleet-local` now uses the second. The product did not change for this.
 
 In these runs a creation took 0.6 and 8.5 s, and 300 and 4,800 requests. That was not traced. The larger cluster allocates 15 GB of reserve files meanwhile.
+
+## The steady load
+
+With 900 nodes etcd used 2.3 to 3.5 cores without any fault. A profile with 60 nodes, 2 gateways and 400 volumes at 100 writes/s was mostly wake-ups: Raft's streams took 23%,
+Go's `sysmon` 17%, and applying entries 5%. So requests count, and their bytes do not. Each row is one run of 30 s on a shared machine.
+
+| | log entries/s | etcd's CPU, ms/s |
+| --- | --- | --- |
+| before | 21 | 659 |
+| space reports have a budget and mostly skip the node's record; periodic requests share slots of 50 ms | 16 | 593 |
+| the same with slots of 500 ms, which hold 12 processes. At the design point a slot of 50 ms holds 18 | 16 | 478 |
+| slots of 50 ms, and status writes wait 3 ms for each other and stay in their groups | 6 | 596 |
+
+- Every write is a major change to a nearly empty replica, so each node reported once a second, with three log entries.
+- The acked position of a volume that had been idle for 10 s left at its next control pass, alone. It now joins the next group, up to 1 s later. The share of excused losses
+  in 6,000 seeds each was 0.18% (general) and 0.88% (majority), against 0.20% and 0.85% in the last full run.
+- The logged reads and the audits are a small part: 3 log entries/s of the controller, and a tenth of the requests.
+- Longer leases and rarer acked positions were rejected, since both weaken a detection. A long-lived stream for renewals was not tried; setting up streams is about a tenth of the profile.
