@@ -1,6 +1,7 @@
 //! Full file systems: a request without space fails alone with ENOSPC, and repair fills no node.
 
 mod file_size_limit;
+mod file_systems;
 mod small_cluster;
 
 use mirrorvol_api::NodeState;

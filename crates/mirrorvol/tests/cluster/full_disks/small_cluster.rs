@@ -16,6 +16,7 @@ use crate::harness::{Disk, MIB, TestCluster, Topology, run_program, scenario::VO
 pub enum FileSystem {
     Tmpfs,
     Ext4,
+    Btrfs,
     /// One tmpfs, with the size of all nodes together.
     SharedTmpfs,
 }
@@ -48,6 +49,12 @@ impl SmallCluster {
             match file_system {
                 FileSystem::Tmpfs => small.mount_tmpfs(size_bytes, &data_dir),
                 FileSystem::Ext4 => small.mount_ext4(node, size_bytes, 4096),
+                FileSystem::Btrfs => {
+                    let image = small.get_scratch_path(&format!("{node}.btrfs"));
+                    fs::File::create(&image).unwrap().set_len(size_bytes).unwrap();
+                    run_program("mkfs.btrfs", &["-q", &image]);
+                    small.mount_directory(&["-o", "loop", &image], &data_dir);
+                }
                 FileSystem::SharedTmpfs => {
                     let source = format!("{shared_path}/{node}");
                     fs::create_dir(&source).unwrap();
@@ -84,7 +91,7 @@ impl SmallCluster {
         self.mount_points.push(path.into());
     }
 
-    fn get_data_dir(&self, node: &str) -> &Path {
+    pub fn get_data_dir(&self, node: &str) -> &Path {
         self.get_process(node).get_data_dir()
     }
 
