@@ -20,7 +20,7 @@ Four clusters of six nodes ran at the same time on a busy machine, each in a cgr
 
 The last rule's rate rose steeply with the lag: by calculation 2.6 times after a pause of 300 ms. The kept rule follows the writers' mean rate over 4 s instead, so the same pause adds a fifth.
 That allows a pause after each commit of over 5 ms.
-RESULT
+At 72 MiB/s, the first, second and fourth variants had 57, 72 and 16 ms, and the kept rule **10.5 ms**. That last build also had later changes outside the engine, so the gain is not the rule's alone.
 A longer pause was rejected by calculation. The work must end before the next overlay is full, so it would return at up to 2.5 times the writers' rate, and could then not yield at all.
 
 ## Commits in flight
@@ -37,6 +37,11 @@ Three `storage_bench` processes of ten nodes each shared one disk at the same ti
 Four are kept. Alternating runs of 2 and 8 showed no difference above that machine's noise (7.0, 10.1, 7.0 against 8.2, 7.0, 9.7 ms), and equal counts of requests and flushes.
 
 A commit is still a write, a flush and, on ext4 without a journal, the log's inode. No documented interface avoids the inode.
+
+## Memory
+
+One engine took uniform writes for 24 s into four sparse volumes of 30 GB, with a backlog of 4 MiB. Its tables grew to 444 MiB, 14 times the cache.
+The process had 233 MiB of anonymous memory, against 228 MiB of limits and the benchmark's own 8 MiB. Fully written volumes with cold caches were not measured.
 
 ## CPU and device limits
 

@@ -5,7 +5,7 @@
 Every byte is written twice, to the log and to the image, which limits sequential throughput
 ([storage-write-path.md](storage-write-path.md)). A bypass may stay only if a torn write keeps every invariant.
 
-**For overwrites it does not, so only the [bypass into holes](#second-attempt-only-into-holes) is in the tree.** Commit 201f773 implements it on top of 582aa3a, and 4482d38 reverts it.
+**For clients' overwrites it does not. The [bypass into holes](#second-attempt-only-into-holes) was later replaced by [unlogged installs](unlogged-installs.md).** Commit 201f773 implements it on top of 582aa3a, and 4482d38 reverts it.
 
 ## Design
 

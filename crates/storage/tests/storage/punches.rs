@@ -1,5 +1,7 @@
 //! Trimmed blocks are punched in the background. Nothing waits for that, and they read as zeros.
 
+use std::time::Duration;
+
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent},
     counter::Sequence,
@@ -21,8 +23,12 @@ fn is_punch(operation: &Operation) -> bool {
 
 /// Lets time pass, and completes every operation but the punches.
 fn run_without_punches(store: &mut TestStore) {
+    run_for_without_punches(store, store.config.idle_timeout * 100);
+}
+
+fn run_for_without_punches(store: &mut TestStore, duration: Duration) {
     for _ in 0..100 {
-        store.now += store.config.idle_timeout;
+        store.now += duration / 100;
         store.drive();
         let index = store.disk.list_pending_operations().position(|it| !is_punch(it));
         index.inspect(|&index| store.disk.complete_operation(index));
@@ -67,6 +73,17 @@ fn punches_continue_after_a_crash() {
 }
 
 #[test]
+fn checkpoint_that_omits_punched_blocks_makes_their_holes_durable() {
+    for seed in 0..20 {
+        let mut store = create_trimmed_store(seed);
+        store.complete_operations();
+        store.write_blocks(NEIGHBOR, 0..1);
+        store.run_checkpoint();
+        store.recover_copy();
+    }
+}
+
+#[test]
 fn slow_punch_erases_no_later_write_or_install() {
     for seed in 0..40 {
         let mut store = create_trimmed_store(seed);
@@ -75,6 +92,8 @@ fn slow_punch_erases_no_later_write_or_install() {
         let extents = vec![Extent::from_block(0)];
         let blocks = store.generate_blocks(TRIMMED, &extents, 0);
         store.append_record(TRIMMED, ReplicaRecord::Install { extents, blocks });
+        store.engine.poll_install_durability(TRIMMED);
+        run_for_without_punches(&mut store, Duration::ZERO);
         store.write_blocks(TRIMMED, 1..2);
         run_without_punches(&mut store);
         store.append_record(TRIMMED, build_finish_record(&store.get_state()[&TRIMMED].replica));

@@ -83,7 +83,13 @@ fn released_direct_writes_stay_retained_while_later_writes_replace_their_blocks(
 #[test]
 fn old_image_that_lacks_a_released_direct_write_is_detected() {
     let mut directories = load_directories(include_bytes!("fixtures/directories-2.bin"));
-    let (mut directory, file) = (directories.pop().unwrap(), FileId::Image(VOLUME));
+    let mut store = TestStore::open(directories.pop().unwrap(), build_small_config(), 1);
+    // A retained write has a check of its own, so this one releases the others.
+    let write = build_write(&store, WRITES.len() + 1, (0, 1)).into();
+    let acked_sequence = Sequence(WRITES.len() as u64);
+    store.engine.append_record(VOLUME, ReplicaRecord::Write { write, acked_sequence });
+    store.complete_operations();
+    let (mut directory, file) = (store.crash_copy(), FileId::Image(VOLUME));
     let offset = 5 * REGION_BLOCKS * BLOCK_BYTES as u64;
     let range = offset..offset + 2 * BLOCK_BYTES as u64;
     directory.execute_operation(Operation::Zero { file, range, keep_allocated: false }).unwrap();
