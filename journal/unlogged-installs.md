@@ -29,6 +29,7 @@ A torn overwrite leaves an unreadable block where a logged install left a stale 
 | An old copy can hold [unpunched](background-punches.md) bytes, which match no checksum | Installs into those blocks are logged |
 | Seed 603223 of `space`: a backup of a running disk holds a torn install | The oracle treats that like a crash |
 | Seeds 600802 of `disk-faults` and 603453 of `space`: a lost write of an install looks like an old image | The oracle's rule for holes covers overwrites. The replica is marked as damaged |
+| Seeds 150078107 and 150078664 of `general` with snapshots: the same for a reverted block of the snapshot area, whose bytes the oracle does not track | A fault in such an installed block explains the mark |
 
 ## A blank rebuild
 

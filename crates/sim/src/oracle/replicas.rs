@@ -140,7 +140,11 @@ impl Oracle {
         model.has_damaged_trailer
             || model.has_unmarked_damage
             || (model.faulty_image_blocks.intersection(&model.installed_blocks)).any(|&block| {
-                self.is_unreadable_hole(node, block)
+                // The oracle does not know the bytes of a snapshot area.
+                self.layout
+                    .find_indexes(block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS)
+                    .is_empty()
+                    || self.is_unreadable_hole(node, block)
                     || model.unlogged_installs.has_overwritten(block)
                         && self.has_outdated_bytes(node, block)
             })
