@@ -54,8 +54,6 @@ pub struct OpenFiles {
     handles: RwLock<BTreeMap<FileId, Arc<OpenFile>>>,
     /// Held from an `open` until its handle is cached, while a name is removed, and during an eviction.
     name_lock: Mutex<()>,
-    /// Held while a removed file is freed, so that many removals load the disk like one.
-    removal_lock: Mutex<()>,
     use_count: AtomicU64,
     /// The failed sync of an evicted file. It consumed the error that a later sync would report.
     eviction_error: OnceLock<String>,
@@ -63,8 +61,8 @@ pub struct OpenFiles {
 
 impl OpenFiles {
     pub fn new(directory: PathBuf) -> Self {
-        let (handles, name_lock, removal_lock, use_count, eviction_error) = Default::default();
-        Self { directory, handles, name_lock, removal_lock, use_count, eviction_error }
+        let (handles, name_lock, use_count, eviction_error) = Default::default();
+        Self { directory, handles, name_lock, use_count, eviction_error }
     }
 
     pub fn get_path(&self, file: FileId) -> PathBuf {
@@ -157,7 +155,6 @@ impl OpenFiles {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             result => result?,
         }
-        let _guard = self.removal_lock.lock();
         // After a failure, closing the handle frees the remainder.
         let _ = handle.and_then(|handle| free_removed_file(&handle));
         Ok(())
