@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use toml::{Table, Value};
 
-use crate::{disk::FaultyDisk, network::Network};
+use crate::{disk::FaultyDisk, network::Network, run::Options};
 
 /// Resyncs do not yield to the latency of a busy test machine. Small logs wrap within seconds.
 /// Replicas move only when a fault asks for it, so that none moves
@@ -25,6 +25,9 @@ const SETTINGS: [&str; 4] = [
     "--set=node.memory_bytes=4MiB",
     "--set=controller.policy.rebalance_delay=1000h",
 ];
+
+/// The index of the gateway whose `io_timeout` is 1 s.
+pub const SHORT_TIMEOUT_GATEWAY: usize = 1;
 
 pub struct Cluster {
     // Dropped first: the processes must exit before their disks are unmounted.
@@ -53,13 +56,10 @@ impl Drop for Cluster {
 }
 
 impl Cluster {
-    pub fn start(
-        binary: &Path,
-        directory: &Path,
-        topology: Topology,
-        has_faulty_disks: bool,
-    ) -> Result<Self> {
-        let local = LocalCluster::start(binary, directory, topology, &SETTINGS)?;
+    pub fn start(options: &Options, directory: &Path, topology: Topology) -> Result<Self> {
+        let format = options.cluster_format.map(|format| format!("--cluster-format={format}"));
+        let arguments = Vec::from_iter(SETTINGS.into_iter().chain(format.as_deref()));
+        let local = LocalCluster::start(&options.binary, directory, topology, &arguments)?;
         local.control_processes("stop", &["gateway", "controller", "node"])?;
         let mut cluster = Self {
             network: Network::new(local.get_processes())?,
@@ -70,7 +70,7 @@ impl Cluster {
             restarted_servers: Mutex::default(),
         };
         cluster.rewrite_configs()?;
-        for node in cluster.local.select_processes("node").into_iter().filter(|_| has_faulty_disks)
+        for node in cluster.local.select_processes("node").into_iter().filter(|_| !options.no_fuse)
         {
             let disk = FaultyDisk::mount(node.get_data_dir());
             let disk = disk.context("cannot mount a FUSE file system: use --no-fuse")?;
@@ -103,7 +103,7 @@ impl Cluster {
                 }
             }
             // Few faults outlast the default, so no request would fail with EIO.
-            if process.name == "gateway-1" {
+            if process.name == format!("gateway-{SHORT_TIMEOUT_GATEWAY}") {
                 config.insert("io_timeout".into(), "1s".into());
             }
             fs::write(path, config.to_string())?;

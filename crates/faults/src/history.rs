@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 /// Unix nanoseconds from a monotonic clock. No two times of one history are equal.
 pub type Time = u64;
 
+/// The `error` of a request without a reply.
+pub const DISCONNECTION_ERROR: &str = "connection closed";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
@@ -28,6 +31,11 @@ pub enum Event {
     RequiredRefusal {
         volume_index: u64,
         interval: Range<Time>,
+    },
+    /// No request that starts and ends in this interval may fail, except by that gateway's timeout.
+    RequiredService {
+        interval: Range<Time>,
+        short_timeout_gateway_index: usize,
     },
 }
 

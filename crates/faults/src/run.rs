@@ -55,6 +55,9 @@ pub struct Options {
     /// Use plain directories, and omit the faults that need FUSE: power loss and disk errors
     #[arg(long)]
     pub no_fuse: bool,
+    /// Start at this former format, and finalize the upgrade during a fault in the middle of the run
+    #[arg(long, value_name = "N")]
+    pub cluster_format: Option<u32>,
     /// The site power losses need at least four racks, and the other scenarios three
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
     pub racks: u8,
@@ -193,7 +196,7 @@ impl Run {
         let directory = options.directory.canonicalize()?.join("cluster");
         let mut run = Self {
             volumes: Vec::new(),
-            cluster: Cluster::start(&options.binary, &directory, topology, !options.no_fuse)?,
+            cluster: Cluster::start(&options, &directory, topology)?,
             options,
             recorder,
             quarantined_volume: Mutex::default(),

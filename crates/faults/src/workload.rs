@@ -30,7 +30,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    history::{Event, Operation, Recorder, Request, Time},
+    history::{DISCONNECTION_ERROR, Event, Operation, Recorder, Request, Time},
     invariants::RECOVERY_TIMEOUT,
     wait_until,
 };
@@ -50,6 +50,9 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const WINDOW_SECTOR_COUNT: u64 = 512;
 const REQUESTS_PER_WINDOW: u64 = 100;
 const SEQUENTIAL_SECTOR_COUNT: u64 = 2048;
+const BULK_SLOT_COUNT: usize = 32;
+/// Bounds the checker's time and memory.
+const MAX_BULK_REQUESTS_PER_SLOT: usize = 500;
 
 /// One volume, from its creation to its deletion.
 pub struct Volume {
@@ -172,6 +175,16 @@ impl Volume {
         })
     }
 
+    /// Sends large requests without pauses through the leader's gateway, until `duration` has passed,
+    /// the connection fails or another client leads.
+    pub(crate) fn run_bulk_load(&self, duration: Duration, random: &mut Rng) {
+        let gateway_index = self.progress.leader_index.load(Ordering::Relaxed);
+        let session = WorkloadConnection::new(self, gateway_index);
+        // The history has every failure.
+        build_runtime().block_on(session.run_bulk_load(Instant::now() + duration, random)).ok();
+        session.fail_outstanding_requests();
+    }
+
     fn access_all_sectors(&self, gateway_index: usize, operation: Operation) -> Result<Vec<u8>> {
         let session = WorkloadConnection::new(self, gateway_index);
         let result = build_runtime().block_on(session.access_all_sectors(operation));
@@ -290,6 +303,30 @@ impl<'a> WorkloadConnection<'a> {
         client.abort_connection();
     }
 
+    async fn run_bulk_load(&self, deadline: Instant, random: &mut Rng) -> Result<()> {
+        let client = self.connect_client().await?;
+        let sector_count = client.get_size_bytes() / SECTOR_BYTES as u64;
+        let run_slot = async |mut random: Rng| -> Result<()> {
+            for _ in 0..MAX_BULK_REQUESTS_PER_SLOT {
+                if Instant::now() >= deadline || self.standby.is_cancelled() {
+                    break;
+                }
+                let (operation, max_length) = match random.u8(..100) {
+                    0..40 => (Operation::Read, 512),
+                    40..96 => (Operation::Write, 512),
+                    96..99 => (Operation::Trim, 4096),
+                    _ => (Operation::WriteZeroes, 4096),
+                };
+                let start = random.u64(..sector_count);
+                let end = sector_count.min(start + random.u64(1..=max_length));
+                self.send_request(&client, operation, start..end).await?;
+            }
+            Ok(())
+        };
+        try_join_all((0..BULK_SLOT_COUNT).map(|_| run_slot(random.fork()))).await?;
+        Ok(timeout(REPLY_TIMEOUT, client.disconnect()).await?)
+    }
+
     async fn access_all_sectors(&self, operation: Operation) -> Result<Vec<u8>> {
         let client = self.connect_client().await?;
         let sector_count = client.get_size_bytes() / SECTOR_BYTES as u64;
@@ -360,7 +397,7 @@ impl<'a> WorkloadConnection<'a> {
         let mut requests: Vec<_> = self.outstanding.into_inner().into_values().collect();
         for request in &mut requests {
             request.end = self.volume.recorder.read_clock();
-            request.error = Some("connection closed".into());
+            request.error = Some(DISCONNECTION_ERROR.into());
             self.volume.recorder.record_event(&Event::Request(request.clone()));
         }
         requests

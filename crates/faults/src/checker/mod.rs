@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::Serialize;
 
-use crate::history::{Content, Event, Operation, Request, Time};
+use crate::history::{Content, DISCONNECTION_ERROR, Event, Operation, Request, Time};
 
 /// Requests are indexed by aligned ranges of this many sectors.
 const BUCKET_SECTOR_COUNT: u64 = 8;
@@ -31,6 +31,8 @@ pub enum ViolationKind {
     LateFailedWrite,
     /// A request succeeded while no running replica could be proven current.
     MissingRefusal,
+    /// A request failed or lost its connection during planned restarts.
+    InterruptedService,
 }
 
 #[derive(Debug)]
@@ -68,12 +70,15 @@ pub struct HistorySummary {
 }
 
 pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
-    let (mut requests, mut refusals) = (Vec::new(), Vec::new());
+    let (mut requests, mut refusals, mut services) = (Vec::new(), Vec::new(), Vec::new());
     for event in events {
         match event {
             Event::Request(request) => requests.push(request),
             Event::RequiredRefusal { volume_index, interval } => {
                 refusals.push((*volume_index, interval))
+            }
+            Event::RequiredService { interval, short_timeout_gateway_index } => {
+                services.push((interval, *short_timeout_gateway_index))
             }
             Event::Note { .. } => {}
         }
@@ -91,6 +96,14 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
                 && request.end < interval.end
         };
         if let Some(error) = &request.error {
+            let requires_success = |(interval, gateway_index): &(&Range<Time>, usize)| {
+                interval.start < request.start
+                    && request.end < interval.end
+                    && (error == DISCONNECTION_ERROR || request.gateway_index != *gateway_index)
+            };
+            if services.iter().any(requires_success) {
+                return Err(build_violation(ViolationKind::InterruptedService, start, &[request]));
+            }
             *summary.failed_request_counts.entry(error.clone()).or_default() += 1;
             if is_read {
                 continue;

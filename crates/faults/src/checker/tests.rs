@@ -105,6 +105,19 @@ fn success_during_required_refusal_is_rejected() {
     assert!(check_refusal(1).is_ok(), "another volume's refusal must not apply");
 }
 
+#[test]
+fn only_the_short_timeout_may_fail_a_request_during_planned_restarts() {
+    let find_violation = |error: &str, short_timeout_gateway_index, interval| {
+        let service = Event::RequiredService { interval, short_timeout_gateway_index };
+        let request = Request { error: Some(error.into()), ..build_write(2..3) };
+        check_history(&[service, Event::Request(request)]).err().map(|violation| violation.kind)
+    };
+    assert_eq!(find_violation(DISCONNECTION_ERROR, 0, 1..4), Some(InterruptedService));
+    assert_eq!(find_violation("errno 5", 1, 1..4), Some(InterruptedService));
+    assert_eq!(find_violation("errno 5", 0, 1..4), None);
+    assert_eq!(find_violation(DISCONNECTION_ERROR, 0, 4..5), None);
+}
+
 /// The definition: tries every order that respects real time.
 fn is_linearizable(requests: &[&Request], content: Content) -> bool {
     let is_first = |request: &Request| requests.iter().all(|other| other.end > request.start);

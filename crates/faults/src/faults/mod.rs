@@ -7,6 +7,8 @@
 mod divergence;
 mod operator;
 mod processes;
+mod restarts;
+mod resyncs;
 mod scenarios;
 mod site;
 mod storage;
@@ -42,6 +44,11 @@ pub enum FaultKind {
     KillControlPlane,
     /// SIGTERM to a gateway or to nodes
     Stop,
+    /// SIGTERM to nodes, and SIGKILL during their handoff
+    InterruptedStop,
+    ReloadGateway,
+    /// SIGKILL to the old or the new process during a gateway's reload
+    InterruptedReload,
     PauseNode,
     PauseGateway,
     PauseControlPlane,
@@ -73,6 +80,8 @@ pub enum FaultKind {
     Detach,
     /// A volume is deleted and created again
     Recreate,
+    /// A further connection sends large writes, reads and trims without pauses
+    BulkLoad,
     // This kind and all later ones are scenarios.
     /// Only a rack that missed writes is running
     StaleRackAlone,
@@ -88,6 +97,10 @@ pub enum FaultKind {
     GenerationPowerLoss,
     /// While a rack is down, a node loses power between the files of a checkpoint
     BitmapPowerLoss,
+    /// The targets and sources of a rack's resyncs are killed, lose power or are slow during installs
+    InterruptedResync,
+    /// Each rack restarts and the gateways are reloaded. No client may lose its connection
+    RollingRestart,
     // This kind and all later ones are power losses of the whole site.
     /// The site loses power, and one node stays down until `cluster recover`. Needs --racks 4 or more
     SiteWithoutNode,
@@ -102,7 +115,7 @@ use FaultKind::*;
 impl FaultKind {
     pub fn needs_fuse(self) -> bool {
         matches!(self, PowerLoss | HungDisk | FullDisk | ReadErrors | WriteErrors | SyncErrors)
-            || matches!(self, GenerationPowerLoss | BitmapPowerLoss)
+            || matches!(self, GenerationPowerLoss | BitmapPowerLoss | InterruptedResync)
             || self.is_site_power_loss()
     }
 
@@ -148,9 +161,12 @@ impl<'a> FreeTargets<'a> {
             [("node", 1), ("node", 1), ("node", 2), (&rack, usize::MAX), ("node", usize::MAX)];
         let control_plane = [("controller", 1), ("etcd", 1), ("etcd", 2), ("etcd", 3)];
         let selections = match kind {
-            KillNode | PauseNode | SlowNode | PowerLoss => &nodes[..],
+            KillNode | PauseNode | SlowNode | PowerLoss | InterruptedStop => &nodes[..],
             HungDisk | FullDisk | WriteErrors | SyncErrors => &nodes[..],
-            KillGateway | PauseGateway => &[("gateway", 1), ("gateway", 1), ("gateway", 2)],
+            KillGateway | PauseGateway | ReloadGateway => {
+                &[("gateway", 1), ("gateway", 1), ("gateway", 2)]
+            }
+            InterruptedReload => &[("gateway", 1)],
             KillControlPlane | PauseControlPlane => &control_plane,
             Stop => &[("gateway", 1), ("node", 1), (&rack, usize::MAX)],
             ReadErrors | EmptyDisk | OldDisk | DamagedFile | RemoveNode | Drain => &nodes[..1],
@@ -181,6 +197,7 @@ impl Run {
             .filter(|_| kinds.len() > 1)
             .map(|index| kinds.remove(index));
         let (mut queue, mut fault_count, mut last_comparison) = (Vec::new(), 0, 0);
+        let mut former_format = options.cluster_format;
         self.wait_for_writes()?;
         loop {
             let progress = (fault_count as f64 / options.fault_count as f64)
@@ -203,7 +220,12 @@ impl Run {
             }
             let round = self.plan_round(&mut queue, random);
             fault_count += round.len();
-            self.inject_round(round, random.bool())?;
+            let finalizes = former_format.take_if(|_| progress > 0.4).is_some();
+            thread::scope(|scope| {
+                let finalization = finalizes.then(|| scope.spawn(|| self.finalize_upgrade()));
+                self.inject_round(round, random.bool())?;
+                finalization.map_or(Ok(()), |it| it.join().expect("the finalization panicked"))
+            })?;
         }
     }
 
@@ -281,6 +303,9 @@ impl Fault<'_> {
         match self.kind {
             KillNode | KillGateway | KillControlPlane => self.kill_targets(),
             Stop => self.stop_targets(),
+            InterruptedStop => self.interrupt_stop(),
+            ReloadGateway => self.reload_targets(),
+            InterruptedReload => self.interrupt_reload(),
             PauseNode | PauseGateway | PauseControlPlane => self.pause_targets(),
             Partition => self.partition_network(false),
             OneWayPartition => self.partition_network(true),
@@ -303,6 +328,7 @@ impl Fault<'_> {
             Drain => self.drain_node(),
             Detach => self.detach_volume(),
             Recreate => self.recreate_volume(),
+            BulkLoad => self.run_bulk_load(),
             StaleRackAlone => self.run_stale_rack_alone(),
             OldRackAlone => self.run_old_rack_alone(),
             SplitBrain => self.isolate_owner_with_rack(),
@@ -310,6 +336,8 @@ impl Fault<'_> {
             TwoRacksWiped => self.wipe_two_racks(),
             GenerationPowerLoss => self.cut_power_during_generation_changes(),
             BitmapPowerLoss => self.cut_power_during_checkpoints(),
+            InterruptedResync => self.interrupt_resyncs(),
+            RollingRestart => self.restart_all_daemons(),
             SiteWithoutNode | SiteWithoutRack | SiteWithoutGateway => self.cut_site_power(),
         }
     }

@@ -109,7 +109,7 @@ impl<'a> Fault<'a> {
 
     /// Full volumes tell a resync by bitmaps from a complete copy. Pinned clients keep each volume
     /// open at a known gateway. Returns a time at which all replicas were equal.
-    fn fill_volumes_and_pin_clients(&mut self) -> Result<Time> {
+    pub(super) fn fill_volumes_and_pin_clients(&mut self) -> Result<Time> {
         let run = self.run;
         run.stop_all_clients();
         for (index, slot) in run.volumes.iter().enumerate() {
@@ -259,6 +259,6 @@ impl<'a> Fault<'a> {
     }
 }
 
-fn set_pinned(slot: &VolumeSlot, is_pinned: bool) {
+pub(super) fn set_pinned(slot: &VolumeSlot, is_pinned: bool) {
     slot.get_volume().progress.is_pinned.store(is_pinned, Ordering::Relaxed);
 }

@@ -57,7 +57,7 @@ fn write_file(path: &Path, data: &[u8]) -> io::Result<()> {
 }
 
 impl<'a> Fault<'a> {
-    fn get_disk(&self, node: &Process) -> &'a FaultyDisk {
+    pub(super) fn get_disk(&self, node: &Process) -> &'a FaultyDisk {
         self.run.cluster.get_disk(node).expect("without FUSE this kind of fault is excluded")
     }
 
