@@ -1,10 +1,14 @@
 //! Sequences of faults. Each starts with every volume healthy, and has a round to itself.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
-use mirrorvol_api::{ReplicaState, VolumeLineage, VolumeState};
+use mirrorvol_api::{ReplicaState, VolumeLineage, VolumeState, VolumeStatus};
 use mirrorvol_bench::local_cluster::Process;
+use mirrorvol_core::lineage::WriteQuorum;
 
 use rustix::process::Signal;
 
@@ -16,6 +20,9 @@ use crate::{
     run::VolumeSlot,
     wait_until,
 };
+
+/// A generation that was prepared before its owner's kill may still be committed for this long.
+const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
 /// Selects the log batches that hold a prepared generation, by the name of the record's variant.
 fn is_generation_update(file_name: &str, data: &[u8]) -> bool {
@@ -41,21 +48,64 @@ impl<'a> Fault<'a> {
         self.require_refusal(&[stale_nodes, gateways].concat(), current_nodes)
     }
 
-    /// The gateways are paused during the copy, so that they do not eject the rack.
+    /// The gateways are paused during the copy, so that they do not eject the rack. The scenario starts
+    /// again without a restore if that would reach a documented limit.
     pub(super) fn run_old_rack_alone(&mut self) -> Result<()> {
         let (run, cluster) = (self.run, &self.run.cluster);
         let (old_nodes, current_nodes) = self.choose_rack();
         let gateways = cluster.select_processes("gateway");
         let restarted = [&gateways[..], &old_nodes].concat();
-        cluster.send_signal(&restarted, Signal::STOP)?;
-        let copies: Result<Vec<_>> = old_nodes.iter().map(|node| copy_directory(node)).collect();
-        cluster.send_signal(&[&old_nodes[..], &gateways].concat(), Signal::CONT)?;
-        run.wait_for_writes()?;
-        cluster.kill_processes(&[&restarted[..], &current_nodes].concat())?;
-        for (node, copy) in old_nodes.iter().zip(copies?) {
+        let all_processes = [&restarted[..], &current_nodes].concat();
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let copies = loop {
+            let volumes = run.wait_until_healthy()?;
+            cluster.send_signal(&restarted, Signal::STOP)?;
+            let copies: Result<Vec<_>> = old_nodes.iter().map(|it| copy_directory(it)).collect();
+            cluster.send_signal(&[&old_nodes[..], &gateways].concat(), Signal::CONT)?;
+            run.wait_for_writes()?;
+            cluster.kill_processes(&all_processes)?;
+            thread::sleep(COMMIT_DELAY);
+            if !self.would_rollback_need_promotion(&volumes, &old_nodes)? {
+                break copies?;
+            }
+            ensure!(Instant::now() < deadline, "a generation has changed after every copy");
+            run.count_effect("repeated_rack_copies", 1);
+            cluster.start_processes(&all_processes)?;
+            run.wait_for_writes()?;
+        };
+        for (node, copy) in old_nodes.iter().zip(copies) {
             self.write_directory(node, &copy)?;
         }
         self.require_refusal(&restarted, current_nodes)
+    }
+
+    /// Returns whether a head would be left with one restarted member, or a majority with a member
+    /// that is rolled back to before it. `copied_volumes` precedes the copies of `nodes`.
+    fn would_rollback_need_promotion(
+        &self,
+        copied_volumes: &[VolumeStatus],
+        nodes: &[&Process],
+    ) -> Result<bool> {
+        for copied in copied_volumes {
+            let name = copied.name.as_str();
+            let status = self.run.retry_operation(|| self.run.get_status(name))?;
+            let members = self.list_head_members(name)?;
+            let needs_all_members =
+                members.len() < 3 || status.active_write_quorum == WriteQuorum::Majority;
+            let is_member = nodes.iter().any(|node| members.contains(&node.name));
+            if status.generation != copied.generation && is_member && needs_all_members {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn list_head_members(&self, volume: &str) -> Result<Vec<String>> {
+        let lineage: VolumeLineage = wait_until("the lineage is known", RECOVERY_TIMEOUT, || {
+            Ok(self.run.cluster.query_json(&["volume", "lineage", volume])?)
+        })?;
+        let head = lineage.generations.iter().find(|it| Some(&it.id) == lineage.head.as_ref());
+        Ok(head.iter().flat_map(|head| &head.members).map(|it| it.as_str().into()).collect())
     }
 
     /// The cut-off gateway's clients keep reading, and its rack could answer them with old data.
@@ -123,18 +173,11 @@ impl<'a> Fault<'a> {
             cluster.apply_action("kill", &all_processes)?;
             cluster.start_processes(&restarted)?;
         }
-        // A generation that was prepared before the kill may still be committed.
-        thread::sleep(Duration::from_secs(1));
+        thread::sleep(COMMIT_DELAY);
         let mut is_within_model = true;
         for slot in &run.volumes {
-            let lineage: VolumeLineage =
-                wait_until("the lineage is known", RECOVERY_TIMEOUT, || {
-                    Ok(cluster.query_json(&["volume", "lineage", &slot.name])?)
-                })?;
-            let head = lineage.generations.iter().find(|it| Some(&it.id) == lineage.head.as_ref());
-            let mut members = head.iter().flat_map(|head| &head.members);
-            is_within_model &=
-                members.any(|it| remaining_nodes.iter().any(|node| node.name == it.as_str()));
+            let members = self.list_head_members(&slot.name)?;
+            is_within_model &= remaining_nodes.iter().any(|node| members.contains(&node.name));
         }
         for node in wiped_nodes.iter().filter(|_| is_within_model) {
             self.write_directory(node, &Default::default())?;
