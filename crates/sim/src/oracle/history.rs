@@ -119,6 +119,12 @@ impl History {
         self.streamed_writes.insert((epoch, sequence), blocks);
     }
 
+    /// Returns whether a replica or a resync target has ever stored write `sequence` of `generation`.
+    pub fn has_stored_write(&self, generation: &Generation, sequence: Sequence) -> bool {
+        self.images.contains_key(&(generation.id, sequence))
+            || self.streamed_writes.contains_key(&(generation.epoch, sequence))
+    }
+
     /// Returns whether sector `index` held `stamp` at any point in the history that leads to `end`.
     pub fn contains_stamp(&self, mut end: Position, index: usize, stamp: Stamp) -> bool {
         while let Some(&(epoch, fork)) = self.forks.get(&end.generation) {

@@ -294,6 +294,10 @@ impl Oracle {
         }
     }
 
+    pub fn has_stored_write(&self, generation: &Generation, sequence: Sequence) -> bool {
+        self.history.has_stored_write(generation, sequence)
+    }
+
     /// The operator has named `generations` with `cluster rebuild --keep-generation`.
     pub fn record_kept_generations(&mut self, generations: &[GenerationId]) {
         let head_id = self.record.get_head_id();

@@ -500,7 +500,9 @@ impl Run {
                 .max(has_stream.then_some(replica.stream_sequence))
         };
         let sequence = replicas.filter_map(find_last_write).max();
+        // The record is the product's claim, so the oracle must have seen that write.
         (record.stored_positions.iterate_sequences(head.id))
+            .filter(|&(_, shown)| cluster.get_oracle(volume).has_stored_write(head, shown))
             .any(|(node, shown)| record.find_assignment(node).is_some() && Some(shown) > sequence)
     }
 
