@@ -396,6 +396,17 @@ mod tests {
         assert_eq!(assess_first(&fleet), (Degraded, vec![Behind, InSync, InSync]));
     }
 
+    /// Known issue: the nodes may have lost only their connections to etcd.
+    #[test]
+    #[should_panic(expected = "the owner reports the volume as writable")]
+    fn writable_volume_is_available_although_its_nodes_have_no_registration() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        ["node-0-0", "node-1-0", "node-2-0"].into_iter().for_each(|node| fleet.stop_node(node));
+        assert_eq!(fleet.get_record().report.availability, Availability::Writable);
+        assert_eq!(assess_first(&fleet).0, Degraded, "the owner reports the volume as writable");
+    }
+
     #[test]
     fn ejected_replica_alone_is_unavailable() {
         let fleet = Fleet::with_only_ejected_replica();
