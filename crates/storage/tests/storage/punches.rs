@@ -76,7 +76,10 @@ fn punches_continue_after_a_crash() {
 fn checkpoint_that_omits_punched_blocks_makes_their_holes_durable() {
     for seed in 0..20 {
         let mut store = create_trimmed_store(seed);
-        store.complete_operations();
+        // This checkpoint merges the trim into the table, which syncs the image too.
+        store.write_blocks(NEIGHBOR, 0..1);
+        run_without_punches(&mut store);
+        store.run_checkpoint();
         store.write_blocks(NEIGHBOR, 0..1);
         store.run_checkpoint();
         store.recover_copy();
