@@ -168,6 +168,7 @@ impl<'a> Assessment<'a> {
                         && find_current_report(view, record, &entry.node).is_some()
                 };
                 usable_count += self.iter_replicas().filter(is_lagging).count();
+                usable_count += count_unregistered_members(view, record);
                 true
             }
             _ => predict_proof(view, record).is_ok(),
@@ -178,6 +179,18 @@ impl<'a> Assessment<'a> {
             _ => VolumeState::Degraded,
         }
     }
+}
+
+/// Counts the members that the owner reports in sync, although their nodes have no registration.
+/// They may have lost only etcd. During an alarm of etcd, the owner cannot report their failure.
+fn count_unregistered_members(view: &View, record: &VolumeRecord) -> usize {
+    let is_counted = |report: &&ReplicaReport| {
+        report.state == record::ReplicaState::InSync
+            && view.find_live_process(&report.node).is_none()
+            && record.find_assignment(&report.node).is_some()
+            && !view.has_metadata_alarm
+    };
+    record.report.replicas.iter().filter(is_counted).count()
 }
 
 /// Returns whether a majority may be acknowledging writes while its owner cannot report who lacks them.
@@ -396,15 +409,16 @@ mod tests {
         assert_eq!(assess_first(&fleet), (Degraded, vec![Behind, InSync, InSync]));
     }
 
-    /// Known issue: the nodes may have lost only their connections to etcd.
+    /// The nodes may have lost only their connections to etcd.
     #[test]
-    #[should_panic(expected = "the owner reports the volume as writable")]
     fn writable_volume_is_available_although_its_nodes_have_no_registration() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.attach_gateway();
         ["node-0-0", "node-1-0", "node-2-0"].into_iter().for_each(|node| fleet.stop_node(node));
         assert_eq!(fleet.get_record().report.availability, Availability::Writable);
         assert_eq!(assess_first(&fleet).0, Degraded, "the owner reports the volume as writable");
+        fleet.view.has_metadata_alarm = true;
+        assert_eq!(assess_first(&fleet).0, Unavailable);
     }
 
     #[test]
