@@ -3,10 +3,9 @@
 use mirrorvol_core::{
     coordinator::CoordinatorConfig,
     message::{OwnerReply, OwnerRequest, Reply},
-    record::ReplicaState,
 };
 use mirrorvol_sim::{
-    cluster::Message,
+    cluster::{Channel, Message},
     content::BLOCK_SECTORS,
     oracle::{Operation, OperationKind},
 };
@@ -71,19 +70,20 @@ fn pause_that_is_as_long_as_the_queue_ejects_nothing_and_a_longer_one_does() {
 #[test]
 fn member_whose_confirmation_queues_behind_its_bulk_reads_is_not_ejected() {
     let mut script = Script::start(1);
+    let head_id = script.get_record().get_head_id();
     let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
-    for answer_count in 0..100 {
-        script.hold_messages(move |_, message| {
-            matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Read { id, .. }, .. })
-                if *id > answer_count)
-        });
+    for _ in 0..10 {
         let operation = Operation { kind: OperationKind::Read, sectors: sectors.clone() };
         script.submit_operation(script.host, operation);
-        script.run_for(SECOND / 200);
-        assert_eq!(
-            script.list_nodes(ReplicaState::InSync),
-            [A, B, C],
-            "answer_count={answer_count}"
-        );
+    }
+    for answer_count in 0..30 {
+        // B answers one read every 10 ms. It is sent all 30 parts at the start.
+        script.hold_messages(move |channel, message| {
+            matches!((channel, message),
+                (Channel::Replies(connection), Message::Reply(Reply::Owner { body: OwnerReply::Read { id, .. }, .. }))
+                    if connection.node == B && *id > answer_count)
+        });
+        script.run_for(SECOND / 100);
+        assert_eq!(script.get_record().get_head_id(), head_id, "answer_count={answer_count}");
     }
 }
