@@ -52,3 +52,4 @@ The process had 233 MiB of anonymous memory, against 228 MiB of limits and the b
 | At 60,000 writes/s on tmpfs, 39% of a node's samples are tmpfs writes in other threads. Copies are 6%, allocation 4%, the overlay's tree 3%, hashes 1.5% and the checkpoint 2% | None. No single change in the engine promises more than 3% |
 | Three engines without a network made 24,400 uniform writes/s each: 65,000 requests/s beside their logs, on a disk where fio had 91,000. A window of 8 MiB gave 23,500 | None. The device's random writes are the limit |
 | They overwrote 294 MiB/s each, 1,790 MiB/s at the device. A window of 8 MiB gave 318 | None. Writing large requests once needs a [block map](log-bypass.md#what-a-safe-bypass-would-need) |
+| A cluster made first writes of 1 MiB at 0.57 times the QEMU mirror's rate, against 1.0 to 1.1 earlier. Three engines on a busy machine, alternating, had 232, 227 and 260 MiB/s each without this pacing and with two commits, and 265, 264 and 258 with both changes | None. These runs do not implicate the pacing, and the cause is not known |
