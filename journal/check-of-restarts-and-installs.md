@@ -35,12 +35,21 @@ No history has a lost write or a wrong read. `docs/promises.md` explains the two
 | runner | all kinds | 142 | 7cbe795f | 81 | 180,579 | 157,644 | passes |
 | runner | bulk load without FUSE, reloads, kills | 144 | 7cbe795f | 24 | 79,849 | 411,809 | passes |
 | runner | interrupted resyncs, bulk load, disk faults | 143 | 7cbe795f | 61 | 94,472 | 81,713 | passes |
+| runner | all kinds | 151 | dc149dc4 | 108 | 220,554 | 191,979 | passes |
+| runner | all kinds | 152 | dc149dc4 | 110 | 246,913 | 213,957 | passes |
+| runner | all kinds | 153 | dc149dc4 | 115 | 217,666 | 190,811 | passes |
+| runner | all kinds | 154 | dc149dc4 | 107 | 225,587 | 196,421 | passes |
+| runner | site power losses | 3 | dc149dc4 | 9 | 35,712 | 33,382 | passes |
 | runner | restarts and partitions, with forced moves between threads | 121 | 298d52d1 | 73 | 61,110 | 52,301 | passes |
 | recorder | `net+disk` | 101 | 298d52d1 | 32 | 110,979 | 91,587 | passes |
 | recorder | `single+steady` | 103 | 298d52d1 | 10 | 53,388 | 41,713 | passes |
 | recorder | `small+slow+eio` | 102 | 298d52d1 | 35 | 78,184 | 64,264 | passes |
 | recorder | `net+disk` | 104 | ac62472b | 34 | 74,030 | 64,311 | passes |
 | recorder | `net+disk+restore` | 105 | 7cbe795f | 36 | 92,864 | 75,462 | passes |
+| recorder | `net+disk+restore` | 106 | dc149dc4 | 48 | 109,807 | 89,673 | passes |
+| recorder | `net+tcp+default` | 107 | dc149dc4 | 78 | 68,432 | 56,675 | passes |
+
+Service resumed within 10 s after all nine site power losses. Three of nine had missed that at 6f56f883, with a debug build, so the product need not be faster.
 
 ## What failed first
 
@@ -51,7 +60,7 @@ No history has a lost write or a wrong read. `docs/promises.md` explains the two
 
 ## Status while writes succeed
 
-The recorder suspects a `read_only` sample if each half second around it has an acknowledged write. The first six such samples were correct: the owner's log shows waits of 0.5 to 0.8 s, which two such intervals can straddle.
+The recorder suspects a `read_only` sample if each half second around it has an acknowledged write. All seven such samples were correct: the owner's log shows waits of 0.1 to 0.8 s, which two such intervals can straddle.
 A separate case was wrong. With two or three of a volume's nodes cut off from etcd only, status showed `read_only` or `unavailable` while a write took 2 ms. Since b0932dc9 it shows `degraded`.
 
 ## Resyncs under frequent takeovers
