@@ -399,3 +399,21 @@ Of 345 planted bugs, `waiver-lowers-floor` and `witness-quorum-fits-in-one-rack`
 Since then, 132015375, 132104973 and 132134205 pass through corrections of the oracle. In the first two the operator kept the parent of a head without writes, which the oracle now learns. It resets nothing for that.
 In the third, an owner without its own generation closed correctly. 132112924 and 131008348 pass since [lists have ancestors](list-ancestry.md).
 132125269, 132133748 and 132107984 stay open. In 132133748, a prepared entry names a blank replacement beside the dead node. In 132107984, the only member left is below the acked position, and the modelled operator does not promote it.
+
+### Seeds from 160000000 on
+
+Seven of 380,000 fail at b0932dc9, after deferred announcements and unlogged installs. That is 18 per million, against 7 before. The causes are model-labelled. All are open, and none has a scenario.
+
+| seed | check | cause |
+| --- | --- | --- |
+| 160316617 witnesses S | `LostWrite`: a generation starts with old content | After two promotions and two restores, the operator keeps the first promotion's history with `--keep-generation`. The rebuild warns that it gives up the other. The check fails before the operator can resolve |
+| 160192884, 160194325 general S | `LastCopyRemoved`: a snapshot is missing | A promotion of a stale replica damages the snapshots, and the operator then deletes them. The check does not expect that deletion. Only the second was read from its start |
+| 160269843 disk-faults S | `LostDurableState` | A resync's target loses power 5 ms after its start. It recovers with a difference that the message does not print. Not traced further; unlogged installs are the suspect |
+| 160085558 disk-faults | `UnexpectedError` | After a rebuild that gives up a history, an owner finds its record outdated. Not traced further |
+| 160205738 restores S | `NoConvergence` | Not traced. The volume stays unavailable after a rebuild, as in 132107984 |
+| 160324656 power-cut S | `Unavailable` | Not traced. It has the signature of 132133748 |
+
+At earlier commits, 150012859 restores (5d7f49a0) and 200000024 witnesses failed the lineage check of `LostWrite`. In both, every member of the head was destroyed, and the operator rebuilt with `--lost-node`.
+
+The shares of excused losses, with those at 6f56f883 in parentheses: general 0.16% (0.20), restores 0.52 (0.48), majority 0.69 (0.85), space 0.07 (0.07), disk-faults 0.12 (0.13), stale-metadata 0.08 (0.07), witnesses 0.71 (0.66).
+Each rise is at most about 1.2 standard errors.
