@@ -408,7 +408,7 @@ Seven of 380,000 fail at b0932dc9, after deferred announcements and unlogged ins
 | --- | --- | --- |
 | 160316617 witnesses S | `LostWrite`: a generation starts with old content | After two promotions and two restores, the operator keeps the first promotion's history with `--keep-generation`. The rebuild warns that it gives up the other. The check fails before the operator can resolve |
 | 160192884, 160194325 general S | `LastCopyRemoved`: a snapshot is missing | A promotion of a stale replica damages the snapshots, and the operator then deletes them. The check does not expect that deletion. Only the second was read from its start |
-| 160269843 disk-faults S | `LostDurableState` | A resync's target loses power 5 ms after its start. It recovers with a difference that the message does not print. Not traced further; unlogged installs are the suspect |
+| 160269843 disk-faults S | `LostDurableState` | A resync's target loses power 5 ms after its start. One block was unreadable before its unlogged install, and reads as zeros afterwards, which the oracle does not expect. The replica is still resyncing. A zeroing had reached that block earlier, so zeros may be its logged content; that is not confirmed |
 | 160085558 disk-faults | `UnexpectedError` | After a rebuild that gives up a history, an owner finds its record outdated. Not traced further |
 | 160205738 restores S | `NoConvergence` | Not traced. The volume stays unavailable after a rebuild, as in 132107984 |
 | 160324656 power-cut S | `Unavailable` | Not traced. It has the signature of 132133748 |
