@@ -3,26 +3,67 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ErrorCode {
-    /// 400: a parameter is malformed or out of range.
-    InvalidRequest,
-    /// 401: the bearer token is missing, wrong, expired or revoked.
-    Unauthorized,
-    /// 403: a viewer's token was used for a change, or to read a volume's data.
-    Forbidden,
-    /// 404: no such volume, node, rack, gateway or route.
-    NotFound,
-    /// 409: the cluster's present state does not permit the request.
-    Conflict,
-    /// 412: `If-Match` does not name the id of the volume in the path. Nothing was changed.
-    PreconditionFailed,
-    /// 413: the body exceeds `MAX_BODY_BYTES`.
-    TooLarge,
-    /// 503: etcd or a node did not answer, or the controller is overloaded. A change may have
-    /// been applied.
-    Unavailable,
+/// Each row is `Code = HTTP status, is_retryable, description;`.
+macro_rules! define_error_codes {
+    ($($(#[$attribute:meta])* $name:ident = $status:literal, $is_retryable:literal, $text:literal;)*) => {
+        /// The cause of a failure. A later release may add codes.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        pub enum ErrorCode {
+            $(#[doc = $text] $(#[$attribute])* $name,)*
+        }
+
+        impl ErrorCode {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+
+            pub fn get_http_status(self) -> u16 {
+                match self {
+                    $(Self::$name => $status,)*
+                }
+            }
+
+            /// Returns whether the same request may succeed later, without another command.
+            pub fn is_retryable(self) -> bool {
+                match self {
+                    $(Self::$name => $is_retryable,)*
+                }
+            }
+
+            pub fn get_description(self) -> &'static str {
+                match self {
+                    $(Self::$name => $text,)*
+                }
+            }
+        }
+    };
+}
+
+define_error_codes! {
+    InvalidRequest = 400, false, "A parameter is malformed or out of range.";
+    Unauthorized = 401, false, "The bearer token is missing, wrong, expired or revoked.";
+    Forbidden = 403, false, "The token's role does not permit the request.";
+    NotFound = 404, false, "The named volume, snapshot, attachment, node or rack does not exist.";
+    UnknownRoute = 404, false, "The API has no such method and path.";
+    AlreadyExists = 409, false, "The name or the attachment id is taken.";
+    Attached = 409, false, "A client of the volume prevents the request.";
+    HasSnapshots = 409, false, "The volume has snapshots.";
+    InUse = 409, false, "The node is running, or the certificate is in use.";
+    LimitExceeded = 409, false, "The request would exceed a maximum count or size.";
+    InsufficientCapacity = 409, false, "Too few racks have a node with room for it.";
+    SnapshotDamaged = 409, false, "The snapshot cannot be read.";
+    PreviewOutdated = 409, false, "The replicas have changed since the preview.";
+    NeedsFinalize = 409, false, "The feature needs `mirrorvol cluster upgrade finalize`.";
+    NeedsRebuild = 409, false, "etcd was lost or restored, and needs `mirrorvol cluster rebuild`.";
+    VolumeUnavailable = 409, true, "The volume waits for nodes or a gateway. Its status names them.";
+    Contended = 409, true, "Concurrent changes have prevented the request.";
+    PreconditionFailed = 412, false, "`If-Match` does not name the volume's id. Nothing was changed.";
+    TooLarge = 413, false, "The body is too large.";
+    Unavailable = 503, true, "etcd or a node did not answer. A change may have been applied.";
+    GatewayUnavailable = 503, true, "The gateway is not running, or did not answer.";
+    Overloaded = 503, true, "The controller has too many requests.";
+    EtcdFull = 503, false, "etcd has exceeded its quota. A change may have been applied.";
+    #[serde(other)]
+    Conflict = 409, false, "The cluster's state prevents the request for another reason.";
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -31,23 +72,26 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// The cause and the next step.
     pub message: String,
+    /// The same request may succeed later, without another command.
+    #[serde(default)]
+    #[schema(required)]
+    pub is_retryable: bool,
 }
 
 impl ErrorCode {
-    pub fn get_http_status(self) -> u16 {
-        match self {
-            Self::InvalidRequest => 400,
-            Self::Unauthorized => 401,
-            Self::Forbidden => 403,
-            Self::NotFound => 404,
-            Self::Conflict => 409,
-            Self::PreconditionFailed => 412,
-            Self::TooLarge => 413,
-            Self::Unavailable => 503,
-        }
-    }
-
     pub fn with_message(self, message: impl Into<String>) -> ApiError {
-        ApiError { code: self, message: message.into() }
+        ApiError { code: self, message: message.into(), is_retryable: self.is_retryable() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_of_a_later_release_keeps_its_message_and_retry_flag() {
+        let body = r#"{"code": "later_code", "message": "text", "is_retryable": true}"#;
+        let expected = ApiError { is_retryable: true, ..ErrorCode::Conflict.with_message("text") };
+        assert_eq!(serde_json::from_str::<ApiError>(body).unwrap(), expected);
     }
 }

@@ -10,6 +10,7 @@ mod cluster;
 mod error;
 pub mod export;
 mod graph;
+mod limits;
 mod lineage;
 mod load;
 mod node;
@@ -20,6 +21,6 @@ mod upgrade;
 mod volume;
 
 pub use self::{
-    access::*, attachment::*, cluster::*, error::*, graph::*, lineage::*, load::*, node::*,
-    recovery::*, snapshot::*, upgrade::*, volume::*,
+    access::*, attachment::*, cluster::*, error::*, graph::*, limits::*, lineage::*, load::*,
+    node::*, recovery::*, snapshot::*, upgrade::*, volume::*,
 };

@@ -4,6 +4,8 @@ use mirrorvol_core::{counter::Epoch, id::Name, lineage::WriteQuorum};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::VolumeLimits;
+
 pub const DEFAULT_MIN_WRITE_REPLICAS: usize = 2;
 
 /// A request or response without fields.
@@ -240,26 +242,6 @@ pub struct SetWriteQuorum {
     /// `all` or `majority`.
     #[schema(value_type = String)]
     pub write_quorum: WriteQuorum,
-}
-
-/// Null means unlimited.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct VolumeLimits {
-    pub requests_per_second: Option<u64>,
-    pub bytes_per_second: Option<u64>,
-}
-
-/// Replaces each limit that it does not keep. Null means unlimited.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct SetLimits {
-    pub requests_per_second: Option<u64>,
-    pub bytes_per_second: Option<u64>,
-    /// Keeps the stored limit instead of `requests_per_second`.
-    pub keeps_request_limit: bool,
-    /// Keeps the stored limit instead of `bytes_per_second`.
-    pub keeps_byte_limit: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

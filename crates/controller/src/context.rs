@@ -169,7 +169,7 @@ impl Context {
 
     fn explain_missing_volume(&self, name: &Name) -> Failure {
         match &self.watcher.read_state().view.outdated_reason {
-            Some(reason) => Failure::new(ErrorCode::Conflict, reason),
+            Some(reason) => Failure::new(ErrorCode::NeedsRebuild, reason),
             None => Failure::from_unknown_name("volume", name),
         }
     }

@@ -1,7 +1,7 @@
 //! The error of an operation, in the form in which the API reports it.
 
 use mirrorvol_api::{ApiError, ErrorCode};
-use mirrorvol_core::{coordinator::CloseReason, id::Name};
+use mirrorvol_core::{coordinator::CloseReason, format::FeatureDisabled, id::Name};
 use mirrorvol_metadata as metadata;
 use mirrorvol_policy::placement::PlacementError;
 use mirrorvol_wire::AdminError;
@@ -26,12 +26,21 @@ impl Failure {
 
 impl From<metadata::Error> for Failure {
     fn from(error: metadata::Error) -> Self {
-        let is_outdated =
-            matches!(error, metadata::Error::Uninitialized | metadata::Error::Outdated(_));
-        Self::new(
-            if is_outdated { ErrorCode::Conflict } else { ErrorCode::Unavailable },
-            error.to_string(),
-        )
+        let code = match error {
+            metadata::Error::Uninitialized | metadata::Error::Outdated(_) => {
+                ErrorCode::NeedsRebuild
+            }
+            metadata::Error::NoSpace => ErrorCode::EtcdFull,
+            metadata::Error::Overloaded(_) => ErrorCode::Overloaded,
+            _ => ErrorCode::Unavailable,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<FeatureDisabled> for Failure {
+    fn from(error: FeatureDisabled) -> Self {
+        Self::new(ErrorCode::NeedsFinalize, error.to_string())
     }
 }
 
@@ -43,12 +52,25 @@ impl From<AdminError> for Failure {
 
 impl From<PlacementError> for Failure {
     fn from(error: PlacementError) -> Self {
-        Self::new(ErrorCode::Conflict, error.to_string())
+        let code = match error {
+            PlacementError::ImageTooLarge { .. } => ErrorCode::LimitExceeded,
+            _ => ErrorCode::InsufficientCapacity,
+        };
+        Self::new(code, error.to_string())
     }
 }
 
 impl From<CloseReason> for Failure {
     fn from(reason: CloseReason) -> Self {
-        Self::new(ErrorCode::Conflict, format!("{reason}; see `mirrorvol volume status`"))
+        let code = match reason {
+            CloseReason::Deleted => ErrorCode::NotFound,
+            CloseReason::MetadataOutdated => ErrorCode::NeedsRebuild,
+            CloseReason::Released
+            | CloseReason::Contended
+            | CloseReason::Fenced
+            | CloseReason::MetadataRestarted => ErrorCode::Contended,
+            _ => ErrorCode::Conflict,
+        };
+        Self::new(code, format!("{reason}; see `mirrorvol volume status`"))
     }
 }

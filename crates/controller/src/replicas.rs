@@ -130,5 +130,5 @@ pub async fn survey_volume(
         before = stored.record;
     }
     let message = format!("volume {name} changed during each of {MAX_ATTEMPTS} queries; try again");
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::Contended, message))
 }

@@ -240,7 +240,7 @@ async fn check_daemon_certificates(
         "{subject} is running with a certificate that this would revoke; stop it, install its \
          renewed credentials, or add --force to disconnect it"
     );
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::InUse, message))
 }
 
 /// Fails if an open NBD connection or an attached client uses one of `serials`.
@@ -256,5 +256,5 @@ async fn check_client_certificates(
         "{} with a certificate that this would revoke; {}, or add --force to lock it out",
         client.usage, client.remedy
     );
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::InUse, message))
 }

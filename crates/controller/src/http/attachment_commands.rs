@@ -118,7 +118,7 @@ pub async fn write_command(
     }
     let message =
         format!("volume {name} changed during each of {MAX_WRITE_ATTEMPTS} attempts; try again");
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::Contended, message))
 }
 
 /// Fails if `gateway` runs and does not read the record. It needs etcd to acquire the volume again,
@@ -270,7 +270,11 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
     let code = match error {
         CommandError::UnknownAttachment(_) => ErrorCode::NotFound,
         CommandError::Unconfirmed => ErrorCode::Unavailable,
-        _ => ErrorCode::Conflict,
+        CommandError::DuplicateAttachment(_) => ErrorCode::AlreadyExists,
+        CommandError::TooManyAttachments => ErrorCode::LimitExceeded,
+        CommandError::AttachedElsewhere(_)
+        | CommandError::MigrationInProgress(_)
+        | CommandError::WriterExists(_) => ErrorCode::Attached,
     };
     Failure::new(code, format!("cannot change the clients of volume {name}: {error}; {next_step}"))
 }

@@ -112,7 +112,9 @@ pub async fn build_attachment(
 /// `reported` is the attachment with the report of `gateway`, or `None` after `SOCKET_TIMEOUT`.
 pub fn check_socket(gateway: &Name, reported: Option<Attachment>) -> Result<Attachment, Failure> {
     let (code, reason) = match reported {
-        None => (ErrorCode::Unavailable, format!("it did not answer within {SOCKET_TIMEOUT:?}")),
+        None => {
+            (ErrorCode::GatewayUnavailable, format!("it did not answer within {SOCKET_TIMEOUT:?}"))
+        }
         Some(Attachment { socket: Some(SocketState::Failed { reason }), .. }) => {
             (ErrorCode::Conflict, reason)
         }
@@ -274,5 +276,5 @@ async fn check_gateway(context: &Context, gateway: &Name) -> Result<(), Failure>
         return Ok(());
     }
     let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
-    Err(Failure::new(ErrorCode::Unavailable, message))
+    Err(Failure::new(ErrorCode::GatewayUnavailable, message))
 }

@@ -189,7 +189,7 @@ async fn apply_choice(
         if choice.preview.token != token {
             let message =
                 format!("the replicas of volume {name} changed after the preview; review it again");
-            return Err(Failure::new(ErrorCode::Conflict, message));
+            return Err(Failure::new(ErrorCode::PreviewOutdated, message));
         }
         let ownership = match choice.preview.needs_promotion {
             true => Ownership::promote(context, stored, node.clone()),

@@ -82,7 +82,7 @@ async fn rebuild_cluster(
         }
     }
     let message = "volume records keep changing during the rebuild; run it again";
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::Contended, message))
 }
 
 /// Returns `None` if an owner changed a record, or etcd may have been restored, meanwhile.

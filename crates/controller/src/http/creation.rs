@@ -33,8 +33,8 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     attachments::wait_for_record,
+    io_limits::validate_limits,
     lifecycle::{check_size, delete_record},
-    volumes::validate_limits,
 };
 use crate::{
     allocation::lock_allocations,
@@ -172,7 +172,10 @@ fn generate_volume_id() -> VolumeId {
 }
 
 fn reject_taken_name(name: &Name) -> Failure {
-    Failure::new(ErrorCode::Conflict, format!("volume {name} already exists; choose another name"))
+    Failure::new(
+        ErrorCode::AlreadyExists,
+        format!("volume {name} already exists; choose another name"),
+    )
 }
 
 struct Creation<'a> {

@@ -1,5 +1,7 @@
 //! The parts of `/openapi.json` that all operations share.
 
+use std::collections::BTreeMap;
+
 use mirrorvol_api::{ApiError, ErrorCode};
 use utoipa::{
     OpenApi, PartialSchema,
@@ -52,33 +54,23 @@ fn add_responses(path: &str, operation: &mut Operation) {
     }
     let has_body = operation.request_body.is_some();
     let has_input = has_body || operation.parameters.is_some();
-    let errors = [
-        (ErrorCode::InvalidRequest, has_input, "A parameter or the body is invalid."),
-        (ErrorCode::Unauthorized, true, "The bearer token is missing, wrong, expired or revoked."),
-        (ErrorCode::Forbidden, true, "The token's role does not permit the request."),
-        (
-            ErrorCode::NotFound,
-            path.contains('{'),
-            "The request names something that does not exist.",
-        ),
-        (ErrorCode::Conflict, has_input, "The cluster's state does not permit the request."),
-        (
-            ErrorCode::PreconditionFailed,
-            path.contains("{volume}"),
-            "The volume's id is not the one in If-Match.",
-        ),
-        (ErrorCode::TooLarge, has_body, "The body is too large."),
-        (
-            ErrorCode::Unavailable,
-            true,
-            "etcd or a node did not answer, or the controller is overloaded. A change may have \
-             been applied.",
-        ),
-    ];
-    for (code, _, text) in errors.into_iter().filter(|&(_, is_possible, _)| is_possible) {
+    let is_possible = |status| match status {
+        400 | 409 => has_input,
+        404 => has_input || path.contains('{'),
+        412 => path.contains("{volume}"),
+        413 => has_body,
+        _ => true,
+    };
+    let mut texts_by_status = BTreeMap::<_, String>::new();
+    for code in ErrorCode::ALL.iter().filter(|code| is_possible(code.get_http_status())) {
+        let name = serde_json::to_value(code).expect("a code is a string");
+        *texts_by_status.entry(code.get_http_status()).or_default() +=
+            &format!("- {name}: {}\n", code.get_description());
+    }
+    for (status, text) in texts_by_status {
         let content = Content::new(Some(Ref::from_schema_name("ApiError")));
         let response =
             ResponseBuilder::new().description(text).content("application/json", content);
-        responses.insert(code.get_http_status().to_string(), response.into());
+        responses.insert(status.to_string(), response.into());
     }
 }

@@ -84,7 +84,7 @@ async fn read_details(
             Err(Failure::new(ErrorCode::NotFound, message))
         }
         Answer::Unreachable(cause) => {
-            Err(Failure::new(ErrorCode::Conflict, format!("{cause}; start it and try again")))
+            Err(Failure::new(ErrorCode::Unavailable, format!("{cause}; start it and try again")))
         }
     }
 }
@@ -129,7 +129,7 @@ impl Export {
         if !has_same_content(&before, &after) {
             let message =
                 "the replica changed during the export; stop the volume's client and try again";
-            return Err(Failure::new(ErrorCode::Conflict, message));
+            return Err(Failure::new(ErrorCode::Contended, message));
         }
         Ok(())
     }

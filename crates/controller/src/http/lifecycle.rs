@@ -97,7 +97,7 @@ async fn resize_volume(
             let message = format!(
                 "volume {name} has had a snapshot, so it can have at most {max_bytes} bytes"
             );
-            return Err(Failure::new(ErrorCode::Conflict, message));
+            return Err(Failure::new(ErrorCode::LimitExceeded, message));
         }
         // A partitioned former owner also accepts connections from its cached record.
         record.attachments.unconfirmed_gateways =
@@ -117,7 +117,7 @@ async fn resize_volume(
                     "{added_bytes} more bytes would put {node} past the overcommit limit of {ratio} \
                      times its capacity; add nodes or raise policy.overcommit_ratio"
                 );
-                Err(Failure::new(ErrorCode::Conflict, message))
+                Err(Failure::new(ErrorCode::InsufficientCapacity, message))
             }
             None => Ok(()),
         }
@@ -239,7 +239,7 @@ async fn delete_volume(
                 "volume {name} may have snapshots that are not listed since a rebuild or a \
                  promotion; wait until it is readable, or use --force"
             );
-            return Err(Failure::new(ErrorCode::Conflict, message));
+            return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
         }
         if let Some(snapshot) = stored.record.snapshots.published.first().filter(|_| !request.force)
         {
@@ -247,7 +247,7 @@ async fn delete_volume(
                 "volume {name} has snapshot {}; delete its snapshots first, or use --force",
                 snapshot.name
             );
-            return Err(Failure::new(ErrorCode::Conflict, message));
+            return Err(Failure::new(ErrorCode::HasSnapshots, message));
         }
         let is_obsolete = is_marked_outdated(&stored.record);
         if is_obsolete {
@@ -263,7 +263,7 @@ async fn delete_volume(
     }
     let message =
         format!("volume {name} changed during each of {MAX_ATTEMPTS} attempts; try again");
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::Contended, message))
 }
 
 /// Returns false if the record has changed since it was read.
@@ -319,7 +319,7 @@ pub fn check_record_current(context: &Context, record: &VolumeRecord) -> Result<
          outdated; start all nodes, then run `mirrorvol cluster rebuild`",
         record.name
     );
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::NeedsRebuild, message))
 }
 
 pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
@@ -331,14 +331,14 @@ pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<
              first, or run `mirrorvol volume detach {name}`",
             name = record.name
         );
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::Attached, message));
     }
     if let Some(owner) = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
         && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
     {
         let message =
             format!("volume {} has a client on {}; disconnect it first", record.name, owner.name);
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::Attached, message));
     }
     Ok(())
 }

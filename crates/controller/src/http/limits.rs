@@ -72,7 +72,7 @@ pub async fn apply_limits(
     };
     let permit = limits.requests.clone().try_acquire_owned().map_err(|_| {
         let message = format!("{MAX_CONCURRENT_REQUESTS} requests are already running; try again");
-        Failure::new(ErrorCode::Unavailable, message)
+        Failure::new(ErrorCode::Overloaded, message)
     })?;
     let slot: &Arc<ConnectionSlot> = parts.extensions.get().expect("`serve_http` adds the slot");
     let guards = (permit, slot.prevent_eviction());
@@ -95,7 +95,7 @@ impl Limits {
         let permit = self.unsent_bytes.clone().try_acquire_many_owned(bytes.len() as u32);
         let _permit = permit.map_err(|_| {
             let message = "too many long responses are unread; request a page with `limit`";
-            Failure::new(ErrorCode::Unavailable, message)
+            Failure::new(ErrorCode::Overloaded, message)
         })?;
         Ok(Bytes::from_owner(ChargedBytes { bytes, _permit }).into())
     }

@@ -9,6 +9,7 @@ mod cluster;
 mod creation;
 mod description;
 mod export;
+mod io_limits;
 mod lifecycle;
 mod limits;
 mod load;
@@ -93,6 +94,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(volumes::build_routes())
         .merge(attachments::build_routes())
         .merge(creation::build_routes())
+        .merge(io_limits::build_routes())
         .merge(lifecycle::build_routes())
         .merge(snapshots::build_routes())
         .merge(snapshot_attachments::build_routes())
@@ -166,7 +168,7 @@ async fn convert_rejection(response: Response) -> Response {
     }
     let failure = match status {
         StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED => {
-            Failure::new(ErrorCode::NotFound, "there is no such route; see /openapi.json")
+            Failure::new(ErrorCode::UnknownRoute, "there is no such route; see /openapi.json")
         }
         StatusCode::PAYLOAD_TOO_LARGE => {
             let message = format!("the body exceeds {MAX_BODY_BYTES} bytes; split the request");

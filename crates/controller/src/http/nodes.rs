@@ -153,7 +153,7 @@ async fn remove_node(
              --wait` first, or stop it",
             node.replica_count
         );
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::InUse, message));
     }
     // If it returns with an empty disk, it is a new node, to which neither flag applies.
     let remove = |record: &mut NodeRecord| {
@@ -218,7 +218,7 @@ async fn remove_former_disk(
 /// Fails while `view` may lack volumes, because their nodes would appear to hold no replica.
 pub fn list_target_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
     match &view.outdated_reason {
-        Some(reason) => Err(Failure::new(ErrorCode::Conflict, reason)),
+        Some(reason) => Err(Failure::new(ErrorCode::NeedsRebuild, reason)),
         None => Ok(view.find_target_nodes(target)),
     }
 }

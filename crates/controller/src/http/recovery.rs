@@ -129,7 +129,7 @@ impl Selection {
                 Err(NameError::Running(name))
                     if view.gateways.contains_key(&name) && Instant::now() < deadline => {}
                 Err(error @ NameError::Running(_)) => {
-                    return Err(Failure::new(ErrorCode::Conflict, error.to_string()));
+                    return Err(Failure::new(ErrorCode::InUse, error.to_string()));
                 }
                 Err(error) => return Err(Failure::new(ErrorCode::NotFound, error.to_string())),
             }

@@ -53,7 +53,7 @@ async fn attach_snapshot(
             "gateway {gateway} already has {MAX_GATEWAY_ATTACHMENT_COUNT} snapshot attachments, \
              which is the limit"
         );
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::LimitExceeded, message));
     }
     let socket = SnapshotSocket::new(entry.clone());
     // An equal entry may be that of an earlier attempt, whose answer was lost.
@@ -61,7 +61,7 @@ async fn attach_snapshot(
         && !socket.is_same_attachment(&other.value)
     {
         let message = format!("gateway {gateway} already has an attachment {id}");
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::AlreadyExists, message));
     }
 
     let wait_for_socket = async {

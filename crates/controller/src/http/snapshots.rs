@@ -54,8 +54,19 @@ pub fn build_routes() -> ApiRouter {
 
 impl From<SnapshotError> for Failure {
     fn from(error: SnapshotError) -> Self {
-        let is_missing = matches!(error, SnapshotError::NotFound(_));
-        let code = if is_missing { ErrorCode::NotFound } else { ErrorCode::Conflict };
+        let code = match error {
+            SnapshotError::MissingSeparator(_) | SnapshotError::InvalidName(_) => {
+                ErrorCode::InvalidRequest
+            }
+            SnapshotError::NotFound(_) => ErrorCode::NotFound,
+            SnapshotError::AlreadyExists(_) => ErrorCode::AlreadyExists,
+            SnapshotError::TooMany(_) | SnapshotError::VolumeTooLarge { .. } => {
+                ErrorCode::LimitExceeded
+            }
+            SnapshotError::Damaged(_) => ErrorCode::SnapshotDamaged,
+            SnapshotError::OutdatedRecord => ErrorCode::NeedsRebuild,
+            SnapshotError::UnconfirmedList => ErrorCode::VolumeUnavailable,
+        };
         Self::new(code, format!("{error}; see `mirrorvol snapshot list`"))
     }
 }
@@ -126,7 +137,7 @@ async fn list_snapshots(
         let names = join_names(list.published.iter().map(|snapshot| &snapshot.name));
         let message =
             format!("{}. The unconfirmed list has [{names}]", SnapshotError::UnconfirmedList);
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
     }
     let attachments = list_attachments(&context).await?;
     let published = list.published.iter().map(|it| describe_snapshot(&list, it, &attachments));
@@ -176,7 +187,7 @@ fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> 
          and trims fail; free space first, see `mirrorvol node list`",
         record.name
     );
-    Err(Failure::new(ErrorCode::Conflict, message))
+    Err(Failure::new(ErrorCode::InsufficientCapacity, message))
 }
 
 fn check_requested_area(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {

@@ -9,18 +9,18 @@ use axum::{
 };
 use mirrorvol_api::{
     AcknowledgeWrites, DiscardedWrites, ErrorCode, LineageGraph, RECENT_GENERATION_COUNT,
-    SetLimits, SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLimits, VolumeLineage, VolumeQuery,
-    VolumeState, VolumeStatus,
+    SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLineage, VolumeQuery, VolumeState,
+    VolumeStatus,
     routes::{
         ACKNOWLEDGE_WRITES, GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES,
-        SET_LIMITS, SET_WRITE_QUORUM, START_SCRUB,
+        SET_WRITE_QUORUM, START_SCRUB,
     },
 };
 use mirrorvol_core::{
     discarded_writes::SavedFile,
     id::Name,
     lineage::WriteQuorum,
-    record::{IoLimits, REPLICA_COUNT, VolumeRecord},
+    record::{REPLICA_COUNT, VolumeRecord},
 };
 use mirrorvol_metadata::{MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
 use mirrorvol_policy::{
@@ -49,7 +49,6 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(get_lineage))
         .routes(routes!(get_lineage_graph))
         .routes(routes!(list_events))
-        .routes(routes!(set_limits))
         .routes(routes!(set_write_quorum))
         .routes(routes!(start_scrub))
         .routes(routes!(acknowledge_writes))
@@ -71,7 +70,7 @@ fn build_volume_list(context: &Context, query: &VolumeQuery) -> Result<Response,
     let view = &state.view;
     // An empty list would pass for the truth.
     if let Some(reason) = view.outdated_reason.as_ref().filter(|_| view.volumes.is_empty()) {
-        return Err(Failure::new(ErrorCode::Conflict, reason));
+        return Err(Failure::new(ErrorCode::NeedsRebuild, reason));
     }
     if let Some(node) = &query.node
         && !view.nodes.contains_key(node)
@@ -136,43 +135,6 @@ async fn list_events(
     Ok(Json(events.collect()))
 }
 
-pub fn validate_limits(limits: VolumeLimits) -> Result<IoLimits, Failure> {
-    let VolumeLimits { requests_per_second, bytes_per_second } = limits;
-    if [requests_per_second, bytes_per_second].contains(&Some(0)) {
-        let message = "a limit of 0 would block all I/O; give a positive limit, or `unlimited` (null in the API)";
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
-    Ok(IoLimits { requests_per_second, bytes_per_second })
-}
-
-/// Replaces the volume's I/O limits.
-#[utoipa::path(put, path = SET_LIMITS.path, params(("volume" = String, Path)), request_body = SetLimits, responses((status = OK, body = VolumeStatus)))]
-async fn set_limits(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-    Json(request): Json<SetLimits>,
-) -> Reply<VolumeStatus> {
-    let SetLimits { requests_per_second, bytes_per_second, .. } = request;
-    let limits = validate_limits(VolumeLimits { requests_per_second, bytes_per_second })?;
-    context.metadata.check_cluster().await?;
-    let change = |record: &mut VolumeRecord| {
-        if !request.keeps_request_limit {
-            record.limits.requests_per_second = limits.requests_per_second;
-        }
-        if !request.keeps_byte_limit {
-            record.limits.bytes_per_second = limits.bytes_per_second;
-        }
-        Ok(())
-    };
-    let stored = context.update_volume(&name, change).await?;
-    let limits = stored.record.limits;
-    let [requests, bytes] = [limits.requests_per_second, limits.bytes_per_second]
-        .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
-    context
-        .publish_volume_event(&name, format!("limits set: {requests} requests/s, {bytes} bytes/s"));
-    Ok(Json(context.describe_volume(&stored.record)))
-}
-
 /// Chooses whether all members or a majority store a write before it is acknowledged.
 #[utoipa::path(put, path = SET_WRITE_QUORUM.path, params(("volume" = String, Path)), request_body = SetWriteQuorum, responses((status = OK, body = VolumeStatus)))]
 async fn set_write_quorum(
@@ -187,7 +149,7 @@ async fn set_write_quorum(
                 "the record of volume {name} is outdated, so a running owner would not apply \
                  write_quorum {write_quorum}; run `mirrorvol cluster rebuild` first"
             );
-            return Err(Failure::new(ErrorCode::Conflict, message));
+            return Err(Failure::new(ErrorCode::NeedsRebuild, message));
         }
         if write_quorum == WriteQuorum::Majority && record.min_write_replicas >= REPLICA_COUNT {
             let message = format!(
@@ -265,7 +227,7 @@ pub fn check_available(context: &Context, record: &VolumeRecord) -> Result<(), F
     if let (VolumeState::Unavailable, Some(reason)) = (status.state, status.reason) {
         let message =
             format!("volume {name} is unavailable: {reason}; see `mirrorvol volume status {name}`");
-        return Err(Failure::new(ErrorCode::Conflict, message));
+        return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
     }
     Ok(())
 }

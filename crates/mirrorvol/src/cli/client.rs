@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context as _, Result, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
-    ApiError, Empty, ErrorCode,
+    ApiError, Empty,
     routes::{self, MAX_FORMAT_HEADER, Method, Route, VERSION_HEADER, VOLUME_ID_HEADER},
 };
 use mirrorvol_core::{format::Format, id::Name};
@@ -246,7 +246,7 @@ impl ApiClient {
 /// Returns whether another controller, or a later attempt, may succeed.
 pub fn is_transient(error: &anyhow::Error) -> bool {
     !error.is::<VersionMismatch>()
-        && error.downcast_ref::<ApiError>().is_none_or(|error| error.code == ErrorCode::Unavailable)
+        && error.downcast_ref::<ApiError>().is_none_or(|error| error.code.get_http_status() == 503)
 }
 
 /// Releases with the same major and minor version have the same API.
