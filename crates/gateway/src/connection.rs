@@ -1,4 +1,4 @@
-//! One NBD connection, as the owner of its volume sees it.
+//! One connection of any frontend, as the owner of its volume sees it.
 
 use std::{
     io,
@@ -15,7 +15,7 @@ use mirrorvol_core::{
     attachment::{ClientConnection, CloseCause, ConnectionId},
     coordinator::{IoError, IoReply},
 };
-use mirrorvol_nbd::{ConnectionError, ReplyQueue};
+use mirrorvol_session::ReplySink;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
@@ -43,14 +43,14 @@ impl Transport {
 
 pub struct Connection {
     pub id: ConnectionId,
-    /// A duplicate of the descriptor that the NBD server uses.
+    /// A duplicate of the descriptor that the frontend uses.
     socket: Arc<OwnedFd>,
     transport: Transport,
-    replies: Arc<ReplyQueue>,
+    replies: Arc<dyn ReplySink>,
     is_closed: AtomicBool,
     /// The first cause counts: a client also closes a connection that the gateway has closed.
     close_cause: OnceLock<CloseCause>,
-    /// Set once the NBD server reads no further command. It has a cause if the last was `NBD_CMD_DISC`.
+    /// Set once the frontend reads no further command. It has a cause if the last was `NBD_CMD_DISC`.
     announced_cause: SetOnce<Option<CloseCause>>,
     /// The client was still connected when the gateway gave it the export.
     has_export: AtomicBool,
@@ -74,7 +74,7 @@ fn read_acknowledgement_age(socket: BorrowedFd) -> io::Result<Duration> {
 }
 
 impl Connection {
-    pub fn new(socket: Arc<OwnedFd>, transport: Transport, replies: Arc<ReplyQueue>) -> Self {
+    pub fn new(socket: Arc<OwnedFd>, transport: Transport, replies: Arc<dyn ReplySink>) -> Self {
         let id = ConnectionId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
         let (is_closed, close_cause, announced_cause, has_export) = Default::default();
         Self { id, socket, transport, replies, is_closed, close_cause, announced_cause, has_export }
@@ -95,7 +95,7 @@ impl Connection {
         if self.is_disconnected() {
             let reason = "the client closed the connection";
             self.close_connection(reason);
-            self.replies.close(reason.to_owned());
+            self.replies.close_session(reason.to_owned());
         }
     }
 
@@ -125,14 +125,9 @@ impl Connection {
         self.close_cause.get_or_init(|| cause);
     }
 
-    /// `result` is what the NBD server returned for this connection.
-    pub fn note_result(&self, result: &Result<(), ConnectionError>) {
-        self.note_close_cause(match result {
-            Ok(()) | Err(ConnectionError::Io(_) | ConnectionError::InvalidMagic { .. }) => {
-                CloseCause::Hangup
-            }
-            Err(_) => CloseCause::Gateway,
-        });
+    /// The frontend has stopped serving this connection.
+    pub fn note_end(&self, cause: CloseCause) {
+        self.note_close_cause(cause);
         self.announced_cause.set(None).ok();
     }
 
@@ -165,7 +160,7 @@ impl Connection {
 
 impl ClientConnection for Connection {
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
-        self.replies.complete(tag, result);
+        self.replies.complete_request(tag, result);
     }
 
     fn is_disconnected(&self) -> bool {
@@ -177,7 +172,7 @@ impl ClientConnection for Connection {
         self.is_closed.store(true, Ordering::SeqCst);
         // Otherwise the server discards commands until the stream ends, or `close_if_disconnected`.
         if !self.may_have_unread_disconnect() {
-            self.replies.close(reason.to_owned());
+            self.replies.close_session(reason.to_owned());
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Volumes as NBD exports: the submission of one connection's requests, within the volume's limits.
+//! Volumes as exports: the submission of one connection's requests, within the volume's limits.
 
 use std::{
     pin::pin,
@@ -11,7 +11,7 @@ use mirrorvol_core::{
     id::Name,
     record::{IoLimits, VolumeRecord},
 };
-use mirrorvol_nbd::{Export, Submission};
+use mirrorvol_session::{Export, Submission};
 use tokio::{
     runtime::Handle,
     sync::watch,

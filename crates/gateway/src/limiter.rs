@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 use mirrorvol_core::{coordinator::IoRequest, record::IoLimits};
-use mirrorvol_nbd::Submission;
+use mirrorvol_session::Submission;
 
 /// An idle volume saves up this much of its rate.
 const BURST_DURATION: Duration = Duration::from_millis(100);

@@ -2,6 +2,7 @@
 
 use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
+use mirrorvol_core::attachment::CloseCause;
 use mirrorvol_nbd::{
     ConnectionError, NegotiatedConnection, ReplyQueue, Server, TlsOffer, state::ConnectionState,
 };
@@ -220,7 +221,7 @@ impl Acceptor {
             let service = provider.quota.slot.run_until_evicted(service);
             let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
             if let (Some((_, opened)), Some(result)) = (provider.opened.get(), &result) {
-                opened.connection.note_result(result);
+                opened.connection.note_end(find_close_cause(result));
             }
             if let Some(Err(error)) = result {
                 acceptor.report_error(peer, &error);
@@ -263,6 +264,15 @@ impl Acceptor {
             self.failed_connections.inc();
             tracing::warn!(?peer, %error, "closed an NBD connection");
         }
+    }
+}
+
+fn find_close_cause(result: &Result<(), ConnectionError>) -> CloseCause {
+    match result {
+        Ok(()) | Err(ConnectionError::Io(_) | ConnectionError::InvalidMagic { .. }) => {
+            CloseCause::Hangup
+        }
+        Err(_) => CloseCause::Gateway,
     }
 }
 

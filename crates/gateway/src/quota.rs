@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, io, os::fd::BorrowedFd, sync::Arc};
 
-use mirrorvol_nbd::Refusal;
+use mirrorvol_session::Refusal;
 use mirrorvol_wire::{ConnectionSlot, ConnectionSource, ConnectionTable, EvictionGuard};
 use parking_lot::Mutex;
 use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};

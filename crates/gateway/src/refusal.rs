@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use mirrorvol_core::{attachment, id::Name, snapshot::SnapshotName};
-use mirrorvol_nbd::Refusal;
 use mirrorvol_owner::describe_availability;
+use mirrorvol_session::Refusal;
 
 const ID_DIGIT_COUNT: usize = 16;
 

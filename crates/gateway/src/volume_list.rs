@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mirrorvol_metadata::Client;
-use mirrorvol_nbd::Refusal;
+use mirrorvol_session::Refusal;
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep, sleep_until},

@@ -1,9 +1,6 @@
-//! Validation of transmission requests, and their division into segments.
-
-use std::ops::Range;
+//! Validation of transmission requests.
 
 use crate::{
-    memory::SEGMENT_BYTES,
     protocol::*,
     state::{CommandError, SessionParameters},
 };
@@ -81,15 +78,4 @@ pub fn validate_command(
         _ if length == 0 => Ok(Command::NoOperation),
         _ => Ok(command),
     }
-}
-
-/// Divides a non-empty range into parts of at most `SEGMENT_BYTES`. A longer range is cut at
-/// multiples of that, so no two parts share a block.
-pub fn split_range(range: Range<u64>) -> impl ExactSizeIterator<Item = Range<u64>> {
-    let Range { start, end } = range;
-    let base = if end - start <= SEGMENT_BYTES { start } else { start - start % SEGMENT_BYTES };
-    (0..(end - base).div_ceil(SEGMENT_BYTES) as usize).map(move |index| {
-        let segment_start = base + index as u64 * SEGMENT_BYTES;
-        segment_start.max(start)..(segment_start + SEGMENT_BYTES).min(end)
-    })
 }

@@ -7,7 +7,6 @@ mod command;
 mod context;
 mod error;
 mod export;
-mod memory;
 mod negotiation;
 mod option;
 pub mod protocol;
@@ -18,7 +17,8 @@ mod suspension;
 mod transmission;
 
 pub use error::ConnectionError;
-pub use export::{Export, ExportInfo, ExportProvider, Refusal, Submission};
+pub use export::ExportProvider;
+pub use mirrorvol_session::{Export, ExportInfo, Refusal, ReplySink, Submission};
 pub use negotiation::{NegotiatedConnection, Stream, TlsOffer};
 pub use reply::{MAX_EXTENT_COUNT, ReplyQueue};
 pub use server::Server;

@@ -10,15 +10,13 @@ use mirrorvol_core::{
     block::BLOCK_BYTES,
     coordinator::{AllocationRun, IoError, IoReply},
 };
+use mirrorvol_session::{REQUEST_OVERHEAD_BYTES, ReplySink};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
 use zerocopy::IntoBytes;
 
-use crate::{
-    ConnectionError, context::get_context_id, memory::REQUEST_OVERHEAD_BYTES, protocol::*,
-    state::CommandError,
-};
+use crate::{ConnectionError, context::get_context_id, protocol::*, state::CommandError};
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// The most descriptors in one block status reply.
@@ -100,21 +98,21 @@ struct QueueState {
     is_stream_started: bool,
 }
 
-impl ReplyQueue {
-    /// Takes exactly one result for each `Submission`.
-    pub fn complete(&self, tag: u64, result: Result<IoReply, IoError>) {
+impl ReplySink for ReplyQueue {
+    fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
         self.update_state(|state| {
             let request = state.requests.remove(tag as usize);
             state.push_result(request, result);
         });
     }
 
-    /// Ends the connection without replies to its outstanding requests.
-    pub fn close(&self, reason: String) {
+    fn close_session(&self, reason: String) {
         self.state.lock().close_reason.get_or_insert(reason);
         self.changed.notify_one();
     }
+}
 
+impl ReplyQueue {
     /// Returns the request's tag.
     pub(crate) fn register_request(&self, request: PendingRequest) -> u64 {
         self.state.lock().requests.insert(request) as u64
@@ -151,7 +149,7 @@ impl ReplyQueue {
         }
     }
 
-    /// Returns an error after `close`.
+    /// Returns an error after `close_session`.
     pub(crate) fn check_open(&self) -> Result<(), ConnectionError> {
         let reason = self.state.lock().close_reason.clone();
         reason.map_or(Ok(()), |reason| Err(ConnectionError::ExportClosed(reason)))

@@ -1,13 +1,13 @@
 //! The life of a connection: negotiation, then transmission.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use mirrorvol_session::MemoryPool;
 use tokio::time::timeout;
 
 use crate::{
     ConnectionError, Export, ExportProvider, NegotiatedConnection, Stream, Suspension, TlsOffer,
-    memory::MemoryPool, negotiation::negotiate_session, state::ConnectionState,
-    transmission::serve_commands,
+    negotiation::negotiate_session, state::ConnectionState, transmission::serve_commands,
 };
 
 const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -15,10 +15,14 @@ const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Serves any number of connections within one memory limit.
 #[derive(Default)]
 pub struct Server {
-    memory: MemoryPool,
+    memory: Arc<MemoryPool>,
 }
 
 impl Server {
+    pub fn new(memory: Arc<MemoryPool>) -> Self {
+        Self { memory }
+    }
+
     /// Returns `None` if the client aborts. `suspended` is `None` for a new connection, and otherwise
     /// in `Phase::Negotiation`.
     pub async fn negotiate_export<S: Stream, P: ExportProvider>(

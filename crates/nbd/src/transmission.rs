@@ -9,9 +9,10 @@
 use std::{io::IoSlice, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use mirrorvol_core::{
-    block::{BLOCK_BYTES, BLOCK_LENGTH},
-    coordinator::IoRequest,
+use mirrorvol_core::coordinator::IoRequest;
+use mirrorvol_session::{
+    MAX_BATCH_BYTES, REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window, compute_segment_charge,
+    split_range,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -23,8 +24,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::{
     ConnectionError, Export, ReplyQueue, Submission, Suspension,
-    command::{Command, split_range, validate_command},
-    memory::{REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window},
+    command::{Command, validate_command},
     negotiation::{ClientStream, NegotiatedExport, Stream, get_plain_stream},
     protocol::*,
     reply::{MAX_EXTENT_COUNT, PendingRequest, ReplyBatch, ReplyFormat, RequestPart, SegmentGroup},
@@ -34,9 +34,6 @@ use crate::{
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
 /// The rest of a longer payload is read into its final buffer.
 const MAX_BUFFERED_PAYLOAD_BYTES: usize = 32 << 10;
-/// A batch is submitted once it has this much memory reserved. A volume's rate limit delays the
-/// submission, so this bounds what a throttled connection holds of the shared pool.
-const MAX_BATCH_BYTES: usize = 1 << 20;
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a read of the socket fails with once a suspension is requested.
@@ -419,19 +416,14 @@ impl<E: Export> CommandReader<'_, E> {
 
 /// Returns the memory that a request for `range` occupies until its reply is written.
 fn compute_charge(command: Command, range: &Range<u64>) -> usize {
-    // The owner holds a whole block for each unaligned end of `range`.
-    let unaligned_ends = [range.start, range.end].into_iter().filter(|it| it % BLOCK_LENGTH != 0);
-    let partial_block_bytes = unaligned_ends.count() * BLOCK_BYTES;
-    REQUEST_OVERHEAD_BYTES
-        + match command {
-            // A sum could exceed the one segment that every window may hold.
-            Command::Read { .. } | Command::Write => {
-                partial_block_bytes.max((range.end - range.start) as usize)
-            }
-            Command::WriteZeros { .. } => partial_block_bytes,
-            Command::BlockStatus { .. } => MAX_EXTENT_COUNT * size_of::<[u32; 2]>(),
-            _ => 0,
+    match command {
+        Command::Read { .. } | Command::Write => compute_segment_charge(range, true),
+        Command::WriteZeros { .. } => compute_segment_charge(range, false),
+        Command::BlockStatus { .. } => {
+            REQUEST_OVERHEAD_BYTES + MAX_EXTENT_COUNT * size_of::<[u32; 2]>()
         }
+        _ => REQUEST_OVERHEAD_BYTES,
+    }
 }
 
 async fn read_input(

@@ -10,8 +10,8 @@ use mirrorvol_core::{
     id::Name,
     record::VolumeRecord,
 };
-use mirrorvol_nbd::Refusal;
 use mirrorvol_owner::{OwnerPool, VolumeClients};
+use mirrorvol_session::Refusal;
 use mirrorvol_wire::Shard;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};

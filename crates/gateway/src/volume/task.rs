@@ -17,8 +17,8 @@ use mirrorvol_core::{
     record::{StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_metadata::{EntryWatch, Error, Stored};
-use mirrorvol_nbd::Refusal;
 use mirrorvol_owner::{OwnedVolumeHandle, VolumeStatus};
+use mirrorvol_session::Refusal;
 use tokio::{
     sync::{mpsc, watch},
     time::{sleep_until, timeout},

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mirrorvol_core::coordinator::{AllocationRun, IoError, IoReply, IoRequest};
-use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, Server, Submission};
+use mirrorvol_nbd::{
+    Export, ExportInfo, ExportProvider, Refusal, ReplyQueue, ReplySink, Server, Submission,
+};
 use parking_lot::Mutex;
 
 pub const SIZE_BYTES: u64 = 40 << 20;
@@ -36,7 +38,7 @@ impl State {
     /// Completes the held requests, the newest first.
     pub fn complete_held(&mut self) {
         while let Some((replies, submission)) = self.held.pop() {
-            replies.complete(submission.tag, self.execute_request(submission.request));
+            replies.complete_request(submission.tag, self.execute_request(submission.request));
         }
     }
 
@@ -129,14 +131,15 @@ impl Export for MemoryExport {
             if self.name.starts_with(STALLED) {
                 state.held.push((self.replies.clone(), submission));
             } else {
-                self.replies.complete(submission.tag, state.execute_request(submission.request));
+                self.replies
+                    .complete_request(submission.tag, state.execute_request(submission.request));
             }
         }
     }
 
     fn check_connection(&self) {
         if self.state.lock().is_client_disconnected {
-            self.replies.close("the client disconnected".to_owned());
+            self.replies.close_session("the client disconnected".to_owned());
         }
     }
 }

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use mirrorvol_nbd::{ConnectionError, protocol::*};
+use mirrorvol_nbd::{ConnectionError, ReplySink, protocol::*};
 
 use crate::{client::*, export::*};
 
@@ -120,7 +120,7 @@ async fn closed_export_ends_the_connection_without_replies() {
     let mut client = RawClient::open(&fixture, STALLED, true).await;
     client.send_bytes(&encode_request(CMD_READ, 0, 1, 0, 512)).await;
     wait_until_idle().await;
-    fixture.state.lock().held[0].0.close("fenced".to_owned());
+    fixture.state.lock().held[0].0.close_session("fenced".to_owned());
     fixture.state.lock().complete_held();
     assert_eq!(client.expect_end().await.unwrap_err().to_string(), "fenced");
 }

@@ -13,11 +13,14 @@ use std::{
     },
 };
 
-use mirrorvol_core::block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub const SEGMENT_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_BYTES as u64;
+use crate::SEGMENT_BYTES;
+
+/// A batch is submitted once it has this much memory reserved. A volume's rate limit delays the
+/// submission, so this bounds what a throttled connection holds of the shared pool.
+pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Charged for each request in addition to its data.
 pub const REQUEST_OVERHEAD_BYTES: usize = 512;
 const RESERVED_BYTES: usize = SEGMENT_BYTES as usize + REQUEST_OVERHEAD_BYTES;
@@ -29,7 +32,7 @@ const POOL_UNIT_BYTES: usize = 128 << 10;
 /// A volume may hold the pool's free bytes divided by this.
 const VOLUME_SHARE_DIVISOR: usize = 4;
 
-/// Shared by all connections of a server.
+/// Shared by all connections of a gateway.
 #[derive(Default)]
 pub struct MemoryPool {
     used_bytes: AtomicUsize,

@@ -1,0 +1,63 @@
+//! The submission and completion of a session's requests.
+
+use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ExportInfo {
+    pub size_bytes: u64,
+    pub can_multi_conn: bool,
+    pub is_read_only: bool,
+}
+
+/// Why an export is not available. The client shows the message to its user.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Denied(String),
+}
+
+/// One request to an export. A long command becomes several.
+#[derive(Debug)]
+pub struct Submission {
+    /// The argument of `ReplySink::complete_request`.
+    pub tag: u64,
+    pub request: IoRequest,
+    /// This is not the first request of its command.
+    pub is_continuation: bool,
+    /// Makes a `ReadAllocation` query that selected dirty bitmap. Its clean runs have `is_zero`.
+    pub bitmap_index: Option<usize>,
+}
+
+/// Receives the results of one session, from any thread. No call may block.
+pub trait ReplySink: Send + Sync {
+    /// Takes exactly one result for each `Submission`.
+    fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>);
+
+    /// Ends the session without replies to its outstanding requests.
+    fn close_session(&self, reason: String);
+}
+
+/// One session's handle of an export. Dropping it withdraws the requests that have not started.
+///
+/// A completed write must be durable and visible to every session: the frontend answers a flush
+/// itself and ignores FUA.
+pub trait Export: Send {
+    /// The exports of one volume share a memory limit.
+    fn get_volume_name(&self) -> &str;
+
+    /// Starts the requests in order and leaves `batch` empty. It waits for the volume's limits. If
+    /// the future is dropped, `batch` has the requests that have not started. After
+    /// `ReplySink::close_session` it may discard them.
+    fn submit_batch(&mut self, batch: &mut Vec<Submission>) -> impl Future<Output = ()> + Send;
+
+    /// Calls `ReplySink::close_session` if the client has closed its socket. The frontend calls this
+    /// while it does not read from the socket, and so cannot see the end of the stream.
+    fn check_connection(&self);
+
+    /// Called when the client has announced its end, as with `NBD_CMD_DISC`, and so resends nothing.
+    /// Earlier requests may be outstanding. `has_writes` tells whether any of its commands could
+    /// change data.
+    fn note_disconnect_command(&mut self, _has_writes: bool) {}
+}
