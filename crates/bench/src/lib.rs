@@ -7,7 +7,7 @@ pub mod images;
 pub mod load;
 pub mod local_cluster;
 pub mod rack_outage;
-mod replication_probe;
+pub mod replication_probe;
 pub mod report;
 pub mod scrape;
 pub mod sector;

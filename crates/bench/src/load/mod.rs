@@ -20,8 +20,8 @@ use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde::Serialize;
 use tokio::sync::watch;
 
-pub(crate) use self::arrivals::Arrivals;
 use self::worker::{Assignment, Worker};
+pub(crate) use self::{arrivals::Arrivals, pattern::RequestSource, timer::PreciseTimer};
 pub use self::{arrivals::Bursts, pattern::Pattern};
 use crate::{
     client::{ClientError, NbdUri},
@@ -87,15 +87,8 @@ pub enum LoadError {
 }
 
 impl LoadConfig {
-    fn validate(&self, targets: &[Target]) -> Result<(), LoadError> {
-        let mut uris = std::collections::BTreeSet::new();
-        let message = if targets.is_empty() {
-            "no URI was given".to_owned()
-        } else if let Some(target) =
-            targets.iter().find(|target| !uris.insert(target.uri.to_string()))
-        {
-            format!("{} is listed twice; a second writer would look like wrong answers", target.uri)
-        } else if let Some(rate) = self.rate.filter(|rate| !(1e-3..=1e8).contains(rate)) {
+    pub(crate) fn validate(&self) -> Result<(), LoadError> {
+        let message = if let Some(rate) = self.rate.filter(|rate| !(1e-3..=1e8).contains(rate)) {
             format!("rate {rate} is not between 0.001 and 100,000,000")
         } else if !(1..=65_536).contains(&self.depth) {
             format!("depth {} is not between 1 and 65,536", self.depth)
@@ -116,10 +109,22 @@ impl LoadConfig {
     }
 }
 
+fn validate_targets(targets: &[Target]) -> Result<(), LoadError> {
+    let mut uris = std::collections::BTreeSet::new();
+    match targets.iter().find(|target| !uris.insert(target.uri.to_string())) {
+        _ if targets.is_empty() => Err(LoadError::Invalid("no URI was given".to_owned())),
+        Some(target) => Err(LoadError::Invalid(format!(
+            "{} is listed twice; a second writer would look like wrong answers",
+            target.uri
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Converts monotonic instants to Unix time, ignoring later steps of the system clock.
 #[derive(Clone, Copy)]
-struct RunClock {
-    start: Instant,
+pub(crate) struct RunClock {
+    pub start: Instant,
     start_unix: Duration,
     /// Arrival times are generated for the configured rate. From `rate_change`, which is arrival
     /// time `rate_change_offset`, they pass `rate_factor` times as fast as real time.
@@ -129,7 +134,7 @@ struct RunClock {
 }
 
 impl RunClock {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let start = Instant::now();
         Self {
             start,
@@ -145,11 +150,11 @@ impl RunClock {
         (self.rate_factor, self.rate_change) = (rate_factor, now);
     }
 
-    fn get_scheduled_time(self, arrival: Duration) -> Instant {
+    pub fn get_scheduled_time(self, arrival: Duration) -> Instant {
         self.rate_change + arrival.saturating_sub(self.rate_change_offset).div_f64(self.rate_factor)
     }
 
-    fn get_unix_ms(self, instant: Instant) -> u64 {
+    pub fn get_unix_ms(self, instant: Instant) -> u64 {
         (self.start_unix + instant.saturating_duration_since(self.start)).as_millis() as u64
     }
 }
@@ -165,7 +170,8 @@ pub struct LoadRun {
 impl LoadRun {
     /// Blocks until every volume is connected and prefilled, and the load has begun.
     pub fn start(targets: &[Target], config: &LoadConfig) -> Result<Self, LoadError> {
-        config.validate(targets)?;
+        validate_targets(targets)?;
+        config.validate()?;
         let run_id = rand::random();
         let verifiers: Vec<_> = (0..targets.len() as u64)
             .map(|index| Arc::new(Mutex::new(Verifier::new(run_id, index, config.initial_content))))
@@ -217,6 +223,15 @@ impl LoadRun {
     }
 }
 
+/// Returns each volume's index and its share of the load, heaviest first. `skew` is a Zipf exponent.
+pub(crate) fn draw_volume_shares(count: usize, skew: f64, rng: &mut SmallRng) -> Vec<(usize, f64)> {
+    let mut indexes_by_rank: Vec<_> = (0..count).collect();
+    indexes_by_rank.shuffle(rng);
+    let weights: Vec<_> = (1..=count).map(|rank| (rank as f64).powf(-skew)).collect();
+    let total_weight: f64 = weights.iter().sum();
+    indexes_by_rank.into_iter().zip(weights.iter().map(|weight| weight / total_weight)).collect()
+}
+
 /// Gives each volume a share of the load, and the least loaded worker, heaviest volumes first.
 fn assign_volumes(
     targets: &[Target],
@@ -224,16 +239,9 @@ fn assign_volumes(
     config: &LoadConfig,
 ) -> Vec<Vec<Assignment>> {
     let mut rng = SmallRng::seed_from_u64(config.seed);
-    let mut indexes_by_rank: Vec<_> = (0..targets.len()).collect();
-    indexes_by_rank.shuffle(&mut rng);
-    let weights: Vec<_> =
-        (1..=targets.len()).map(|rank| (rank as f64).powf(-config.volume_skew)).collect();
-    let total_weight: f64 = weights.iter().sum();
-
     let mut workers: Vec<(f64, Vec<_>)> = Vec::new();
     workers.resize_with(config.thread_count.clamp(1, targets.len()), Default::default);
-    for (index, weight) in indexes_by_rank.into_iter().zip(weights) {
-        let share = weight / total_weight;
+    for (index, share) in draw_volume_shares(targets.len(), config.volume_skew, &mut rng) {
         let (worker_share, assignments) = workers
             .iter_mut()
             .min_by(|a, b| a.0.total_cmp(&b.0))

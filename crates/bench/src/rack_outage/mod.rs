@@ -35,7 +35,7 @@ use crate::{
         AUDIT_MISMATCH_METRIC, ClusterError, LocalCluster, RESYNC_BYTES_METRIC, Topology,
         compare_image_files,
     },
-    replication_probe::ReplicationProbe,
+    replication_probe::LocalProbe,
     report::{Report, get_unix_ms},
 };
 
@@ -157,12 +157,9 @@ impl Runner<'_> {
             return Err(ScenarioError::NoAffectedVolume);
         }
         log_progress(format!("Created {} volumes. Connecting over NBD.", targets.len()));
-        let probe = ReplicationProbe::start(
-            cluster.get_directory(),
-            PROBE_WRITES_PER_SECOND,
-            self.cores.cluster,
-        )
-        .map_err(ScenarioError::Probe)?;
+        let probe =
+            LocalProbe::start(cluster.get_directory(), PROBE_WRITES_PER_SECOND, self.cores.cluster)
+                .map_err(ScenarioError::Probe)?;
         let load = LoadRun::start(&targets, &scenario.load)?;
         let neighbors =
             (scenario.neighbors.map(|kind| Neighbors::create(kind, cluster, &names)?.start(scope)))

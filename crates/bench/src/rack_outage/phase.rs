@@ -7,6 +7,7 @@ use serde::Serialize;
 use super::{AFFECTED_GROUP, FAILED_RACK, UNAFFECTED_GROUP};
 use crate::{
     local_cluster::{ClusterError, LocalCluster, Process},
+    replication_probe::ALL_GROUP,
     report::{INTERVAL_MS, Operation, Report, Summary, get_unix_ms},
     scrape::{Scrape, StageSummary},
     usage::{Usage, UsageCounters},
@@ -92,7 +93,7 @@ impl<'a> PhaseRecorder<'a> {
                 ),
                 neighbors: neighbors
                     .map(|(report, operation)| report.summarize(&window, None, operation)),
-                probe: probe_report.summarize(&window, None, Operation::Write),
+                probe: probe_report.summarize(&window, Some(ALL_GROUP), Operation::Write),
                 scheduling_lag_p99_ms: report.get_scheduling_lag(&window).get_quantile_ms(0.99),
                 usage: end.counters.compute_usage_since(&start.counters),
                 ejection_count: scrape.get_value(EJECTION_SERIES) as u64,

@@ -1,10 +1,17 @@
 //! `mirrorvol bench`: the load generator, its reports and the rack outage scenario.
 
 mod output;
+mod probe;
 mod rack_outage;
 mod workload;
 
-use std::{fs, io::Write, path::PathBuf, time::Duration};
+use std::{
+    convert::Infallible,
+    fs,
+    io::Write,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use mirrorvol_bench::{
@@ -34,6 +41,10 @@ pub struct Options {
 enum Command {
     /// Measure a rack's failure and return under load, on a temporary local cluster
     RackOutage(Box<rack_outage::Options>),
+    /// Measure the least latency of a durable three-way write, with plain TCP and no cluster
+    Probe(Box<probe::ClientOptions>),
+    /// Store and answer the writes of `bench probe`
+    ProbeServer(probe::ServerOptions),
     /// Merge saved reports, and summarize any time window
     Report(ReportOptions),
     /// Print a checksum of each sparse raw image, to compare replicas on different machines
@@ -60,6 +71,9 @@ struct LoadOptions {
     /// Requests per second over all volumes, in an open loop [default: a closed loop]
     #[arg(long)]
     rate: Option<f64>,
+    /// Multiply the rate by FACTOR from TIME after the command's start, such as 60s=2,70s=4
+    #[arg(long, value_name = "TIME=FACTOR", value_delimiter = ',', requires = "rate", value_parser = parse_rate_step)]
+    rate_steps: Vec<(Duration, f64)>,
     /// The traffic that the other options start from
     #[arg(long, value_enum, default_value = "uniform")]
     preset: Preset,
@@ -94,6 +108,8 @@ pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
     match options.command {
         None => run_load(options.load, is_json).await,
         Some(Command::RackOutage(options)) => rack_outage::run_command(*options, is_json).await,
+        Some(Command::Probe(options)) => probe::run_client_command(*options, is_json).await,
+        Some(Command::ProbeServer(options)) => probe::run_server_command(options).await,
         Some(Command::Report(options)) => merge_reports(&options, is_json),
         Some(Command::ChecksumImages { size, files }) => files.iter().try_for_each(|path| {
             let checksum = compute_checksum(path, size)
@@ -110,7 +126,28 @@ fn parse_target(text: &str) -> Result<Target> {
     Ok(Target { uri: uri.parse()?, group: group.to_owned() })
 }
 
+fn parse_rate_step(text: &str) -> Result<(Duration, f64)> {
+    let (time, factor) = text.split_once('=').context("expected TIME=FACTOR")?;
+    let factor = factor.parse()?;
+    ensure!((1e-3..=1e3).contains(&factor), "factor {factor} is not between 0.001 and 1,000");
+    Ok((parse_duration(time).map_err(anyhow::Error::msg)?, factor))
+}
+
+async fn apply_rate_steps(
+    run: &LoadRun,
+    start: Instant,
+    mut steps: Vec<(Duration, f64)>,
+) -> Infallible {
+    steps.sort_by_key(|(time, _)| *time);
+    for (time, factor) in steps {
+        tokio::time::sleep(time.saturating_sub(start.elapsed())).await;
+        run.set_rate_factor(factor);
+    }
+    std::future::pending().await
+}
+
 async fn run_load(mut options: LoadOptions, is_json: bool) -> Result<()> {
+    let start = Instant::now();
     if let Some(path) = &options.uri_file {
         let text =
             read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -131,6 +168,7 @@ async fn run_load(mut options: LoadOptions, is_json: bool) -> Result<()> {
     tokio::select! {
         () = tokio::time::sleep(options.duration) => {}
         result = tokio::signal::ctrl_c() => result?,
+        never = apply_rate_steps(&run, start, options.rate_steps) => match never {},
     }
     let report = tokio::select! {
         report = tokio::task::spawn_blocking(|| run.stop()) => report??,

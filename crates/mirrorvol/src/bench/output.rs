@@ -29,6 +29,7 @@ pub struct OutputOptions {
 pub struct Output {
     file: Option<File>,
     has_second_rows: bool,
+    has_total: bool,
     is_json: bool,
 }
 
@@ -55,22 +56,33 @@ impl OutputOptions {
         Ok(Output {
             file: self.output.as_ref().map(create_file).transpose()?,
             has_second_rows: self.per_second,
+            has_total: true,
             is_json,
         })
     }
 }
 
 impl Output {
+    /// For a report whose groups measure the same requests.
+    pub fn omit_total(self) -> Self {
+        Self { has_total: false, ..self }
+    }
+
     /// Fails if the report has a wrong answer or a failed request.
     pub fn write_report(self, report: &Report, window_unix_ms: Range<u64>) -> Result<()> {
         let series = report.list_series();
-        let summary = summarize_series(report, &series, &window_unix_ms);
+        let summarize = |window: &Range<u64>| {
+            let mut summaries = summarize_series(report, &series, window);
+            summaries.retain(|group, _| self.has_total || *group != TOTAL_GROUP);
+            summaries
+        };
+        let summary = summarize(&window_unix_ms);
         let seconds = (window_unix_ms.start / 1000..window_unix_ms.end.div_ceil(1000))
             .map(|second| {
                 let start_ms = second * 1000;
                 let window =
                     start_ms.max(window_unix_ms.start)..window_unix_ms.end.min(start_ms + 1000);
-                (start_ms, summarize_series(report, &series, &window))
+                (start_ms, summarize(&window))
             })
             .collect();
         let scheduling_lag_p99_ms =
