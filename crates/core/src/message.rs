@@ -12,11 +12,13 @@ use crate::{
     block::{Blocks, Checksums, Extent},
     counter::{Epoch, Sequence},
     digest::DigestLevel,
+    format::Gated,
     id::{DiskId, InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
     lost_blocks::UnmarkedConflicts,
     record::ResyncProgress,
     replica::{Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
+    settings::VolumeSettings,
     snapshot::IntactSnapshots,
     snapshot::SnapshotArea,
 };
@@ -147,6 +149,8 @@ pub enum OwnerRequest {
         size_bytes: u64,
     },
     AddSnapshotArea(SnapshotArea),
+    /// They have changed since the session's `Open`.
+    SetSettings(Box<Gated<VolumeSettings>>),
     /// Reads checksums. With `verify` it also reads the blocks, as background I/O of that class.
     Inspect {
         id: u64,

@@ -148,6 +148,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     }
     let is_complete = rebuilt.has_running_members(input.replicas)
         && !input.kept_generations.contains(&head.entry.id);
+    rebuilt.rebuild_settings(input.replicas);
     rebuilt.rebuild_attachments(input.replicas, has_given_up_writes && !is_complete);
     Ok(rebuilt)
 }
@@ -208,6 +209,7 @@ fn copy_retained_fields(record: &VolumeRecord) -> VolumeRecord {
         write_quorum: record.write_quorum,
         has_shared_rack: record.has_shared_rack,
         limits: record.limits,
+        properties: record.properties,
         min_connection_bytes: record.min_connection_bytes,
         // Counters, which must not repeat.
         version: record.version,

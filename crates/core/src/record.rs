@@ -10,12 +10,14 @@ use crate::{
     continuity::Term,
     counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
+    format::Gated,
     id::{DiskId, Incarnation, InstanceId, Name, OwnerId},
     lineage::{Generation, GenerationId, Member, Position, WriteQuorum},
     lost_blocks::LostBlocks,
     proof::{ReportedEvidence, StoredPositions},
     replica::{ReplicaSummary, VolumeDescriptor},
     saved_acked_position::SavedAckedPosition,
+    settings::VolumeProperties,
     snapshot::{Snapshot, SnapshotList},
     waiver::Waiver,
 };
@@ -256,6 +258,8 @@ pub struct VolumeRecord {
     /// Set by `cluster recover`. The owner ends it.
     pub waiver: Option<Waiver>,
     pub limits: IoLimits,
+    /// `None` until the settings of a volume of format 5 change.
+    pub properties: Option<Gated<VolumeProperties>>,
     /// A client that was told a smaller size is disconnected at its next request, so that it
     /// reconnects and learns the present size.
     pub min_connection_bytes: u64,
@@ -352,6 +356,7 @@ impl VolumeRecord {
             removed_members: BTreeSet::new(),
             waiver: None,
             limits: IoLimits::default(),
+            properties: None,
             min_connection_bytes: 0,
             reserved_gateway: None,
             handover_request: None,

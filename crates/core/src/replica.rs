@@ -12,8 +12,10 @@ use crate::{
         BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
     },
     counter::{Epoch, Sequence},
+    format::Gated,
     id::{InstanceId, Name, OwnerId, VolumeId},
     lineage::{Generation, GenerationId, Lineage, Member, Position},
+    settings::VolumeSettings,
     snapshot::SnapshotArea,
 };
 
@@ -90,12 +92,13 @@ pub struct VolumeLabel {
     pub min_write_replicas: usize,
     /// As the owner in the replica's fence has it.
     pub attachments: AttachmentList,
+    pub settings: Option<Box<Gated<VolumeSettings>>>,
 }
 
 impl VolumeLabel {
     /// Returns the label of a volume that has never had an attachment.
     pub fn new(name: Name, min_write_replicas: usize) -> Self {
-        Self { name, min_write_replicas, attachments: AttachmentList::default() }
+        Self { name, min_write_replicas, attachments: AttachmentList::default(), settings: None }
     }
 }
 
@@ -281,13 +284,14 @@ pub enum ReplicaRecord {
     /// Drops the prepared entry, which will never be committed.
     Abandon,
     AddCopyTarget(CopyTarget),
-    /// A rebuild has changed the volume's name, which the next one must keep.
+    /// The volume's name has changed, and the next rebuild must keep it.
     Rename(Name),
     SetIntactSnapshotEpoch(Epoch),
     /// Storage found a damaged, missing or outdated file.
     MarkFileDamaged,
     /// A fence and the changed list of its owner. No crash separates them.
     FenceWithList(Fence, Box<AttachmentList>),
+    SetSettings(Box<Gated<VolumeSettings>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -363,6 +367,7 @@ impl Replica {
             ReplicaRecord::Prepare(entry) => summary.prepared = Some(entry.clone()),
             ReplicaRecord::Abandon => summary.prepared = None,
             ReplicaRecord::Rename(name) => self.label.name = name.clone(),
+            ReplicaRecord::SetSettings(settings) => self.label.settings = Some(settings.clone()),
             ReplicaRecord::SetIntactSnapshotEpoch(epoch) => {
                 summary.intact_snapshot_epoch = Some(*epoch)
             }

@@ -162,6 +162,9 @@ fn place_volumes(
         // The first periodic scrub is due one interval from now.
         record.scrub_request = get_unix_time_ms();
         record.last_scrub.request = record.scrub_request;
+        if let Ok(properties) = record.edit_properties(context.metadata.get_active_format()) {
+            properties.created_millis = Some(get_unix_time_ms());
+        }
         Ok(record)
     });
     records.collect()

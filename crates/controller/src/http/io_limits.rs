@@ -13,7 +13,7 @@ use mirrorvol_core::{
 };
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{ApiRouter, Reply, replica_settings::wait_for_stored_settings};
 use crate::{context::Context, failure::Failure};
 
 pub fn build_routes() -> ApiRouter {
@@ -46,6 +46,8 @@ async fn set_limits(
         if !request.keeps_byte_limit {
             record.limits.bytes_per_second = limits.bytes_per_second;
         }
+        // In format 5 only etcd stores the limits.
+        record.edit_properties(context.metadata.get_active_format()).ok();
         Ok(())
     };
     let stored = context.update_volume(&name, change).await?;
@@ -54,5 +56,6 @@ async fn set_limits(
         .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
     context
         .publish_volume_event(&name, format!("limits set: {requests} requests/s, {bytes} bytes/s"));
+    wait_for_stored_settings(&context, &stored.record).await?;
     Ok(Json(context.describe_volume(&stored.record)))
 }

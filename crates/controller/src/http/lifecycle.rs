@@ -1,19 +1,11 @@
 //! The growth and deletion of volumes.
 
-use std::{
-    future::ready,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
     DeleteVolume, Empty, ErrorCode, ResizeVolume, VolumeStatus,
     routes::{DELETE_VOLUME, RESIZE_VOLUME},
@@ -22,20 +14,22 @@ use mirrorvol_core::{
     attachment::{Attachment, Command},
     block::MAX_VOLUME_BYTES,
     id::Name,
-    record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
+    message::ReplicaDetails,
+    record::{OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::WriteOutcome;
 use mirrorvol_policy::{
     assessment::{is_marked_outdated, is_metadata_outdated},
     placement::find_overcommitted_node,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
     attachment_commands::{fence_refused_volume, wait_for_stored_list, write_command},
     attachments::wait_for_record,
+    replica_settings::wait_for_replicas,
     snapshot_attachments::remove_attachments,
     volumes::read_status,
 };
@@ -43,8 +37,7 @@ use crate::{
     allocation::lock_allocations,
     context::Context,
     failure::Failure,
-    ownership::{OwnerLiveness, Ownership, read_owner_liveness},
-    replicas::query_replica,
+    ownership::{OwnerLiveness, read_owner_liveness},
     tombstone::build_tombstone,
 };
 
@@ -52,9 +45,8 @@ const SECTOR_BYTES: u64 = 512;
 /// A gateway releases a volume shortly after its last client has exited.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long the gateways, and then the replicas, get to confirm a new size.
+/// How long the gateways get to confirm a new size.
 const RESIZE_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_RESIZE_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(resize_volume)).routes(routes!(delete_volume))
@@ -140,73 +132,9 @@ async fn resize_volume(
             Failure::new(ErrorCode::Unavailable, message)
         })?;
     }
-    wait_for_stored_size(&context, &name, size_bytes).await?;
+    let is_stored = |details: &ReplicaDetails| details.volume.size_bytes >= size_bytes;
+    wait_for_replicas(&context, &name, "has grown", "its size", is_stored).await?;
     read_status(&context, &name).await
-}
-
-/// Waits until as many replicas have stored `size_bytes` as a write needs. A rebuild takes the size
-/// from them.
-async fn wait_for_stored_size(
-    context: &Arc<Context>,
-    name: &Name,
-    size_bytes: u64,
-) -> Result<(), Failure> {
-    let (deadline, mut retry_delay) = (Instant::now() + RESIZE_TIMEOUT, MIN_RESIZE_RETRY_DELAY);
-    loop {
-        let stored = context.read_volume(name).await?;
-        // Each owner brings the replicas to the recorded size.
-        if stored.record.owner.is_none() {
-            let ownership = Ownership::acquire(context, stored.clone());
-            let _ = ownership
-                .wait_for_step("the resize", |status| status.availability != Availability::Starting)
-                .await?;
-            ownership.release().await;
-        }
-        let record = &stored.record;
-        let required_count = record.min_write_replicas;
-        let has_stored_size = |index: usize| async move {
-            let answer =
-                query_replica(context, &record.assignments[index].node, record.volume.id).await;
-            answer.get_details().is_some_and(|details| details.volume.size_bytes >= size_bytes)
-        };
-        let stored_count =
-            count_confirmations(record.assignments.len(), required_count, has_stored_size).await;
-        if stored_count == required_count {
-            return Ok(());
-        }
-        if Instant::now() >= deadline {
-            let message = format!(
-                "volume {name} has grown, but only {stored_count} of the required {required_count} \
-                 replicas have stored its size, so a loss of etcd could revert it. See `mirrorvol \
-                 volume status {name}`, start its nodes, and repeat this command"
-            );
-            return Err(Failure::new(ErrorCode::Unavailable, message));
-        }
-        sleep_until(deadline.min(Instant::now() + retry_delay)).await;
-        retry_delay *= 2;
-    }
-}
-
-/// Returns the number of nodes, up to `required_count`, for which `query` returns true. It repeats the
-/// others' queries while any node has yet to answer, so that a silent node delays no confirmation.
-async fn count_confirmations<F: Future<Output = bool>>(
-    node_count: usize,
-    required_count: usize,
-    query: impl Fn(usize) -> F,
-) -> usize {
-    let (query, answer_count) = (&query, &AtomicUsize::new(0));
-    let polls = (0..node_count).map(|index| async move {
-        let mut is_confirmed = query(index).await;
-        answer_count.fetch_add(1, Relaxed);
-        while !is_confirmed && answer_count.load(Relaxed) < node_count {
-            sleep(MIN_RESIZE_RETRY_DELAY).await;
-            is_confirmed = query(index).await;
-        }
-        is_confirmed
-    });
-    let confirmations =
-        FuturesUnordered::from_iter(polls).filter(|&is_confirmed| ready(is_confirmed));
-    confirmations.take(required_count).count().await
 }
 
 /// Deletes a volume. Its space is freed in the background.
@@ -341,23 +269,4 @@ pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<
         return Err(Failure::new(ErrorCode::Attached, message));
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn silent_node_delays_no_confirmation_of_a_resize() {
-        let query_counts = &[0, 0].map(AtomicUsize::new);
-        let query = |index: usize| async move {
-            match query_counts.get(index) {
-                Some(query_count) => query_count.fetch_add(1, Relaxed) > 0,
-                None => std::future::pending().await,
-            }
-        };
-        let result = tokio::time::timeout(RESIZE_TIMEOUT, count_confirmations(3, 2, query)).await;
-        assert_eq!(result, Ok(2), "the confirmations wait for the silent node");
-        assert_eq!(count_confirmations(3, 2, |index| ready(index == 0)).await, 1);
-    }
 }

@@ -16,6 +16,7 @@ mod load;
 mod maintenance;
 mod nodes;
 mod recovery;
+mod replica_settings;
 mod snapshot_attachments;
 mod snapshot_requests;
 mod snapshots;

@@ -37,6 +37,8 @@ pub struct ReplicaSession {
     pub is_space_exhausted: bool,
     pub is_stopping: bool,
     pub health: Assessment,
+    /// Of the last settings that were sent in this session.
+    pub settings_version: Option<u64>,
 }
 
 #[derive(Clone, Hash)]
@@ -104,6 +106,7 @@ impl ReplicaSession {
             is_space_exhausted: false,
             is_stopping: false,
             health: Assessment::new(eject_timeout),
+            settings_version: None,
         }
     }
 

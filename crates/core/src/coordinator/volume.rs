@@ -21,7 +21,6 @@ use crate::{
     lost_blocks::find_unverified_resync_epoch,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{REPLICA_COUNT, StoredRecord},
-    replica::VolumeLabel,
     snapshot::IntactSnapshots,
 };
 
@@ -445,6 +444,7 @@ impl OwnedVolume {
             }
         }
         self.resize_replicas();
+        self.send_settings();
     }
 
     fn open_session(&mut self, index: usize) {
@@ -456,18 +456,25 @@ impl OwnedVolume {
         session.state = SessionState::Opening { deadline };
         (session.is_space_low, session.is_space_exhausted, session.is_stopping) =
             Default::default();
-        let label = VolumeLabel {
-            name: record.name.clone(),
-            min_write_replicas: record.min_write_replicas,
-            attachments: record.attachments.build_list(),
-        };
+        session.settings_version = record.get_settings_version();
         let request = OwnerRequest::Open {
             volume: record.volume,
-            label,
+            label: record.build_label(),
             epoch: record.epoch,
             intact_snapshots: IntactSnapshots::from_record(record).map(Box::new),
         };
         self.context.send_request(session, request);
+    }
+
+    fn send_settings(&mut self) {
+        let record = self.record.get_stored();
+        let version = record.get_settings_version();
+        for session in self.sessions.iter_mut().filter(|it| it.settings_version != version) {
+            if let Some(settings) = session.get_open().and_then(|_| record.build_settings()) {
+                session.settings_version = version;
+                self.context.send_request(session, OwnerRequest::SetSettings(settings));
+            }
+        }
     }
 
     fn resize_replicas(&mut self) {

@@ -1,6 +1,9 @@
 //! The type of every addition of the newest format to a message, an etcd value or a log record.
 
-use std::{cell::Cell, ops::Deref};
+use std::{
+    cell::Cell,
+    ops::{Deref, DerefMut},
+};
 
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -20,6 +23,19 @@ pub struct Gated<T>(T);
 impl ActiveFormat {
     pub fn gate_value<T>(&self, feature: Feature, value: T) -> Result<Gated<T>, FeatureDisabled> {
         self.require_feature(feature).map(|()| Gated(value))
+    }
+}
+
+impl<T> Gated<T> {
+    /// A gated value proves that the format is active, so it can give rise to another.
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Gated<U> {
+        Gated(convert(self.0))
+    }
+}
+
+impl<T> DerefMut for Gated<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
     }
 }
 

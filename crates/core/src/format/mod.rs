@@ -73,6 +73,8 @@ macro_rules! define_features {
 define_features! {
     /// A resync target writes copied blocks to its image only, and not to its log first.
     UnloggedInstalls = 6, "unlogged installs";
+    /// Labels, the creation time and renaming. The replicas store them, and the I/O limits.
+    VolumeSettings = 6, "labels and renaming";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

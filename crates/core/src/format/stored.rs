@@ -3,10 +3,16 @@
 //! They also decode every released disk format. The log and the wire store fields by position, and
 //! checkpoints by name.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
-use super::conversion::{
-    StoredForm, build_default, define_conversion, define_stored_enum, define_stored_struct,
+use super::{
+    Gated,
+    conversion::{
+        StoredForm, build_default, define_conversion, define_stored_enum, define_stored_struct,
+    },
+    volume_record::StoredIoLimits,
 };
 use crate::{
     attachment::{Access, AttachmentList, ListEntry, ListVersion, Principal},
@@ -15,6 +21,7 @@ use crate::{
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member, Position, WriteQuorum},
     replica::{Content, CopyTarget, Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
+    settings::{VolumeProperties, VolumeSettings},
     snapshot::SnapshotArea,
 };
 
@@ -37,6 +44,19 @@ define_stored_struct!(StoredLabel for VolumeLabel {
     min_write_replicas: usize,
     #[serde(default = "build_default::<AttachmentList, _>")]
     attachments: StoredList,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    settings: Option<Box<Gated<StoredSettings>>>,
+});
+
+define_stored_struct!(StoredSettings for VolumeSettings {
+    properties: StoredProperties,
+    limits: StoredIoLimits,
+});
+
+define_stored_struct!(StoredProperties for VolumeProperties {
+    version: u64,
+    created_millis: Option<u64>,
+    labels: BTreeMap<String, String>,
 });
 
 define_stored_struct!(StoredList for AttachmentList {

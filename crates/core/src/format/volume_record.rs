@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{
+    Gated,
     conversion::{
         StoredForm, build_default, define_conversion, define_stored_enum, define_stored_struct,
         serialize_as,
@@ -13,7 +14,7 @@ use super::{
     etcd::StoredTerm,
     stored::{
         StoredAccess, StoredArea, StoredExtent, StoredListVersion, StoredMember, StoredPosition,
-        StoredPrincipal, StoredReason,
+        StoredPrincipal, StoredProperties, StoredReason,
     },
 };
 use crate::{
@@ -120,6 +121,8 @@ define_stored_struct!(StoredVolumeRecord for VolumeRecord {
     discarded_writes: StoredSavedFiles,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     snapshots: Option<StoredSnapshotList>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    properties: Option<Gated<StoredProperties>>,
 });
 
 define_stored_struct!(StoredVolumeDescriptor for VolumeDescriptor {

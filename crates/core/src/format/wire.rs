@@ -9,13 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
+    Gated,
     conversion::{
         StoredForm, define_conversion, define_stored_enum, define_stored_struct, serialize_as,
     },
     stored::{
         StoredArea, StoredBlocks, StoredChanges, StoredDescriptor, StoredExtent, StoredFence,
         StoredGeneration, StoredLabel, StoredLineage, StoredMember, StoredPeerDirtySet,
-        StoredPosition, StoredSummary, StoredWrite,
+        StoredPosition, StoredSettings, StoredSummary, StoredWrite,
     },
 };
 use crate::{
@@ -108,6 +109,7 @@ define_stored_enum!(StoredOwnerRequest for OwnerRequest {
     Heartbeat,
     CheckFence { id: u64 },
     Close,
+    SetSettings(value: Box<Gated<StoredSettings>>),
 });
 
 define_stored_struct!(StoredResyncSource for ResyncSource {

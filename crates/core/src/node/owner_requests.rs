@@ -10,7 +10,7 @@ use super::{
     interface::SaveRequester,
     read_job::{ReadJob, Requester},
     require,
-    sessions::OpenRequest,
+    sessions::{OpenRequest, store_settings},
     verifier::has_valid_blocks,
 };
 use crate::{
@@ -135,6 +135,9 @@ impl<S: Store> Node<S> {
             OwnerRequest::Advance { .. } if !self.context.store.has_log_space() => {}
             OwnerRequest::Resize { size_bytes } if size_bytes <= replica.volume.size_bytes => {}
             OwnerRequest::AddSnapshotArea(area) if replica.volume.snapshot_area == Some(area) => {}
+            OwnerRequest::SetSettings(settings) => {
+                store_settings(&mut self.context, volume, Some(settings))?
+            }
             OwnerRequest::RewriteBlock { id, block, data } => {
                 let has_space = self.rewrite_block(volume, block, &data)?;
                 self.context

@@ -8,9 +8,11 @@ use super::{Context, OwnerAddress, require};
 use crate::{
     block::BlockHasher,
     counter::Epoch,
+    format::Gated,
     id::{InstanceId, OwnerId, VolumeId},
     message::{NodeError, OwnerReply, SessionId},
     replica::{Fence, Replica, ReplicaRecord, VolumeDescriptor, VolumeLabel},
+    settings::VolumeSettings,
     snapshot::{IntactSnapshots, find_intact_epoch},
     store::Store,
 };
@@ -24,6 +26,22 @@ pub struct OpenRequest {
 }
 
 const HEARTBEAT_VALIDITY: Duration = Duration::from_secs(4);
+
+/// A full log ends no session for this. The command that changed `settings` reports that too few
+/// replicas have them.
+pub fn store_settings(
+    context: &mut Context<impl Store>,
+    volume: VolumeId,
+    settings: Option<Box<Gated<VolumeSettings>>>,
+) -> Result<(), NodeError> {
+    let stored = &context.get_replica(volume)?.label.settings;
+    if let Some(settings) = settings.filter(|settings| Some(settings) != stored.as_ref())
+        && context.store.has_log_space()
+    {
+        context.store.append_record(volume, ReplicaRecord::SetSettings(settings));
+    }
+    Ok(())
+}
 
 #[derive(Clone, Hash)]
 pub struct OwnerSession {
@@ -172,6 +190,10 @@ impl Sessions {
             if let Some(epoch) = intact_epoch {
                 context.store.append_record(volume, ReplicaRecord::SetIntactSnapshotEpoch(epoch));
             }
+        }
+        // A rebuild takes the settings from the highest fence, and the name with the newest settings.
+        store_settings(context, volume, label.settings)?;
+        if !is_same_owner {
             context.store.append_record(volume, fence_record);
         }
         let hasher = BlockHasher::new(descriptor.checksum_key);

@@ -10,9 +10,11 @@ use bytes::Bytes;
 pub use mirrorvol_core::format::stored::StoredLineage;
 use mirrorvol_core::{
     bitmap::{BlockSet, IntentBitmap, RegionSet},
+    format::Gated,
     format::stored::{
         StoredArea, StoredBlocks, StoredCopyTarget, StoredDescriptor, StoredExtent, StoredFence,
-        StoredGeneration, StoredLabel, StoredList, StoredPeerDirtySet, StoredSummary, StoredWrite,
+        StoredGeneration, StoredLabel, StoredList, StoredPeerDirtySet, StoredSettings,
+        StoredSummary, StoredWrite,
     },
     id::Name,
     replica::{Replica, ReplicaRecord},
@@ -76,6 +78,7 @@ define_stored_enum!(StoredRecord for ReplicaRecord {
     SetIntactSnapshotEpoch(epoch: u64),
     MarkFileDamaged,
     FenceWithList(fence: StoredFence, list: Box<StoredList>),
+    SetSettings(settings: Box<Gated<StoredSettings>>),
 });
 
 define_stored_struct!(StoredState for Replica {

@@ -1,0 +1,120 @@
+//! Waits until the replicas have a change of the record that a rebuild takes from them.
+
+use std::{
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use mirrorvol_api::ErrorCode;
+use mirrorvol_core::{
+    id::Name,
+    message::ReplicaDetails,
+    record::{Availability, VolumeRecord},
+};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{context::Context, failure::Failure, ownership::Ownership, replicas::query_replica};
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Waits until the replicas have the settings of `record`, or later ones. Format 5 stores none.
+pub async fn wait_for_stored_settings(
+    context: &Arc<Context>,
+    record: &VolumeRecord,
+) -> Result<(), Failure> {
+    let Some(version) = record.get_settings_version() else { return Ok(()) };
+    let is_stored = |it: &ReplicaDetails| it.label.get_settings_version() >= Some(version);
+    wait_for_replicas(context, &record.name, "has changed", "its settings", is_stored).await
+}
+
+/// Waits until `is_stored` holds on as many replicas as a write needs. `change` and `subject` are
+/// parts of the error's message.
+pub async fn wait_for_replicas(
+    context: &Arc<Context>,
+    name: &Name,
+    change: &str,
+    subject: &str,
+    is_stored: impl Fn(&ReplicaDetails) -> bool,
+) -> Result<(), Failure> {
+    let (deadline, mut retry_delay) = (Instant::now() + STORE_TIMEOUT, MIN_RETRY_DELAY);
+    loop {
+        let stored = context.read_volume(name).await?;
+        // Each owner brings the replicas up to date with the record.
+        if stored.record.owner.is_none() {
+            let ownership = Ownership::acquire(context, stored.clone());
+            let _ = ownership
+                .wait_for_step("the change", |status| status.availability != Availability::Starting)
+                .await?;
+            ownership.release().await;
+        }
+        let (record, is_stored) = (&stored.record, &is_stored);
+        let required_count = record.min_write_replicas;
+        let query = |index: usize| async move {
+            let answer =
+                query_replica(context, &record.assignments[index].node, record.volume.id).await;
+            answer.get_details().is_some_and(is_stored)
+        };
+        let stored_count =
+            count_confirmations(record.assignments.len(), required_count, query).await;
+        if stored_count == required_count {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            let message = format!(
+                "volume {name} {change}, but only {stored_count} of the required {required_count} \
+                 replicas have stored {subject}, so a loss of etcd could revert it. See `mirrorvol \
+                 volume status {name}`, start its nodes, and repeat this command"
+            );
+            return Err(Failure::new(ErrorCode::Unavailable, message));
+        }
+        sleep_until(deadline.min(Instant::now() + retry_delay)).await;
+        retry_delay *= 2;
+    }
+}
+
+/// Returns the number of nodes, up to `required_count`, for which `query` returns true. It repeats the
+/// others' queries while any node has yet to answer, so that a silent node delays no confirmation.
+async fn count_confirmations<F: Future<Output = bool>>(
+    node_count: usize,
+    required_count: usize,
+    query: impl Fn(usize) -> F,
+) -> usize {
+    let (query, answer_count) = (&query, &AtomicUsize::new(0));
+    let polls = (0..node_count).map(|index| async move {
+        let mut is_confirmed = query(index).await;
+        answer_count.fetch_add(1, Relaxed);
+        while !is_confirmed && answer_count.load(Relaxed) < node_count {
+            sleep(MIN_RETRY_DELAY).await;
+            is_confirmed = query(index).await;
+        }
+        is_confirmed
+    });
+    let confirmations =
+        FuturesUnordered::from_iter(polls).filter(|&is_confirmed| ready(is_confirmed));
+    confirmations.take(required_count).count().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_node_delays_no_confirmation() {
+        let query_counts = &[0, 0].map(AtomicUsize::new);
+        let query = |index: usize| async move {
+            match query_counts.get(index) {
+                Some(query_count) => query_count.fetch_add(1, Relaxed) > 0,
+                None => std::future::pending().await,
+            }
+        };
+        let result = tokio::time::timeout(STORE_TIMEOUT, count_confirmations(3, 2, query)).await;
+        assert_eq!(result, Ok(2), "the confirmations wait for the silent node");
+        assert_eq!(count_confirmations(3, 2, |index| ready(index == 0)).await, 1);
+    }
+}

@@ -1,0 +1,92 @@
+//! The settings that replicas store besides a volume's data, so that a rebuild restores them.
+//!
+//! The record is their source. An owner sends them when it opens a session and whenever their
+//! `version` changes, so a change interrupts no client.
+
+use crate::{
+    format::{ActiveFormat, Feature, FeatureDisabled, Gated},
+    id::Name,
+    labels::Labels,
+    message::ReplicaDetails,
+    record::{IoLimits, VolumeRecord},
+    replica::VolumeLabel,
+};
+
+/// The part of the settings for which a record of format 5 has no field.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct VolumeProperties {
+    /// Increases with each change of the settings or the name.
+    pub version: u64,
+    /// A Unix time. `None` for a volume of format 5.
+    pub created_millis: Option<u64>,
+    pub labels: Labels,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VolumeSettings {
+    pub properties: VolumeProperties,
+    pub limits: IoLimits,
+}
+
+impl VolumeLabel {
+    pub fn get_settings_version(&self) -> Option<u64> {
+        self.settings.as_ref().map(|settings| settings.properties.version)
+    }
+}
+
+impl VolumeRecord {
+    pub fn get_settings_version(&self) -> Option<u64> {
+        self.properties.as_ref().map(|properties| properties.version)
+    }
+
+    pub fn get_labels(&self) -> &Labels {
+        static NO_LABELS: Labels = Labels::new();
+        self.properties.as_ref().map_or(&NO_LABELS, |properties| &properties.labels)
+    }
+
+    /// Raises the version, so it must accompany each change of a field of `VolumeSettings`.
+    pub fn edit_properties(
+        &mut self,
+        active_format: &ActiveFormat,
+    ) -> Result<&mut VolumeProperties, FeatureDisabled> {
+        let initial = active_format.gate_value(Feature::VolumeSettings, Default::default())?;
+        let properties = self.properties.get_or_insert(initial);
+        properties.version += 1;
+        Ok(properties)
+    }
+
+    pub fn build_settings(&self) -> Option<Box<Gated<VolumeSettings>>> {
+        let build_settings = |properties| VolumeSettings { properties, limits: self.limits };
+        Some(self.properties.clone()?.map(build_settings).into())
+    }
+
+    /// Returns what each replica stores of this record.
+    pub fn build_label(&self) -> VolumeLabel {
+        VolumeLabel {
+            name: self.name.clone(),
+            min_write_replicas: self.min_write_replicas,
+            attachments: self.attachments.build_list(),
+            settings: self.build_settings(),
+        }
+    }
+
+    /// Returns the label of the latest owner, if it has a change that this restored record lacks.
+    fn find_newer_label<'a>(&self, replicas: &'a [ReplicaDetails]) -> Option<&'a VolumeLabel> {
+        let newest =
+            replicas.iter().max_by_key(|it| (it.fence.epoch, it.label.get_settings_version()))?;
+        Some(&newest.label).filter(|it| it.get_settings_version() > self.get_settings_version())
+    }
+
+    /// Returns the volume's name, if it was renamed after the backup that holds this record.
+    pub fn find_newer_name<'a>(&self, replicas: &'a [ReplicaDetails]) -> Option<&'a Name> {
+        Some(&self.find_newer_label(replicas)?.name).filter(|name| **name != self.name)
+    }
+
+    /// Replaces the settings of a rebuilt record by any newer ones of `replicas`.
+    pub fn rebuild_settings(&mut self, replicas: &[ReplicaDetails]) {
+        let label = self.find_newer_label(replicas);
+        let Some(settings) = label.and_then(|label| label.settings.clone()) else { return };
+        self.limits = settings.limits;
+        self.properties = Some(settings.map(|settings| settings.properties));
+    }
+}
