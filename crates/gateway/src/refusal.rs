@@ -51,7 +51,7 @@ pub fn explain_refusal(name: &Name, gateway: &Name, refusal: &attachment::Refusa
             )
         }
         Reserved(_) => format!("{refusal}; connect there, or {takeover}"),
-        Importing | TooManyAttachments | Unconfirmed => format!("{refusal}; {status}"),
+        Importing | Reverting | TooManyAttachments | Unconfirmed => format!("{refusal}; {status}"),
         _ => refusal.to_string(),
     };
     describe_refusal(name, reason)

@@ -456,7 +456,8 @@ mod tests {
         let mut divergence = Divergence::new();
         for (id, name) in [(SnapshotId(1), "shared"), (SnapshotId(3), "current")] {
             let (name, epoch) = (name.parse().unwrap(), Epoch(1));
-            let snapshot = Snapshot { id, name, size_bytes: 4096, created_millis: 0, epoch };
+            let snapshot =
+                Snapshot { id, name, size_bytes: 4096, created_millis: 0, epoch, origin_id: None };
             divergence.fleet.edit_record().snapshots.published.push(snapshot);
         }
         let assert_loss = |divergence: &Divergence, node, expected: &str| {
@@ -494,7 +495,14 @@ mod tests {
         let list = &mut divergence.fleet.edit_record().snapshots;
         for (id, name) in [(SnapshotId(1), "weekly"), (SnapshotId(3), "daily")] {
             let (name, epoch) = (name.parse().unwrap(), Epoch(1));
-            list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+            list.published.push(Snapshot {
+                id,
+                name,
+                size_bytes: 8192,
+                created_millis: 0,
+                epoch,
+                origin_id: None,
+            });
         }
         list.lost_ranges.insert(SnapshotId(1), vec![Extent::from_block(1)]);
         let preview =

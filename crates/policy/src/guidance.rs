@@ -548,7 +548,14 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let (id, name, epoch) = (SnapshotId(1), "monday".parse().unwrap(), Epoch(1));
         let list = &mut fleet.edit_record().snapshots;
-        list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+        list.published.push(Snapshot {
+            id,
+            name,
+            size_bytes: 8192,
+            created_millis: 0,
+            epoch,
+            origin_id: None,
+        });
         list.lost_ranges.insert(id, vec![Extent::from_block(1)]);
         let options = join_options(&fleet);
         assert!(options.contains("delete volume-0@monday`"), "{options}");
@@ -561,7 +568,14 @@ mod tests {
         let list = &mut fleet.edit_record().snapshots;
         for (id, name) in [(1, "sunday"), (2, "monday"), (3, "tuesday")] {
             let (id, name, epoch) = (SnapshotId(id), name.parse().unwrap(), Epoch(1));
-            list.published.push(Snapshot { id, name, size_bytes: 8192, created_millis: 0, epoch });
+            list.published.push(Snapshot {
+                id,
+                name,
+                size_bytes: 8192,
+                created_millis: 0,
+                epoch,
+                origin_id: None,
+            });
         }
         list.blocking_snapshots = vec![SnapshotId(2), SnapshotId(3)];
         let options = join_options(&fleet);

@@ -409,6 +409,7 @@ fn add_damaged_snapshot(record: &mut VolumeRecord) {
         size_bytes: 4096,
         created_millis: 0,
         epoch,
+        origin_id: None,
     });
     record.snapshots.damaged.push(id);
 }

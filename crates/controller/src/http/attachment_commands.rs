@@ -269,6 +269,7 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
     };
     let code = match error {
         CommandError::UnknownAttachment(_) => ErrorCode::NotFound,
+        CommandError::Reverting => ErrorCode::Contended,
         CommandError::Unconfirmed => ErrorCode::Unavailable,
         CommandError::DuplicateAttachment(_) => ErrorCode::AlreadyExists,
         CommandError::TooManyAttachments => ErrorCode::LimitExceeded,

@@ -59,6 +59,7 @@ impl From<SnapshotError> for Failure {
                 ErrorCode::InvalidRequest
             }
             SnapshotError::NotFound(_) => ErrorCode::NotFound,
+            SnapshotError::RevertRunning => ErrorCode::Contended,
             SnapshotError::AlreadyExists(_) => ErrorCode::AlreadyExists,
             SnapshotError::TooMany(_) | SnapshotError::VolumeTooLarge { .. } => {
                 ErrorCode::LimitExceeded

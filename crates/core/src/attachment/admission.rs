@@ -21,6 +21,8 @@ pub enum Refusal {
     OtherVolume { expected: VolumeId, actual: VolumeId },
     #[error("its import has not finished")]
     Importing,
+    #[error("a revert or a backup import of it has not ended")]
+    Reverting,
     /// The process opened the volume by name, and its attachment is not listed any more.
     #[error("this client is fenced, because it lost the volume and may resend old writes")]
     Fenced,
@@ -111,6 +113,9 @@ pub(super) fn admit_process(
     let existing = previous.find_by_id(id);
     if is_returning && existing.is_none() {
         return Err(Refusal::Fenced);
+    }
+    if existing.is_none() && record.snapshots.find_active_revert().is_some() {
+        return Err(Refusal::Reverting);
     }
     if existing.is_none_or(|entry| entry.gateway != *gateway) {
         if let Some(reserved) = changed.reserved_gateway.take_if(|other| other != gateway)

@@ -49,6 +49,8 @@ pub enum CommandError {
     UnknownAttachment(AttachmentId),
     #[error("its nodes have not confirmed its record since etcd restarted")]
     Unconfirmed,
+    #[error("a revert or a backup import of it has not ended")]
+    Reverting,
 }
 
 impl VolumeRecord {
@@ -109,6 +111,9 @@ impl VolumeRecord {
                 return Ok(());
             }
             Some(_) => return Err(CommandError::DuplicateAttachment(new.id)),
+            None if self.snapshots.find_active_revert().is_some() => {
+                return Err(CommandError::Reverting);
+            }
             None => {}
         }
         // A gateway of a running migration may get further readers.

@@ -132,6 +132,9 @@ impl Reporter<'_> {
             answer_area_request(&mut record, self.can_allocate_blocks());
         }
         self.io.publish_snapshots(&mut record.snapshots);
+        if !access.is_serving() {
+            self.io.withdraw_revert(&mut record);
+        }
         if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {
             record.lost_blocks = lost_blocks;
         }

@@ -47,6 +47,13 @@ impl<T> Deref for Gated<T> {
     }
 }
 
+impl<T> Gated<T> {
+    /// For a value from a replica's blocks, which a daemon has stored there after the finalization.
+    pub(crate) fn from_decoded(value: T) -> Self {
+        Self(value)
+    }
+}
+
 impl<T: Serialize> Serialize for Gated<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         HAS_GATED_VALUE.set(true);

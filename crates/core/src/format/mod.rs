@@ -7,6 +7,7 @@
 pub mod conversion;
 pub mod etcd;
 mod gate;
+mod revert;
 pub mod stored;
 pub mod volume_record;
 mod wire;
@@ -75,6 +76,8 @@ define_features! {
     UnloggedInstalls = 6, "unlogged installs";
     /// Labels, the creation time and renaming. The replicas store them, and the I/O limits.
     VolumeSettings = 6, "labels and renaming";
+    /// The record and the snapshot directory hold the state of a revert or an import.
+    Reverts = 6, "reverts and backup imports";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,6 +12,7 @@ use super::{
         serialize_as,
     },
     etcd::StoredTerm,
+    revert::StoredRevert,
     stored::{
         StoredAccess, StoredArea, StoredExtent, StoredListVersion, StoredMember, StoredPosition,
         StoredPrincipal, StoredProperties, StoredReason,
@@ -313,6 +314,8 @@ define_stored_struct!(StoredSnapshotList for SnapshotList {
     format_2_damage_epoch: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unknown_damage_epoch: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    revert: Option<Gated<StoredRevert>>,
 });
 
 define_stored_struct!(StoredOutage for Outage {
@@ -400,6 +403,8 @@ define_stored_struct!(StoredSnapshot for Snapshot {
     size_bytes: u64,
     created_millis: u64,
     epoch: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_id: Option<Gated<u64>>,
 });
 
 define_stored_enum!(StoredAttachmentState for AttachmentState {

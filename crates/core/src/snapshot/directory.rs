@@ -8,6 +8,7 @@ use super::{Snapshot, SnapshotArea};
 use crate::{
     block::{BLOCK_BYTES, ZERO_BLOCK},
     counter::Epoch,
+    format::Gated,
     id::SnapshotId,
 };
 
@@ -17,6 +18,8 @@ const DELETED_FLAG: u8 = 1;
 const DAMAGED_FLAG: u8 = 2;
 const UNCONFIRMED_FLAG: u8 = 4;
 const LOSS_INTENT_FLAG: u8 = 8;
+/// The position of `Snapshot::origin_id` in a header. It is 0 without one.
+const ORIGIN_OFFSET: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct DirectoryEntry {
@@ -71,8 +74,13 @@ impl Directory {
     /// Nothing relies on a change until both are written. So a copy that differs by one change is as
     /// valid as the directory. A zero copy may never have been written.
     pub fn from_copies(area: &SnapshotArea, blocks: &[Option<Bytes>]) -> Option<Self> {
+        Self::select_copy(blocks).map(|data| Self::from_block(area, data))
+    }
+
+    /// Returns the block that `from_copies` decodes.
+    pub fn select_copy(blocks: &[Option<Bytes>]) -> Option<&Bytes> {
         let data = blocks[0].as_ref().or(blocks[1].as_ref().filter(|it| it[..] != ZERO_BLOCK))?;
-        (data[..] != DAMAGE_MARKER).then(|| Self::from_block(area, data))
+        (data[..] != DAMAGE_MARKER).then_some(data)
     }
 
     pub fn to_block(&self) -> Bytes {
@@ -115,19 +123,30 @@ pub fn list_header_blocks(
 
 /// Four integers, the name's length in one byte, and the name.
 pub fn encode_header(snapshot: &Snapshot) -> Bytes {
-    let Snapshot { id, name, size_bytes, created_millis, epoch } = snapshot;
+    let Snapshot { id, name, size_bytes, created_millis, epoch, origin_id } = snapshot;
     let mut data = Vec::new();
     for value in [id.0, *size_bytes, *created_millis, epoch.0] {
         data.put_u64_le(value);
     }
     data.put_u8(name.as_str().len() as u8);
     data.put_slice(name.as_str().as_bytes());
+    data.resize(ORIGIN_OFFSET, 0);
+    data.put_u64_le(origin_id.map_or(0, |id| id.0));
     pad_block(data)
 }
 
 pub fn decode_header(mut data: &[u8]) -> Option<Snapshot> {
+    let origin_id = Some((&data[ORIGIN_OFFSET..]).get_u64_le()).filter(|&id| id != 0);
+    let origin_id = origin_id.map(|id| Gated::from_decoded(SnapshotId(id)));
     let [id, size_bytes, created_millis, epoch] = [(); 4].map(|()| data.get_u64_le());
     let length = usize::from(data.get_u8());
     let name = str::from_utf8(&data[..length]).ok()?.parse().ok()?;
-    Some(Snapshot { id: SnapshotId(id), name, size_bytes, created_millis, epoch: Epoch(epoch) })
+    Some(Snapshot {
+        id: SnapshotId(id),
+        name,
+        size_bytes,
+        created_millis,
+        epoch: Epoch(epoch),
+        origin_id,
+    })
 }

@@ -5,10 +5,11 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use super::SnapshotArea;
+use super::{Revert, SnapshotArea};
 use crate::{
     block::{Extent, cover_bytes},
     counter::Epoch,
+    format::Gated,
     id::{Name, NameError, SnapshotId},
     record::{Availability, VolumeRecord},
     replica::ReplicaSummary,
@@ -23,6 +24,8 @@ pub struct Snapshot {
     pub created_millis: u64,
     /// The epoch of the owner that created it.
     pub epoch: Epoch,
+    /// For an imported snapshot, the id of the one that it is a copy of.
+    pub origin_id: Option<Gated<SnapshotId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -77,6 +80,7 @@ pub struct SnapshotList {
     /// The last promotion whose `format_2_damage_epoch` a rebuild could not recover. It applies only
     /// to a directory without a copy, which no later format has written. A writable owner clears it.
     pub unknown_damage_epoch: Option<Epoch>,
+    pub revert: Option<Gated<Revert>>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -108,6 +112,10 @@ pub enum SnapshotError {
          readable as `mirrorvol volume status` advises"
     )]
     UnconfirmedList,
+    #[error(
+        "a revert or a backup import of the volume has not ended, as `mirrorvol volume status` shows"
+    )]
+    RevertRunning,
 }
 
 /// `VOLUME@SNAPSHOT`.
@@ -145,6 +153,7 @@ impl SnapshotList {
             || self.is_loss_scan_pending
             || self.format_2_damage_epoch > Epoch::ZERO
             || !self.requests.is_empty()
+            || self.find_active_revert().is_some()
             || self.iterate_pending().next().is_some()
     }
 
@@ -250,6 +259,9 @@ pub fn request_creation(
     if size_bytes > max_bytes {
         return Err(SnapshotError::VolumeTooLarge { size_bytes, max_bytes });
     }
+    if list.find_active_revert().is_some() {
+        return Err(SnapshotError::RevertRunning);
+    }
     if list_names().any(|other| *other == name) {
         return Err(SnapshotError::AlreadyExists(name));
     }
@@ -270,6 +282,9 @@ pub fn request_deletion(
     name: &Name,
 ) -> Result<SnapshotId, SnapshotError> {
     let id = record.snapshots.find_snapshot(name)?.id;
+    if record.snapshots.conflicts_with_revert(&SnapshotRequest::Delete(id)) {
+        return Err(SnapshotError::RevertRunning);
+    }
     if !record.snapshots.requests.contains(&SnapshotRequest::Delete(id)) {
         record.snapshots.requests.push(SnapshotRequest::Delete(id));
     }

@@ -14,6 +14,7 @@ mod list;
 mod map;
 mod query;
 mod read;
+mod revert;
 mod runner;
 mod scan;
 #[cfg(test)]
@@ -30,6 +31,10 @@ pub use self::{
     },
     query::{QueryError, SnapshotQuery},
     read::SnapshotRead,
+    revert::{
+        ImportedSnapshot, IntentState, Revert, RevertError, RevertGoal, RevertIntent,
+        RevertObstacle, RevertOutcome, RevertProgress, RevertStage,
+    },
     runner::{QueryRunner, RecordRead, RunnerStep, SnapshotReadError, request_repair},
     scan::SnapshotScan,
 };

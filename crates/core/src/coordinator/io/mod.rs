@@ -14,7 +14,7 @@ mod snapshots;
 mod state;
 mod writes;
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
@@ -59,6 +59,8 @@ pub struct Io {
     losses: LossTracker,
     comparison: Comparison,
     snapshots: Snapshots,
+    /// The clients' requests that wait until no revert can be running.
+    deferred: VecDeque<(Serial, IoRequest)>,
 }
 
 impl Io {
@@ -132,20 +134,55 @@ impl Io {
         self.snapshots.publish_snapshots(list);
     }
 
+    pub fn withdraw_revert(&self, record: &mut VolumeRecord) {
+        self.snapshots.revert.withdraw_request(record);
+    }
+
     pub fn submit_request(&mut self, volume: &mut VolumeAccess, id: RequestId, request: IoRequest) {
-        let (bytes, descriptor) = (request.get_bytes(), &volume.get_record().volume);
-        // An outdated record may lack the volume's first snapshot.
-        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.is_record_current();
-        let must_hold_write =
-            (may_have_snapshots || self.snapshots.has_held_writes()) && !bytes.is_empty();
-        if bytes.end > descriptor.size_bytes {
+        let (bytes, descriptor) = (request.get_bytes(), volume.get_record().volume);
+        let revert = &self.snapshots.revert;
+        if bytes.end > descriptor.size_bytes.max(revert.get_import_end_bytes()) {
             let result = Err(IoError::OutOfRange);
             let completion = Action::Complete { id, result, issue_time: None };
             return volume.get_context().push_action(completion);
         }
         let serial = self.requests.allocate_serial();
+        let must_defer = (descriptor.snapshot_area.is_some() && !revert.admits_clients())
+            || !self.deferred.is_empty();
+        let (part_count, reply) = if must_defer && !bytes.is_empty() {
+            self.deferred.push_back((serial, request));
+            (1, IoReply::Data(Vec::new()))
+        } else {
+            self.queue_request(volume, serial, request)
+        };
+        self.requests.insert_request(serial, Some(id), part_count, reply, volume.get_context());
+    }
+
+    fn release_deferred_requests(&mut self, volume: &mut VolumeAccess) {
+        self.snapshots.revert.follow_record(volume.get_record());
+        while self.snapshots.revert.admits_clients()
+            && let Some((serial, request)) = self.deferred.pop_front()
+        {
+            let (part_count, reply) = self.queue_request(volume, serial, request);
+            self.requests.set_parts(serial, part_count, reply);
+            volume.get_context().request_io();
+        }
+    }
+
+    /// Returns the number of parts, and the reply that they complete.
+    fn queue_request(
+        &mut self,
+        volume: &mut VolumeAccess,
+        serial: Serial,
+        request: IoRequest,
+    ) -> (usize, IoReply) {
+        let (bytes, descriptor) = (request.get_bytes(), &volume.get_record().volume);
+        // An outdated record may lack the volume's first snapshot.
+        let may_have_snapshots = descriptor.snapshot_area.is_some() || !volume.is_record_current();
+        let must_hold_write =
+            (may_have_snapshots || self.snapshots.has_held_writes()) && !bytes.is_empty();
         let reads = &mut self.reads;
-        let (part_count, reply) = match request {
+        match request {
             IoRequest::Write { .. } | IoRequest::WriteZeros { .. } if must_hold_write => {
                 self.snapshots.hold_write(serial, request);
                 (1, IoReply::Written)
@@ -163,8 +200,7 @@ impl Io {
             IoRequest::ReadAllocation { .. } => {
                 (self.inspections.queue_allocation(serial, bytes), IoReply::Allocation(Vec::new()))
             }
-        };
-        self.requests.insert_request(serial, Some(id), part_count, reply, volume.get_context());
+        }
     }
 
     pub fn cancel_client(&mut self, client: u64) {
@@ -205,6 +241,7 @@ impl Io {
         self.writes.discard_orphans(&self.requests, &mut self.reads);
         self.reads.discard_orphans(&self.requests);
         self.snapshots.discard_orphans(&self.requests);
+        self.deferred.retain(|&(serial, _)| self.requests.contains(serial));
         self.inspections.discard_orphans(&self.requests);
     }
 
@@ -310,6 +347,7 @@ impl Io {
         self.forget_ended_sessions(volume);
         self.losses.follow_record(volume.get_record());
         self.acknowledge_writes(volume);
+        self.release_deferred_requests(volume);
         if let Some(area) = volume.get_record().volume.snapshot_area {
             let Self { state, requests, reads, writes, inspections, losses, snapshots, .. } = self;
             let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections, losses };

@@ -110,6 +110,12 @@ impl Requests {
             part_count;
     }
 
+    /// Like `set_part_count`, for a deferred request of any kind.
+    pub fn set_parts(&mut self, serial: Serial, part_count: usize, reply: IoReply) {
+        self.set_part_count(serial, part_count);
+        self.pending.entry(serial).and_modify(|request| request.reply = reply);
+    }
+
     fn deliver_result(
         &mut self,
         serial: Serial,

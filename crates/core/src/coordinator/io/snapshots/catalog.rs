@@ -7,16 +7,18 @@ use bytes::Bytes;
 use super::{
     operations::{build_trim, build_write},
     reclaimer::Goal,
+    revert_control::RevertChange,
 };
 use crate::{
     bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
     coordinator::interface::IoRequest,
+    format::Gated,
     id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{
-        Directory, DirectoryEntry, Snapshot, SnapshotArea, SnapshotList, SnapshotRequest,
-        encode_header,
+        Directory, DirectoryEntry, ImportedSnapshot, IntentState, RevertIntent, Snapshot,
+        SnapshotArea, SnapshotList, SnapshotRequest, encode_header,
     },
 };
 
@@ -35,6 +37,8 @@ pub enum Source {
 pub struct Catalog {
     area: SnapshotArea,
     pub directory: Directory,
+    /// It is stored in the directory's block.
+    pub revert_intent: Option<RevertIntent>,
     /// One for each entry that is not deleted.
     snapshots: Vec<Snapshot>,
     pub source: Source,
@@ -49,6 +53,8 @@ pub enum Change {
         name: Name,
         created_millis: u64,
         slot: u16,
+        /// The import that it completes, and that import's id.
+        import: Option<(u64, ImportedSnapshot)>,
     },
     Delete(SnapshotId),
     Confirm(SnapshotId),
@@ -58,6 +64,7 @@ pub enum Change {
     RewriteStaleBlocks,
     AddCopy,
     SetLossIntent(bool),
+    SetRevertIntent(RevertIntent),
 }
 
 impl Catalog {
@@ -68,7 +75,8 @@ impl Catalog {
         source: Source,
         has_copy: bool,
     ) -> Self {
-        Self { area, directory, snapshots, source, has_copy, stale_blocks: BTreeSet::new() }
+        let (revert_intent, stale_blocks) = Default::default();
+        Self { area, directory, revert_intent, snapshots, source, has_copy, stale_blocks }
     }
 
     pub fn list_snapshots(&self) -> &[Snapshot] {
@@ -80,7 +88,9 @@ impl Catalog {
         let (area, entries) = (&self.area, &self.directory.0);
         let [directory_block, copy_block] = area.get_directory_blocks();
         if block == directory_block || (block == copy_block && self.has_copy) {
-            return Some(self.directory.to_block());
+            let mut data = Vec::from(self.directory.to_block());
+            self.revert_intent.inspect(|intent| intent.write_to_directory_block(&mut data));
+            return Some(data.into());
         }
         let entry = entries.iter().find(|entry| area.get_header_block(entry.slot) == block);
         let snapshot = entry.and_then(|entry| self.snapshots.iter().find(|it| it.id == entry.id));
@@ -141,6 +151,15 @@ impl Catalog {
         }
     }
 
+    /// After a rebuild, the record lacks the revert until this catalog is published.
+    fn awaits_revert(&self, list: &SnapshotList, request: &SnapshotRequest) -> bool {
+        let listed_id = list.find_active_revert().map(|revert| revert.id);
+        list.conflicts_with_revert(request)
+            || self
+                .revert_intent
+                .is_some_and(|it| it.is_active() && Some(it.revert_id) != listed_id)
+    }
+
     fn list_damaged(&self) -> impl Iterator<Item = SnapshotId> {
         self.directory.0.iter().filter(|it| it.is_damaged && !it.is_deleted).map(|it| it.id)
     }
@@ -173,9 +192,14 @@ impl Catalog {
         reached_goal: Option<Goal>,
         has_client_writes: bool,
         has_loss_intent: bool,
+        revert_change: Option<&RevertChange>,
     ) -> Option<Change> {
         let entries = &self.directory.0;
-        let mut requests = list.requests.iter().filter(|it| !self.is_answered(it)).peekable();
+        let mut requests = list
+            .requests
+            .iter()
+            .filter(|it| !self.is_answered(it) && !self.awaits_revert(list, it))
+            .peekable();
         if !self.is_directory_stored() {
             let is_needed = self.needs_repair() || has_client_writes || requests.peek().is_some();
             return is_needed.then_some(Change::RewriteDirectory);
@@ -194,9 +218,19 @@ impl Catalog {
                 name,
                 created_millis,
                 slot: (0..self.area.slot_count).find(is_free)?,
+                import: None,
             }),
             SnapshotRequest::Delete(id) => Some(Change::Delete(id)),
             SnapshotRequest::Confirm(id) => Some(Change::Confirm(id)),
+        });
+        let requested = requested.or_else(|| match revert_change?.clone() {
+            RevertChange::SetIntent(intent) => Some(Change::SetRevertIntent(intent)),
+            RevertChange::CommitImport(id, snapshot) => Some(Change::Create {
+                name: snapshot.name.clone(),
+                created_millis: snapshot.created_millis,
+                slot: (0..self.area.slot_count).find(is_free)?,
+                import: Some((id, snapshot)),
+            }),
         });
         let repair = self.needs_repair().then_some(Change::RewriteStaleBlocks);
         requested.or(repair).or(self.needs_copy().then_some(Change::AddCopy))
@@ -212,7 +246,7 @@ impl Catalog {
         let (area, entries) = (self.area, &mut self.directory.0);
         let mut blocks = area.get_directory_blocks().to_vec();
         match change {
-            Change::Create { name, created_millis, slot } => {
+            Change::Create { name, created_millis, slot, import } => {
                 let (id, size_bytes, epoch) = (new_id, record.volume.size_bytes, record.epoch);
                 let is_unconfirmed = record.snapshots.open_creations.contains_key(&name);
                 entries.push(DirectoryEntry {
@@ -223,7 +257,15 @@ impl Catalog {
                     is_unconfirmed,
                     has_loss_intent: false,
                 });
-                self.snapshots.push(Snapshot { id, name, size_bytes, created_millis, epoch });
+                let mut snapshot =
+                    Snapshot { id, name, size_bytes, created_millis, epoch, origin_id: None };
+                if let Some((revert_id, import)) = import {
+                    snapshot.size_bytes = import.size_bytes;
+                    snapshot.origin_id = Some(Gated::from_decoded(import.origin_id));
+                    let state = IntentState::Completed;
+                    self.revert_intent = Some(RevertIntent { revert_id, snapshot_id: id, state });
+                }
+                self.snapshots.push(snapshot);
                 // A directory with snapshots and without a copy must imply format 2. The copy of an
                 // empty directory is zero, which looks like none.
                 if !std::mem::replace(&mut self.has_copy, true) || entries.len() == 1 {
@@ -242,6 +284,7 @@ impl Catalog {
                 if self.snapshots.is_empty() {
                     entries.clear();
                 }
+                self.revert_intent.take_if(|intent| intent.snapshot_id == id);
             }
             Change::Confirm(id) => {
                 entries
@@ -252,6 +295,7 @@ impl Catalog {
             Change::SetLossIntent(value) => {
                 entries.iter_mut().for_each(|it| it.has_loss_intent = value)
             }
+            Change::SetRevertIntent(intent) => self.revert_intent = Some(intent),
             Change::FreeSlot(slot) => entries.retain(|entry| entry.slot != slot),
             Change::AddCopy => (self.has_copy, blocks) = (true, blocks.split_off(1)),
             Change::RewriteDirectory => self.source = Source::Stored,

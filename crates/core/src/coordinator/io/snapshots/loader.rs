@@ -13,8 +13,8 @@ use crate::{
     id::SnapshotId,
     record::VolumeRecord,
     snapshot::{
-        DAMAGE_MARKER, Directory, DirectoryEntry, Snapshot, SnapshotArea, SnapshotList,
-        decode_header,
+        DAMAGE_MARKER, Directory, DirectoryEntry, RevertIntent, Snapshot, SnapshotArea,
+        SnapshotList, decode_header,
     },
 };
 
@@ -105,6 +105,8 @@ impl Loader {
         };
         let source = if is_lost && !snapshots.is_empty() { Source::Lost } else { Source::Stored };
         let mut catalog = Catalog::new(area, directory, snapshots, source, has_copy);
+        catalog.revert_intent =
+            Directory::select_copy(&blocks).and_then(|it| RevertIntent::from_directory_block(it));
         let headers = slots.into_iter().map(|slot| area.get_header_block(slot)).zip(contents);
         for (block, content) in area.get_directory_blocks().into_iter().zip(blocks).chain(headers) {
             catalog.compare_block(block, content);
@@ -148,6 +150,7 @@ fn name_snapshot(record: &VolumeRecord, id: SnapshotId) -> Snapshot {
         size_bytes: record.volume.size_bytes,
         created_millis: 0,
         epoch: Epoch::ZERO,
+        origin_id: None,
     }
 }
 

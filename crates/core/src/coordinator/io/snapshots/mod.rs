@@ -23,6 +23,8 @@ mod pool;
 mod reclaimer;
 mod replica_read;
 mod restorer;
+mod revert_control;
+mod reverter;
 mod source_read;
 mod source_repair;
 
@@ -38,6 +40,7 @@ use self::{
     loss_scan::LossScan,
     reclaimer::Reclaimer,
     restorer::WriteAccess,
+    revert_control::RevertControl,
 };
 use super::{requests::Requests, state::IoState};
 use crate::{
@@ -88,6 +91,7 @@ pub struct Snapshots {
     held: HeldWrites,
     copier: Copier,
     reclaimer: Option<Reclaimer>,
+    pub revert: RevertControl,
     loss_scan: LossScan,
     dependency_checks: Vec<DependencyCheck>,
     /// The `LossTracker`'s lost blocks and the last scrub, when they were last examined.
@@ -131,6 +135,7 @@ impl Snapshots {
             self.has_failed || self.reclaimer.as_ref().is_some_and(Reclaimer::is_retrying);
         match (io_state, &self.state) {
             (IoState::Writable, _) if !self.dependency_checks.is_empty() => true,
+            (IoState::Writable, _) if self.revert.has_work() && !self.has_failed => true,
             _ if has_failed => false,
             (IoState::ReadOnly, _) => list.is_unconfirmed,
             (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {
@@ -154,11 +159,13 @@ impl Snapshots {
         match &self.state {
             State::Provisional(catalog) => {
                 catalog.publish_snapshots(list);
+                self.revert.publish_revert(list, catalog);
                 list.is_provisional = true;
             }
             State::Known(catalog) if catalog.is_directory_stored() || !catalog.needs_repair() => {
                 self.loss_scan.publish_ranges(list);
                 catalog.publish_snapshots(list);
+                self.revert.publish_revert(list, catalog);
                 list.is_provisional = false;
                 catalog.remove_answered_requests(list);
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
@@ -250,10 +257,16 @@ impl Snapshots {
         }
         self.check_dependencies(io, may_start);
         self.follow_losses(io);
-        let Self { state: State::Known(catalog), held, copier, reclaimer, loss_scan, .. } = self
+        if let State::Provisional(catalog) = &self.state {
+            self.revert.follow_provisional_catalog(io, catalog);
+        }
+        let Self {
+            state: State::Known(catalog), held, copier, reclaimer, loss_scan, revert, ..
+        } = self
         else {
             return;
         };
+        revert.advance_revert(io, catalog, held, reclaimer.as_ref(), may_start);
         let (layers, is_stored) =
             (catalog.directory.find_newest_layers(), catalog.is_directory_stored());
         copier.advance_copies(io, layers.unwrap_or_default(), held);
@@ -277,7 +290,7 @@ impl Snapshots {
         let is_target = |it: ReplicaView| it.is_resyncing() && it.get_last_epoch().is_some();
         let has_writes = !held.is_empty() && !io.volume.list_replicas().any(is_target);
         let has_loss_intent = copier.poll_loss_intent(held);
-        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes, has_loss_intent)
+        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes, has_loss_intent, revert.get_change())
             // A snapshot is read from one replica, so every conflict must have its mark first.
             && (record.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && (!is_stored || matches!(change, Change::SetLossIntent(_)))))
@@ -294,7 +307,9 @@ impl Snapshots {
             }
             return;
         }
-        if let Some(reclaimer) = reclaimer.as_mut().filter(|_| may_start && is_stored) {
+        if let Some(reclaimer) =
+            reclaimer.as_mut().filter(|_| may_start && is_stored && !revert.excludes_merges())
+        {
             reclaimer.start_step(io, |page_index| copier.is_using_page(page_index));
         }
         if let Some(layers) = layers.filter(|_| is_writable && is_stored) {
