@@ -417,3 +417,17 @@ At earlier commits, 150012859 restores (5d7f49a0) and 200000024 witnesses failed
 
 The shares of excused losses, with those at 6f56f883 in parentheses: general 0.16% (0.20), restores 0.52 (0.48), majority 0.69 (0.85), space 0.07 (0.07), disk-faults 0.12 (0.13), stale-metadata 0.08 (0.07), witnesses 0.71 (0.66).
 Each rise is at most about 1.2 standard errors.
+
+Five of those seven pass since these corrections. No product code changed.
+
+| seed | cause | correction |
+| --- | --- | --- |
+| 160269843 | A restore of old metadata files left the bytes of write 50 under the zero checksum of write 31. The recovery undid the install by zeroing the block, which is the replica's logged content. The oracle knew only "unreadable" as the earlier content | It expects zeros for exactly the blocks that a recovery found in that state. `power_loss_during_an_install_over_stray_data_leaves_the_logged_zeros` |
+| 160192884, 160194325 | The check required a damaged snapshot to exist, although the operator must delete it | It skips that snapshot. `check_snapshot_list` still fails if one disappears without a deletion |
+| 160316617 | The head's only member was damaged, and the operator kept a diverged history. The oracle still counted a quarantined copy of the other history as one that nobody had given up | `--keep-generation` gives up the copies that have diverged from it, as a promotion already did. `rebuild_gives_up_a_diverged_copy_only_if_the_operator_keeps_the_other_history` |
+| 160205738 | Every disk with write 61 was wiped, and a gateway's saved position rightly refused the rest. The operator never promoted | It promotes if no assigned replica has the record's acknowledged write, which the oracle must have seen |
+
+Two stay open, and lose nothing:
+
+- 160085558: one member of a just committed generation is rolled back, and the operator keeps its parent. The rebuild does not fence the running owner, which activates the generation on the other member. The volume then needs a second rebuild.
+- 160324656: as 132133748. A prepared entry names a replacement whose copy the power cut erased, so the record's confirmation needs the dead node.

@@ -120,8 +120,11 @@ impl History {
     }
 
     /// Returns whether a replica or a resync target has ever stored write `sequence` of `generation`.
+    /// Until a prepared generation is committed, its writes have positions in its parent.
     pub fn has_stored_write(&self, generation: &Generation, sequence: Sequence) -> bool {
-        self.images.contains_key(&(generation.id, sequence))
+        let has_image = |id| self.images.contains_key(&(id, sequence));
+        has_image(generation.id)
+            || has_image(generation.parent_id)
             || self.streamed_writes.contains_key(&(generation.epoch, sequence))
     }
 

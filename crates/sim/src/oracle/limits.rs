@@ -441,7 +441,8 @@ impl Oracle {
     /// Returns whether an undamaged replica or resync target, which no operator has given up, holds
     /// the acknowledged content of sector `index`. It need not be assigned or running. If the head
     /// is lost, a partial copy of it has no position from which the volume could continue.
-    /// Nor does a copy then count if the history of `adopted` has replaced it by a later request.
+    /// Nor does a copy then count if the history of `adopted` has replaced it by a later request, or
+    /// if the operator has kept that history and the copy's has diverged from it.
     fn has_intact_copy(&self, index: usize, adopted: Position) -> bool {
         let is_head_lost = adopted.generation != self.record.get_head_id();
         let is_replaced = |stamp| {
@@ -452,6 +453,13 @@ impl Oracle {
                     .get_image(adopted)
                     .is_some_and(|it| (stamp.0 + 1..=self.request_count).contains(&it[index].0))
         };
+        let head = self.record.get_head_id();
+        let is_given_up = |position| {
+            is_head_lost
+                && self.kept_generations.contains(&(head, adopted.generation))
+                && !self.history.is_ancestor(position, adopted)
+                && !self.history.is_ancestor(adopted, position)
+        };
         let has_copy = |node: NodeIndex| {
             self.find_intact_snapshot(node).is_some_and(|snapshot| {
                 let (summary, stamp) = (&snapshot.replica.summary, snapshot.image[index]);
@@ -460,6 +468,7 @@ impl Oracle {
                     && self.acknowledged_writes.contains(&stamp)
                     && !self.registers[index].is_stale(stamp)
                     && !is_replaced(stamp)
+                    && !is_given_up(summary.get_position())
             })
         };
         !self.is_promotion_inactive() && (0..self.nodes.len()).any(has_copy)

@@ -129,6 +129,11 @@ impl Oracle {
         }
     }
 
+    /// The recovery of `node` has left data in `blocks`, whose checksums are that of zeros.
+    pub fn record_stray_blocks(&mut self, node: NodeIndex, blocks: BTreeSet<u64>) {
+        self.nodes[node].replica.unlogged_installs.stray_blocks = blocks;
+    }
+
     pub fn record_damaged_trailer(&mut self, node: NodeIndex) {
         self.nodes[node].replica.has_damaged_trailer = true;
     }

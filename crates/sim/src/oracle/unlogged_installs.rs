@@ -23,6 +23,9 @@ pub(super) struct UnloggedInstalls {
     unfinished: BTreeMap<u64, Vec<Install>>,
     /// The blocks in which any install has replaced other data.
     overwritten_blocks: BTreeSet<u64>,
+    /// The blocks that have held data under the checksum of zeros since the last recovery. Their
+    /// earlier content is zeros.
+    pub stray_blocks: BTreeSet<u64>,
 }
 
 impl UnloggedInstalls {
@@ -41,6 +44,8 @@ impl UnloggedInstalls {
                 if before != after && before != [Stamp::ZERO; _] {
                     self.overwritten_blocks.insert(block);
                 }
+                let is_stray = self.stray_blocks.remove(&block) && before[0] == Stamp::UNREADABLE;
+                let before = if is_stray { [Stamp::ZERO; _] } else { before };
                 self.unfinished.entry(block).or_default().push(Install { index, before, after });
             }
         }

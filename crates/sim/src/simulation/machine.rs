@@ -347,12 +347,17 @@ impl Simulation {
         };
         let mut image = layout.create_image();
         layout.store_blocks(&mut image, iterate_blocks(&extents), &blocks);
-        for block in corrupt_blocks {
+        for &block in &corrupt_blocks {
             layout.fill_extent(&mut image, Extent::from_block(block), Stamp::UNREADABLE);
         }
         let unreadable_blocks =
             list_unreadable_blocks(replica.volume.checksum_key, &extents, &blocks);
-        self.cluster.get_oracle_mut(volume).record_unreadable_blocks(node, unreadable_blocks);
+        // `blocks` has no data for the checksum of zeros, so `unreadable_blocks` lacks those blocks.
+        let stray_blocks =
+            corrupt_blocks.into_iter().filter(|it| !unreadable_blocks.contains_key(it));
+        let oracle = self.cluster.get_oracle_mut(volume);
+        oracle.record_stray_blocks(node, stray_blocks.collect());
+        oracle.record_unreadable_blocks(node, unreadable_blocks);
         Ok(Some(ReplicaSnapshot { replica, image }))
     }
 }

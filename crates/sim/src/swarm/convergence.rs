@@ -483,7 +483,8 @@ impl Run {
                 || is_restored_head_unprovable)
     }
 
-    /// Returns whether no assigned replica still has a write that one of them has shown to an owner.
+    /// Returns whether no assigned replica still has a write that one of them has shown to an
+    /// owner, or that the record lists as acknowledged.
     fn is_stored_write_destroyed(&self, volume: VolumeIndex) -> bool {
         let (cluster, record) =
             (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
@@ -500,10 +501,13 @@ impl Run {
                 .max(has_stream.then_some(replica.stream_sequence))
         };
         let sequence = replicas.filter_map(find_last_write).max();
+        let shown_sequences = (record.stored_positions.iterate_sequences(head.id))
+            .filter_map(|(node, shown)| record.find_assignment(node).and(Some(shown)));
+        let acked_sequence = record.get_head_acked_position().map(|it| it.position.sequence);
         // The record is the product's claim, so the oracle must have seen that write.
-        (record.stored_positions.iterate_sequences(head.id))
-            .filter(|&(_, shown)| cluster.get_oracle(volume).has_stored_write(head, shown))
-            .any(|(node, shown)| record.find_assignment(node).is_some() && Some(shown) > sequence)
+        shown_sequences.chain(acked_sequence).any(|shown| {
+            cluster.get_oracle(volume).has_stored_write(head, shown) && Some(shown) > sequence
+        })
     }
 
     /// Returns whether an owner has continued without writes of which no disk had a trace, and the

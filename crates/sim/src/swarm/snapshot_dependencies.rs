@@ -74,11 +74,12 @@ impl Run {
 
         let list = &self.simulation.cluster.get_record(volume).snapshots;
         for snapshot in &snapshots {
-            ensure!(list.published.contains(snapshot), LastCopyRemoved, "{snapshot:?} is missing");
-            // The faults can make a promotion necessary, and the operator chooses any replica.
+            // The faults can make a promotion necessary. The operator chooses any replica, and deletes
+            // the snapshots that this damages.
             if self.simulation.cluster.get_oracle(volume).must_be_damaged(snapshot.id) {
                 continue;
             }
+            ensure!(list.published.contains(snapshot), LastCopyRemoved, "{snapshot:?} is missing");
             let lost = list.list_lost_extents(snapshot);
             ensure!(
                 lost.is_empty(),

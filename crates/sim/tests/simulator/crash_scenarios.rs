@@ -1,6 +1,10 @@
 //! A crash after every step of an operation. A step is one disk operation, message or timer.
 
-use mirrorvol_sim::{content::Stamp, naming::NodeIndex};
+use mirrorvol_sim::{
+    content::Stamp,
+    naming::NodeIndex,
+    simulation::{Corruption, Fault},
+};
 use mirrorvol_storage::Engine;
 
 use crate::script::{A, B, BLOCKS, C, SECOND, Script};
@@ -115,4 +119,30 @@ fn crash_at_every_step_of_a_resync() {
         },
         |script| script.are_in_sync(&[A, B, C]),
     );
+}
+
+/// The block has data under the checksum of zeros. A recovery undoes its install by zeroing it.
+#[test]
+fn power_loss_during_an_install_over_stray_data_leaves_the_logged_zeros() {
+    let block = BLOCKS[0] + 1;
+    let is_zeroed_after = |step_count| {
+        let mut script = Script::start(1);
+        script.write_block(BLOCKS[0]);
+        script.run_for(3 * SECOND);
+        let corruption = Corruption::DataBit;
+        script.inject_fault(Fault::CorruptBlock { node: C, volume: 0, block, corruption });
+        script.cut_power(&[C]);
+        let stamp = script.write_block(block);
+        script.start_nodes(&[C]);
+        script.wait_until("the install", |script| script.get_stored_stamp(C, block) == stamp);
+        // Its commit makes the install's intent durable.
+        script.submit_write(BLOCKS[1]);
+        script.run_steps(step_count);
+        script.cut_power(&[C]);
+        script.start_nodes(&[C]);
+        let is_zeroed = script.get_stored_stamp(C, block) == Stamp::ZERO;
+        script.assert_converged(&[(block, stamp)]);
+        is_zeroed
+    };
+    assert_ne!((0..60).filter(|&step_count| is_zeroed_after(step_count)).count(), 0);
 }

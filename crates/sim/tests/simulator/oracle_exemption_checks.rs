@@ -122,6 +122,48 @@ fn kept_parent_replaces_only_a_head_without_writes() {
     assert_eq!(continue_from_parent(true, true), Some(Check::LostWrite));
 }
 
+/// C and then A are promoted, and A is wiped. B still has a write that C lacks, and a rebuild
+/// continues from C. Returns the check that fails.
+fn continue_from_diverged_history(is_history_kept: bool) -> Option<Check> {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    let backup = script.simulation.cluster.read_record(0);
+    for (node, epoch_step) in [(C, 2), (A, 4)] {
+        script.simulation.cluster.restore_record(0, backup.clone());
+        script.update_record(|record| record.epoch += epoch_step);
+        script.cut_power(&[A, B, C]);
+        script.start_nodes(&[node]);
+        script.force_promote(node);
+        script.run_for(SECOND);
+        // The history's last generation is then no promotion.
+        script.abandon_writer();
+        script.attach_writer();
+        script.run_for(SECOND);
+        script.abandon_writer();
+    }
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A, B, C]);
+    script.simulation.cluster.finish_rebuild();
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[A], C).unwrap();
+    let oracle = script.simulation.cluster.get_oracle_mut(0);
+    oracle.record_lost_nodes(&[A]);
+    if is_history_kept {
+        oracle.record_kept_generations(&[rebuilt.get_head_id()]);
+    }
+    script.update_record(|record| *record = rebuilt);
+    (0..2).for_each(|_| script.attach_writer());
+    find_failed_check(&mut script)
+}
+
+#[test]
+fn rebuild_gives_up_a_diverged_copy_only_if_the_operator_keeps_the_other_history() {
+    assert_eq!(continue_from_diverged_history(false), Some(Check::LostWrite));
+    assert_eq!(continue_from_diverged_history(true), None);
+}
+
 /// Only A has the last write, and a new owner starts without it. Returns the stamp before that write.
 fn start_without_removed_node(is_removed_before_write: bool) -> (Script, Stamp) {
     let mut script = Script::start_with(1, 1, 3);
