@@ -404,9 +404,18 @@ pub enum AdminRequest {
         head_epoch: Epoch,
         extents: Vec<Extent>,
         is_table_read: bool,
+        options: Option<Gated<IntactReadOptions>>,
     },
     /// Lists every node that this one has seen in the metadata store, also before a loss of that.
     ListKnownNodes,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct IntactReadOptions {
+    /// A read of blocks also returns these checksums, as of the same position.
+    pub checksum_extents: Vec<Extent>,
+    /// The read starts at once, like an owner's.
+    pub is_foreground: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -434,6 +443,8 @@ pub enum AdminReply {
     Intact {
         position: Position,
         content: Box<AdminReply>,
+        /// Those of `IntactReadOptions::checksum_extents`.
+        checksums: Option<Gated<Checksums>>,
     },
     /// The read waits for the node's scheduler, and another reply follows.
     Deferred,

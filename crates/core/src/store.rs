@@ -40,7 +40,13 @@ pub enum ReadResult {
     /// `corrupt_blocks` were unreadable or did not match their checksums. In `blocks` they have
     /// the image's bytes, if readable. Every checksum but `Checksum::LOST` is verified.
     /// With `has_read_error`, the disk has failed a read, so `corrupt_blocks` may be intact.
-    Blocks { blocks: Blocks, corrupt_blocks: Vec<u64>, has_read_error: bool },
+    /// `other_checksums` are those of the `checksum_extents` of `Store::read_sample`.
+    Blocks {
+        blocks: Blocks,
+        corrupt_blocks: Vec<u64>,
+        has_read_error: bool,
+        other_checksums: Checksums,
+    },
     /// An entry that the digest tree cannot verify is `Checksum::LOST`.
     Checksums(Checksums),
     /// The first block that may not be zero, or the replica's block count.
@@ -138,6 +144,15 @@ pub trait Store {
 
     /// Reads and verifies the blocks of `extents`, which are ascending and disjoint.
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]);
+
+    /// Like `read_blocks`, and also reads the checksum table entries of `checksum_extents`.
+    fn read_sample(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        extents: &[Extent],
+        checksum_extents: &[Extent],
+    );
 
     /// Like `read_blocks`, but reads the checksums from their files even if they are cached.
     fn verify_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {

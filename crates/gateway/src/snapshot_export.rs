@@ -9,21 +9,18 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::try_join_all;
 use mirrorvol_core::{
     attachment::ClientConnection,
     bitmap::BlockSet,
-    block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS, cover_bytes},
+    block::BLOCK_LENGTH,
     coordinator::{AllocationRun, IoError, IoReply, IoRequest},
     id::{Name, SnapshotId, VolumeId},
     record::{Availability, VolumeRecord},
-    snapshot::{
-        Snapshot, SnapshotError, SnapshotName, SnapshotRead, SnapshotReadError, SnapshotScan,
-    },
+    snapshot::{Snapshot, SnapshotError, SnapshotName, SnapshotReadError},
 };
 use mirrorvol_metadata::{Client, Error};
-use mirrorvol_nbd::{Export, MAX_EXTENT_COUNT, Refusal, Submission};
-use mirrorvol_owner::{OwnerPool, SnapshotReader};
+use mirrorvol_nbd::{Export, Refusal, Submission};
+use mirrorvol_owner::{OwnerPool, SnapshotReader, build_runs};
 use mirrorvol_wire::Shard;
 use tokio::{runtime::Handle, sync::Mutex, task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
@@ -35,10 +32,8 @@ use crate::{
     snapshot_bindings::BoundConnection,
 };
 
-/// A `SnapshotRead` must not cross a multiple of this.
-const PART_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_LENGTH;
-/// One scan covers 1 GiB. QEMU uses one run of each reply, so its next requests reuse the scan.
-const SCAN_BLOCKS: u64 = 1 << 18;
+/// One scan covers 4 GiB. QEMU uses one run of each reply, so its next requests reuse the scan.
+const CHANGE_SCAN_BLOCKS: u64 = 1 << 20;
 const RETRY_DURATION: Duration = Duration::from_secs(30);
 const DELETION_CHECK_RETRY_DELAY: Duration = Duration::from_secs(1);
 const DETACHED: &str = "the client's attachment has ended";
@@ -72,10 +67,9 @@ impl FoundSnapshot {
     }
 }
 
-/// What one metadata context reports: the changes since `base` or, without one, the data.
-#[derive(Default)]
-struct BlockStatus {
-    base: Option<Snapshot>,
+/// The metadata context that reports the changes since `base`.
+struct DirtyBitmap {
+    base: Snapshot,
     /// The blocks that the last scan covered, and those that it found.
     last_scan: Mutex<(Range<u64>, BlockSet)>,
 }
@@ -94,8 +88,7 @@ pub struct SnapshotExport {
     /// All snapshots of a volume share one memory limit, apart from that of the volume's guest.
     group_name: String,
     source: Arc<Source>,
-    allocation: Arc<BlockStatus>,
-    dirty_bitmaps: Vec<Arc<BlockStatus>>,
+    dirty_bitmaps: Vec<Arc<DirtyBitmap>>,
     shard: Arc<Shard<OwnerPool>>,
     requests: JoinSet<()>,
     /// Set for a client that has opened the plain name.
@@ -115,7 +108,7 @@ impl SnapshotExport {
             let base = earlier_snapshots.iter().find(|base| base.id == *id);
             let base =
                 base.ok_or_else(|| Refusal::NotFound(format!("snapshot {id} was deleted")))?;
-            Ok(BlockStatus { base: Some(base.clone()), ..Default::default() }.into())
+            Ok(DirtyBitmap { base: base.clone(), last_scan: Mutex::default() }.into())
         };
         let dirty_bitmaps = base_ids.iter().map(select_bitmap).collect::<Result<_, _>>()?;
         let shard = gateway.shards.assign_shard();
@@ -131,15 +124,7 @@ impl SnapshotExport {
             watched.removal.run_until_cancelled(watched.follow_record(&metadata, &name, id)).await;
             watched.connection.close_connection(DETACHED);
         });
-        Ok(Self {
-            group_name,
-            source,
-            allocation: Arc::default(),
-            dirty_bitmaps,
-            shard,
-            requests,
-            binding: None,
-        })
+        Ok(Self { group_name, source, dirty_bitmaps, shard, requests, binding: None })
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -155,10 +140,10 @@ impl Export for SnapshotExport {
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
         while self.requests.try_join_next().is_some() {}
         for Submission { tag, request, bitmap_index, .. } in batch.drain(..) {
-            let status =
-                bitmap_index.map_or(&self.allocation, |it| &self.dirty_bitmaps[it]).clone();
+            let bitmap = bitmap_index.map(|index| self.dirty_bitmaps[index].clone());
             let source = self.source.clone();
-            self.requests.spawn(async move { source.answer_request(tag, request, &status).await });
+            self.requests
+                .spawn(async move { source.answer_request(tag, request, bitmap.as_deref()).await });
         }
     }
 
@@ -208,16 +193,21 @@ impl Source {
         }
     }
 
-    async fn answer_request(&self, tag: u64, request: IoRequest, status: &BlockStatus) {
+    async fn answer_request(&self, tag: u64, request: IoRequest, bitmap: Option<&DirtyBitmap>) {
         if self.removal.is_cancelled() {
             return self.connection.close_connection(DETACHED);
         }
+        let (reader, snapshot, bytes) = (&self.reader, &self.snapshot, request.get_bytes());
         let result = match request {
             _ if self.is_deleted.load(Ordering::Relaxed) => {
                 Err(SnapshotError::NotFound(self.snapshot.name.clone()).into())
             }
-            IoRequest::Read { .. } => self.read_data(request.get_bytes()).await,
-            IoRequest::ReadAllocation { .. } => self.read_status(status, request.get_bytes()).await,
+            IoRequest::Read { .. } => reader.read_bytes(snapshot, bytes).await.map(IoReply::Data),
+            IoRequest::ReadAllocation { .. } => match bitmap {
+                Some(bitmap) => self.read_changes(bitmap, bytes).await,
+                None => reader.read_allocation(snapshot, bytes).await,
+            }
+            .map(IoReply::Allocation),
             _ => unreachable!("the server refuses writes to a read-only export"),
         };
         let error = match result {
@@ -233,52 +223,20 @@ impl Source {
         self.connection.complete_request(tag, Err(error));
     }
 
-    async fn read_data(&self, bytes: Range<u64>) -> Result<IoReply, SnapshotReadError> {
-        let Range { start, end } = bytes;
-        let parts = (start / PART_BYTES..end.div_ceil(PART_BYTES)).map(|index| async move {
-            let part = start.max(index * PART_BYTES)..end.min((index + 1) * PART_BYTES);
-            let extent = cover_bytes(&part);
-            let create_query = |record: &_| SnapshotRead::new(record, self.snapshot.id, extent);
-            let data = self.reader.run_query(&[&self.snapshot], create_query).await?;
-            let start = (part.start % BLOCK_LENGTH) as usize;
-            Ok(data.slice(start..start + (part.end - part.start) as usize))
-        });
-        try_join_all(parts).await.map(IoReply::Data)
-    }
-
-    async fn read_status(
+    async fn read_changes(
         &self,
-        status: &BlockStatus,
+        DirtyBitmap { base, last_scan }: &DirtyBitmap,
         bytes: Range<u64>,
-    ) -> Result<IoReply, SnapshotReadError> {
-        let (first_block, id) = (bytes.start / BLOCK_LENGTH, self.snapshot.id);
-        let mut last_scan = status.last_scan.lock().await;
+    ) -> Result<Vec<AllocationRun>, SnapshotReadError> {
+        let first_block = bytes.start / BLOCK_LENGTH;
+        let mut last_scan = last_scan.lock().await;
         if !last_scan.0.contains(&first_block) {
             let block_count = self.snapshot.size_bytes.div_ceil(BLOCK_LENGTH);
-            let blocks = first_block..block_count.min(first_block + SCAN_BLOCKS);
-            let create_query = |record: &_| match &status.base {
-                Some(base) => SnapshotScan::for_changes(record, base.id, id, blocks.clone()),
-                None => SnapshotScan::for_data(record, id, blocks.clone()),
-            };
-            let snapshots: Vec<_> = status.base.iter().chain([&self.snapshot]).collect();
-            let found = self.reader.run_query(&snapshots, create_query).await?;
+            let blocks = first_block..block_count.min(first_block + CHANGE_SCAN_BLOCKS);
+            let found = self.reader.find_changes(base, &self.snapshot, blocks.clone()).await?;
             *last_scan = (blocks, found);
         }
         let (scanned, found) = &*last_scan;
-        let end = bytes.end.min(scanned.end * BLOCK_LENGTH);
-        Ok(IoReply::Allocation(build_runs(found, bytes.start..end)))
+        Ok(build_runs(found, bytes.start..bytes.end.min(scanned.end * BLOCK_LENGTH)))
     }
-}
-
-/// Describes a prefix of `bytes`. The runs outside `found` have `is_zero`.
-fn build_runs(found: &BlockSet, bytes: Range<u64>) -> Vec<AllocationRun> {
-    let ends = (found.iterate_ranges(cover_bytes(&bytes).to_range()))
-        .flat_map(|run| [(run.start * BLOCK_LENGTH, true), (run.end * BLOCK_LENGTH, false)]);
-    let mut offset_bytes = bytes.start;
-    let runs = ends.chain([(bytes.end, true)]).filter_map(|(end, is_zero)| {
-        let length_bytes = end.clamp(bytes.start, bytes.end) - offset_bytes;
-        offset_bytes += length_bytes;
-        (length_bytes > 0).then_some(AllocationRun { length_bytes, is_zero })
-    });
-    runs.take(MAX_EXTENT_COUNT).collect()
 }

@@ -22,6 +22,7 @@ use crate::{
     reconnection::Reconnector,
     saved_acked_positions::SavedAckedPositions,
     slow_nodes::SlowNodes,
+    snapshot_cache::SnapshotCache,
     volume_load::{RecentSamples, SAMPLE_INTERVAL},
 };
 
@@ -45,6 +46,7 @@ pub struct OwnerProcess {
     pub(crate) resolver: AddressResolver,
     pub(crate) reconnector: Arc<Reconnector>,
     pub(crate) slow_nodes: SlowNodes,
+    pub(crate) snapshot_cache: SnapshotCache,
     /// `None` for a controller, which acknowledges no client's write.
     pub(crate) saved_acked_positions: Option<Arc<SavedAckedPositions>>,
     /// The origin of the coordinators' time.
@@ -71,6 +73,7 @@ impl OwnerProcess {
             ended_owners: Mutex::default(),
             resolver: AddressResolver::new(&metadata),
             reconnector: Arc::default(),
+            snapshot_cache: SnapshotCache::default(),
             metadata,
             saved_acked_positions,
             start_time: Instant::now(),

@@ -1,21 +1,20 @@
 //! Drives `QueryRunner`s against real nodes, etcd and time, and reports the corrupt copies that
 //! they find.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
+use futures_util::future::try_join_all;
 use mirrorvol_core::{
-    coordinator::{Event, IoRequest},
+    bitmap::BlockSet,
+    block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS, cover_bytes, iterate_blocks},
+    coordinator::{AllocationRun, Event, IoRequest},
+    format::Feature,
     id::Name,
     record::VolumeRecord,
     snapshot::{
-        QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotReadError,
+        MAP_PAGE_ENTRIES, MapCache, PageAddress, QueryError, QueryRunner, ReadPriority, RecordRead,
+        RunnerStep, Snapshot, SnapshotQuery, SnapshotRead, SnapshotReadError, SnapshotScan,
         request_repair,
     },
 };
@@ -27,8 +26,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::OwnerPool;
+use crate::{OwnerPool, replica_selector::ReplicaSelector};
 
+/// A read waits for at most this many loads by others: of the layers, the summary and the page.
+const MAX_AWAITED_LOAD_COUNT: usize = 3;
+/// One cached scan covers 1 GiB.
+const SCAN_BLOCKS: u64 = 1 << 18;
+/// The most runs in one answer to a request for the block status.
+const MAX_RUN_COUNT: usize = 4096;
 /// Bounds what one reader adds to a node's queue of background reads.
 const MAX_RUNNING_QUERIES: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -45,8 +50,8 @@ pub struct SnapshotReader {
     next_refresh_time: Mutex<Instant>,
     /// For how long a query is repeated after its first failed round.
     retry_duration: Duration,
-    /// Selects the assignment that is tried first. It starts at random, to spread the readers.
-    preferred_index: AtomicUsize,
+    priority: ReadPriority,
+    selector: Mutex<ReplicaSelector>,
     permits: Semaphore,
     report_times: Mutex<BTreeMap<Name, Instant>>,
 }
@@ -58,17 +63,22 @@ impl SnapshotReader {
     }
 
     pub fn new(pool: OwnerPool, record: VolumeRecord, retry_duration: Duration) -> Self {
-        let preferred_index = usize::from(u8::from_le_bytes(generate_random_bytes())).into();
+        let first_index = u8::from_le_bytes(generate_random_bytes()).into();
         Self {
             pool,
             record: Arc::new(Mutex::new(record.into())),
             watched_record: Mutex::default(),
             next_refresh_time: Mutex::new(Instant::now() + REFRESH_INTERVAL),
             retry_duration,
-            preferred_index,
+            priority: ReadPriority::Background,
+            selector: Mutex::new(ReplicaSelector::new(first_index)),
             permits: Semaphore::new(MAX_RUNNING_QUERIES),
             report_times: Mutex::default(),
         }
+    }
+
+    pub fn with_priority(self, priority: ReadPriority) -> Self {
+        Self { priority, ..self }
     }
 
     /// Also caches the address of each assigned node while etcd works.
@@ -85,21 +95,152 @@ impl SnapshotReader {
         later.map_or(RecordRead::Failed, RecordRead::Found)
     }
 
+    /// Returns `bytes` of `snapshot`, in parts.
+    pub async fn read_bytes(
+        &self,
+        snapshot: &Snapshot,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Vec<Bytes>, SnapshotReadError> {
+        const PART_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_LENGTH;
+        let indexes = if start < end { start / PART_BYTES..end.div_ceil(PART_BYTES) } else { 0..0 };
+        let parts = indexes.map(|index| async move {
+            let part = start.max(index * PART_BYTES)..end.min((index + 1) * PART_BYTES);
+            let data =
+                self.read_page_blocks(snapshot, cover_bytes(&part).to_range().collect()).await?;
+            let start = (part.start % BLOCK_LENGTH) as usize;
+            Ok(data.slice(start..start + (part.end - part.start) as usize))
+        });
+        try_join_all(parts).await
+    }
+
+    /// Returns the blocks of the ascending `extents`, concatenated.
+    pub async fn read_extents(
+        &self,
+        snapshot: &Snapshot,
+        extents: &[Extent],
+    ) -> Result<Bytes, SnapshotReadError> {
+        let blocks = Vec::from_iter(iterate_blocks(extents));
+        let pages =
+            blocks.chunk_by(|left, right| left / MAP_PAGE_ENTRIES == right / MAP_PAGE_ENTRIES);
+        let parts = pages.flat_map(|page| page.chunks(MAX_MESSAGE_BLOCKS as usize));
+        let reads = Vec::from_iter(parts.map(|part| self.read_page_blocks(snapshot, part.into())));
+        let mut parts = try_join_all(reads).await?;
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+    }
+
+    /// `blocks` meet the conditions of `SnapshotRead::for_blocks`.
+    async fn read_page_blocks(
+        &self,
+        snapshot: &Snapshot,
+        blocks: Vec<u64>,
+    ) -> Result<Bytes, SnapshotReadError> {
+        let _permit = self.permits.acquire().await;
+        let (process, record) = (self.pool.get_process(), self.get_record());
+        let page_index = blocks[0] / MAP_PAGE_ENTRIES;
+        let address = PageAddress { volume: record.volume.id, snapshot: snapshot.id, page_index };
+        let uses_summaries =
+            process.metadata.get_active_format().is_enabled(Feature::SnapshotIndexReads);
+        let (cache, mut load) = (&process.snapshot_cache, None);
+        let mut index = cache.lock_entries().load_index(address);
+        for _ in 0..MAX_AWAITED_LOAD_COUNT {
+            let key = address.find_missing_key(&index, uses_summaries);
+            let Some(key) = key.filter(|_| load.is_none()) else { break };
+            load = cache.begin_load(key).await;
+            index = cache.lock_entries().load_index(address);
+        }
+        let query = SnapshotRead::for_blocks(&record, snapshot.id, blocks)
+            .with_index(index.clone(), uses_summaries);
+        let mut runner = self.create_runner(query, record, &[snapshot]);
+        let result = self.drive_runner(&mut runner).await;
+        cache.lock_entries().store_index(address, &index, runner.get_query().get_index());
+        result
+    }
+
+    /// Returns a superset of those of `blocks` that are not zero in `snapshot`.
+    pub async fn find_data(
+        &self,
+        snapshot: &Snapshot,
+        blocks: Range<u64>,
+    ) -> Result<BlockSet, SnapshotReadError> {
+        self.run_query(&[snapshot], |record| SnapshotScan::for_data(record, snapshot.id, blocks))
+            .await
+    }
+
+    /// Returns those of `blocks` that a write changed between `old` and the later `new`.
+    pub async fn find_changes(
+        &self,
+        old: &Snapshot,
+        new: &Snapshot,
+        blocks: Range<u64>,
+    ) -> Result<BlockSet, SnapshotReadError> {
+        let create_query = |record: &_| SnapshotScan::for_changes(record, old.id, new.id, blocks);
+        self.run_query(&[old, new], create_query).await
+    }
+
+    /// Describes a prefix of `bytes`, which are within `snapshot`. Only the first request for each
+    /// `SCAN_BLOCKS` reads from a node.
+    pub async fn read_allocation(
+        &self,
+        snapshot: &Snapshot,
+        bytes: Range<u64>,
+    ) -> Result<Vec<AllocationRun>, SnapshotReadError> {
+        let (cache, index) =
+            (&self.pool.get_process().snapshot_cache, bytes.start / BLOCK_LENGTH / SCAN_BLOCKS);
+        let block_count = snapshot.size_bytes.div_ceil(BLOCK_LENGTH);
+        let blocks = index * SCAN_BLOCKS..block_count.min((index + 1) * SCAN_BLOCKS);
+        let bytes = bytes.start..bytes.end.min(blocks.end * BLOCK_LENGTH);
+        let key = MapCache::get_data_key(self.record.lock().volume.id, snapshot.id, index);
+        let mut load = None;
+        for attempt in 0..=MAX_AWAITED_LOAD_COUNT {
+            let cached = cache.lock_entries().load_data_blocks(key);
+            if let Some(found) = cached {
+                return Ok(build_runs(&found, bytes));
+            }
+            if load.is_none() && attempt < MAX_AWAITED_LOAD_COUNT {
+                load = cache.begin_load(key).await;
+            }
+        }
+        let found = Arc::new(self.find_data(snapshot, blocks).await?);
+        cache.lock_entries().store_data_blocks(key, found.clone());
+        Ok(build_runs(&found, bytes))
+    }
+
     /// Runs the query that `create_query` returns, which reads `snapshots`.
     pub async fn run_query<Q: SnapshotQuery>(
         &self,
         snapshots: &[&Snapshot],
         create_query: impl FnOnce(&VolumeRecord) -> Q,
     ) -> Result<Q::Output, SnapshotReadError> {
-        let mut retry_deadline = None;
         let _permit = self.permits.acquire().await;
+        let record = self.get_record();
+        self.drive_runner(&mut self.create_runner(create_query(&record), record, snapshots)).await
+    }
+
+    fn get_record(&self) -> Arc<VolumeRecord> {
         let record = self.record.lock().clone();
         if !record.are_members_compared {
             self.refresh_record(record.clone());
         }
+        record
+    }
+
+    fn create_runner<Q: SnapshotQuery>(
+        &self,
+        query: Q,
+        record: Arc<VolumeRecord>,
+        snapshots: &[&Snapshot],
+    ) -> QueryRunner<Q> {
         let snapshots = snapshots.iter().copied().cloned().collect();
-        let first_index = self.preferred_index.load(Ordering::Relaxed);
-        let mut runner = QueryRunner::new(create_query(&record), record, snapshots, first_index);
+        let first_index = self.selector.lock().select_index(&record, Instant::now());
+        let format = self.pool.get_process().metadata.get_active_format();
+        QueryRunner::new(query, record, snapshots, first_index).with_options(&format, self.priority)
+    }
+
+    async fn drive_runner<Q: SnapshotQuery>(
+        &self,
+        runner: &mut QueryRunner<Q>,
+    ) -> Result<Q::Output, SnapshotReadError> {
+        let mut retry_deadline = None;
         let mut step = runner.start_round();
         loop {
             step = match step {
@@ -123,11 +264,25 @@ impl SnapshotReader {
                     step
                 }
                 RunnerStep::Finish(result) => {
-                    self.preferred_index.store(runner.get_assignment_index(), Ordering::Relaxed);
+                    self.record_outcome(runner, result.is_ok());
                     let copies = runner.take_corrupt_copies();
                     self.report_corruption(runner.get_record(), copies);
                     return result;
                 }
+            }
+        }
+    }
+
+    /// A corrupt block says nothing about the node's other blocks.
+    fn record_outcome<Q: SnapshotQuery>(&self, runner: &QueryRunner<Q>, has_succeeded: bool) {
+        let mut selector = self.selector.lock();
+        let assignment = runner.get_record().assignments.get(runner.get_assignment_index());
+        if let Some(assignment) = assignment.filter(|_| has_succeeded) {
+            selector.record_success(&assignment.node);
+        }
+        for (node, error) in runner.list_failures() {
+            if matches!(error, QueryError::Node(_) | QueryError::NotFound) {
+                selector.record_failure(node, Instant::now());
             }
         }
     }
@@ -152,6 +307,9 @@ impl SnapshotReader {
     }
 
     fn report_corruption(&self, record: &VolumeRecord, mut copies: Vec<(Name, u64)>) {
+        if copies.is_empty() {
+            return;
+        }
         let (now, mut report_times) = (Instant::now(), self.report_times.lock());
         report_times.retain(|_, time| now < *time + REPORT_INTERVAL);
         copies.retain(|(node, block)| {
@@ -178,4 +336,17 @@ impl SnapshotReader {
             }
         });
     }
+}
+
+/// Describes a prefix of `bytes`. The runs outside `found` have `is_zero`.
+pub fn build_runs(found: &BlockSet, bytes: Range<u64>) -> Vec<AllocationRun> {
+    let ends = (found.iterate_ranges(cover_bytes(&bytes).to_range()))
+        .flat_map(|run| [(run.start * BLOCK_LENGTH, true), (run.end * BLOCK_LENGTH, false)]);
+    let mut offset_bytes = bytes.start;
+    let runs = ends.chain([(bytes.end, true)]).filter_map(|(end, is_zero)| {
+        let length_bytes = end.clamp(bytes.start, bytes.end) - offset_bytes;
+        offset_bytes += length_bytes;
+        (length_bytes > 0).then_some(AllocationRun { length_bytes, is_zero })
+    });
+    runs.take(MAX_RUN_COUNT).collect()
 }

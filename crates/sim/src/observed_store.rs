@@ -155,6 +155,16 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.read_blocks(token, volume, extents);
     }
 
+    fn read_sample(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        extents: &[Extent],
+        checksum_extents: &[Extent],
+    ) {
+        self.inner.read_sample(token, volume, extents, checksum_extents);
+    }
+
     fn verify_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
         self.inner.verify_blocks(token, volume, extents);
     }

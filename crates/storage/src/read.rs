@@ -35,8 +35,22 @@ struct Slot {
 /// Reads and verifies the blocks of `extents`. A block with a zero checksum is verified too, since
 /// the image must be a correct raw image.
 pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bool) -> ReadJob {
+    start_sample_read(state, extents, &[], uses_cache)
+}
+
+/// Like `start_block_read`, and also reads the checksums of `checksum_extents`.
+pub fn start_sample_read(
+    state: &ReplicaState,
+    extents: &[Extent],
+    checksum_extents: &[Extent],
+    uses_cache: bool,
+) -> ReadJob {
     let mut slots = copy_overlays(state, extents);
     let view = TableView::for_extents(TableAccess { uses_cache, ..state.access_table() }, extents);
+    let other_read = (!checksum_extents.is_empty()).then(|| {
+        let access = TableAccess { disk: view.access.disk.clone(), ..state.access_table() };
+        (TableView::for_extents(access, checksum_extents), copy_overlays(state, checksum_extents))
+    });
     Job::new(view.access.disk.clone(), async move {
         let (table, disk) = (&view.access.table, &view.access.disk);
         let file = FileId::Image(table.volume);
@@ -46,8 +60,13 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
         };
         let runs = list_runs(&slots, |slot| slot.data.is_none());
         let mut reads = VecDeque::from_iter(runs.into_iter().map(submit_read));
-        // Scattered extents come from a resync, which reads each page once.
-        let checksums = read_missing_checksums(&view, &slots, uses_cache && reads.len() == 1).await;
+        // Scattered extents come from a snapshot's reader, or from a resync, which reads each page once.
+        let should_cache = uses_cache && (reads.len() == 1 || other_read.is_some());
+        let checksums = read_missing_checksums(&view, &slots, should_cache).await;
+        let other_checksums = match &other_read {
+            Some((view, slots)) => read_missing_checksums(view, slots, should_cache).await,
+            None => Checksums::default(),
+        };
         let mut whole_read = None;
         while let Some((run, read)) = reads.pop_front() {
             let Ok(mut data) = read.await else {
@@ -82,7 +101,8 @@ pub fn start_block_read(state: &ReplicaState, extents: &[Extent], uses_cache: bo
         let data = whole_read.filter(|_| stored.len() == slots.len());
         let data = data.unwrap_or_else(|| stored.concat().into());
         let has_read_error = !corrupt_blocks.is_empty() && disk.has_error();
-        ReadResult::Blocks { blocks: Blocks { checksums, data }, corrupt_blocks, has_read_error }
+        let blocks = Blocks { checksums, data };
+        ReadResult::Blocks { blocks, corrupt_blocks, has_read_error, other_checksums }
     })
 }
 

@@ -78,6 +78,8 @@ define_features! {
     VolumeSettings = 6, "labels and renaming";
     /// The record and the snapshot directory hold the state of a revert or an import.
     Reverts = 6, "reverts and backup imports";
+    /// A read of a snapshot confirms cached map pages by their checksums, and can be foreground I/O.
+    SnapshotIndexReads = 6, "indexed snapshot reads";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

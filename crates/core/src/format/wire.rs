@@ -26,9 +26,9 @@ use crate::{
     id::Name,
     lost_blocks::UnmarkedConflicts,
     message::{
-        AdminReply, AdminRequest, NodeError, OwnerReply, OwnerRequest, PeerReply, PeerRequest,
-        Priority, RegionChecksums, ReplicaDetails, Reply, Request, ResyncPlan, ResyncSource,
-        SessionId,
+        AdminReply, AdminRequest, IntactReadOptions, NodeError, OwnerReply, OwnerRequest,
+        PeerReply, PeerRequest, Priority, RegionChecksums, ReplicaDetails, Reply, Request,
+        ResyncPlan, ResyncSource, SessionId,
     },
     record::ResyncProgress,
     replica::{Content, Write},
@@ -201,8 +201,15 @@ define_stored_enum!(StoredAdminRequest for AdminRequest {
         head_epoch: u64,
         extents: Vec<StoredExtent>,
         is_table_read: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        options: Option<Gated<StoredIntactReadOptions>>,
     },
     ListKnownNodes,
+});
+
+define_stored_struct!(StoredIntactReadOptions for IntactReadOptions {
+    checksum_extents: Vec<StoredExtent>,
+    is_foreground: bool,
 });
 
 define_stored_enum!(StoredAdminReply for AdminReply {
@@ -216,7 +223,12 @@ define_stored_enum!(StoredAdminReply for AdminReply {
     Blocks { blocks: StoredBlocks, corrupt_blocks: Vec<u64> },
     Checksums(value: Bytes),
     Zeros { hole_block_count: u64 },
-    Intact { position: StoredPosition, content: Box<StoredAdminReply> },
+    Intact {
+        position: StoredPosition,
+        content: Box<StoredAdminReply>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        checksums: Option<Gated<Bytes>>,
+    },
     Deferred,
     KnownNodes { names: Vec<Name>, disk_id: u64 },
 });

@@ -85,14 +85,22 @@ impl<S: Store> Node<S> {
             AdminRequest::ReadBlocks { volume, extent }
             | AdminRequest::ReadChecksums { volume, extent } => {
                 let is_table_read = matches!(request, AdminRequest::ReadChecksums { .. });
-                let requester = Requester::Admin { id, is_table_read, head_epoch: None };
+                let requester =
+                    Requester::Admin { id, is_table_read, head_epoch: None, options: None };
                 self.queue_admin_read(connection, volume, vec![extent], requester);
                 return Ok(None);
             }
-            AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read } => {
+            AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read, options } => {
+                let is_foreground = options.as_ref().is_some_and(|it| it.is_foreground);
                 let requester =
-                    Requester::Admin { id, is_table_read, head_epoch: Some(head_epoch) };
-                self.queue_admin_read(connection, volume, extents, requester);
+                    Requester::Admin { id, is_table_read, head_epoch: Some(head_epoch), options };
+                if is_foreground {
+                    let job = ReadJob { volume, session: None, connection, extents, requester };
+                    job.check_start(&self.context, &self.sessions)?;
+                    self.reads.start_foreground(&mut self.context, job);
+                } else {
+                    self.queue_admin_read(connection, volume, extents, requester);
+                }
                 return Ok(None);
             }
         };

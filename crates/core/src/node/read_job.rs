@@ -14,11 +14,12 @@ use crate::{
     },
     counter::{Epoch, Sequence},
     digest::{DigestLevel, MAX_DIGEST_COUNT},
+    format::Gated,
     id::{Name, VolumeId},
     lineage::Position,
     message::{
-        AdminReply, MAX_INTACT_READ_BLOCKS, NodeError, OwnerReply, PeerReply, PeerRequest, Reply,
-        SessionId,
+        AdminReply, IntactReadOptions, MAX_INTACT_READ_BLOCKS, NodeError, OwnerReply, PeerReply,
+        PeerRequest, Reply, SessionId,
     },
     replica::ReplicaRecord,
     store::{ReadResult, Store},
@@ -57,6 +58,7 @@ pub enum Requester {
         is_table_read: bool,
         /// Set for `AdminRequest::ReadIntact`.
         head_epoch: Option<Epoch>,
+        options: Option<Gated<IntactReadOptions>>,
     },
 }
 
@@ -141,13 +143,29 @@ impl ReadJob {
         }
         let block_limit = if is_intact_read { MAX_INTACT_READ_BLOCKS } else { MAX_MESSAGE_BLOCKS };
         let limit = if self.is_table_read() { MAX_CHECKSUM_BLOCKS } else { block_limit };
+        let is_valid = |extents: &[Extent], limit| {
+            count_blocks(extents) <= limit
+                && extents.iter().all(|&extent| replica.volume.contains_extent(extent))
+                && extents.is_sorted_by(|left, right| left.get_end() <= right.first_block)
+        };
+        let checksum_extents = self.get_checksum_extents();
+        let is_empty = self.extents.is_empty() && checksum_extents.is_empty();
         require(
-            self.count_blocks() <= limit
-                && self.extents.is_empty() == matches!(self.requester, Requester::Bitmap { .. })
-                && self.extents.iter().all(|&extent| replica.volume.contains_extent(extent))
-                && self.extents.is_sorted_by(|left, right| left.get_end() <= right.first_block),
+            is_valid(&self.extents, limit)
+                && is_valid(
+                    checksum_extents,
+                    if self.is_table_read() { 0 } else { MAX_CHECKSUM_BLOCKS },
+                )
+                && is_empty == matches!(self.requester, Requester::Bitmap { .. }),
             "the extents must be ascending, inside the volume and within the size limit",
         )
+    }
+
+    pub fn get_checksum_extents(&self) -> &[Extent] {
+        match &self.requester {
+            Requester::Admin { options: Some(options), .. } => &options.checksum_extents,
+            _ => &[],
+        }
     }
 
     pub fn is_table_read(&self) -> bool {
@@ -164,7 +182,10 @@ impl ReadJob {
         match self.requester {
             Requester::Bitmap { .. } => None,
             Requester::DigestComparison { .. } => Some(DIGEST_COST),
-            _ => Some(compute_cost(&self.extents, self.is_table_read())),
+            _ => Some(
+                compute_cost(&self.extents, self.is_table_read())
+                    + count_blocks(self.get_checksum_extents()) * CHECKSUM_BYTES as u64,
+            ),
         }
     }
 
@@ -187,8 +208,12 @@ impl ReadJob {
     }
 
     pub fn count_blocks(&self) -> u64 {
-        self.extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.block_count))
+        count_blocks(&self.extents)
     }
+}
+
+fn count_blocks(extents: &[Extent]) -> u64 {
+    extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.block_count))
 }
 
 pub fn refuse_job(context: &mut Context<impl Store>, job: ReadJob, error: NodeError) {
@@ -240,7 +265,7 @@ pub fn answer_job(
     let reply = match (job.requester, result) {
         (
             Requester::OwnerRead { id },
-            ReadResult::Blocks { blocks, corrupt_blocks, has_read_error },
+            ReadResult::Blocks { blocks, corrupt_blocks, has_read_error, .. },
         ) => {
             context.statistics.read_bytes += job.extents[0].block_count * BLOCK_BYTES as u64;
             build_owner_reply(OwnerReply::Read { id, blocks, corrupt_blocks, has_read_error })
@@ -268,9 +293,11 @@ pub fn answer_job(
             context.scheduler.refund_zero_blocks(&blocks);
             Reply::Peer { volume, id, sequence, body: PeerReply::Pulled { blocks, corrupt_blocks } }
         }
-        (Requester::Admin { id, head_epoch, .. }, result) => {
+        (Requester::Admin { id, head_epoch, options, .. }, result) => {
+            let mut checksums = None;
             let mut body = match result {
-                ReadResult::Blocks { blocks, corrupt_blocks, .. } => {
+                ReadResult::Blocks { blocks, corrupt_blocks, other_checksums, .. } => {
+                    checksums = options.map(|options| options.map(|_| other_checksums));
                     AdminReply::Blocks { blocks, corrupt_blocks }
                 }
                 ReadResult::Checksums(checksums) => AdminReply::Checksums(checksums),
@@ -279,7 +306,7 @@ pub fn answer_job(
                 }
             };
             if head_epoch.is_some() {
-                body = AdminReply::Intact { position, content: Box::new(body) };
+                body = AdminReply::Intact { position, content: Box::new(body), checksums };
             }
             Reply::Admin { id, result: Ok(body) }
         }

@@ -154,6 +154,8 @@ impl Reads {
             context.store.read_checksums(token, volume, &job.extents);
         } else if let Requester::Inspection { .. } = job.requester {
             context.store.verify_blocks(token, volume, &job.extents);
+        } else if let checksum_extents @ [_, ..] = job.get_checksum_extents() {
+            context.store.read_sample(token, volume, &job.extents, checksum_extents);
         } else {
             context.store.read_blocks(token, volume, &job.extents);
         }

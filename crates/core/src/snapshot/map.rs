@@ -22,6 +22,25 @@ pub enum SavedBlock {
     Pooled(u64),
 }
 
+impl SavedBlock {
+    pub(super) fn decode_entry(entry: u32) -> Option<Self> {
+        match entry {
+            ABSENT_ENTRY => None,
+            ZERO_ENTRY => Some(Self::Zero),
+            LOST_ENTRY => Some(Self::Lost),
+            address => Some(Self::Pooled(address.into())),
+        }
+    }
+
+    pub(super) fn encode_entry(self) -> u32 {
+        match self {
+            Self::Zero => ZERO_ENTRY,
+            Self::Lost => LOST_ENTRY,
+            Self::Pooled(address) => address.try_into().expect("an index has 32 bits"),
+        }
+    }
+}
+
 /// Its methods take the volume's block indexes, which must belong to this page.
 #[derive(Clone, Hash)]
 pub struct MapPage(Vec<u32>);
@@ -38,25 +57,16 @@ impl MapPage {
     }
 
     pub fn to_block(&self) -> Bytes {
-        self.0.iter().flat_map(|entry| entry.to_le_bytes()).collect()
+        Vec::from_iter(self.0.iter().map(|entry| entry.to_le_bytes())).into_flattened().into()
     }
 
     pub fn get_entry(&self, block: u64) -> Option<SavedBlock> {
-        match self.0[(block % MAP_PAGE_ENTRIES) as usize] {
-            ABSENT_ENTRY => None,
-            ZERO_ENTRY => Some(SavedBlock::Zero),
-            LOST_ENTRY => Some(SavedBlock::Lost),
-            address => Some(SavedBlock::Pooled(address.into())),
-        }
+        SavedBlock::decode_entry(self.0[(block % MAP_PAGE_ENTRIES) as usize])
     }
 
     pub fn set_entry(&mut self, block: u64, entry: Option<SavedBlock>) {
-        self.0[(block % MAP_PAGE_ENTRIES) as usize] = match entry {
-            None => ABSENT_ENTRY,
-            Some(SavedBlock::Zero) => ZERO_ENTRY,
-            Some(SavedBlock::Lost) => LOST_ENTRY,
-            Some(SavedBlock::Pooled(address)) => address.try_into().expect("an index has 32 bits"),
-        };
+        self.0[(block % MAP_PAGE_ENTRIES) as usize] =
+            entry.map_or(ABSENT_ENTRY, SavedBlock::encode_entry);
     }
 
     /// Turns the lost blocks of the next layer into those of this page's layer.
@@ -77,8 +87,8 @@ impl MapPage {
 
     /// Yields the blocks that have an entry, if this is page `page_index` of its map.
     pub fn iterate_entries(&self, page_index: u64) -> impl Iterator<Item = (u64, SavedBlock)> {
-        let blocks = page_index * MAP_PAGE_ENTRIES..(page_index + 1) * MAP_PAGE_ENTRIES;
-        blocks.filter_map(|block| Some((block, self.get_entry(block)?)))
+        let pairs = (page_index * MAP_PAGE_ENTRIES..).zip(&self.0);
+        pairs.filter_map(|(block, &entry)| Some((block, SavedBlock::decode_entry(entry)?)))
     }
 }
 

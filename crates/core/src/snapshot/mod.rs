@@ -12,6 +12,8 @@ mod directory;
 mod format_2;
 mod list;
 mod map;
+mod map_cache;
+mod map_index;
 mod query;
 mod read;
 mod revert;
@@ -29,16 +31,21 @@ pub use self::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
         request_deletion,
     },
+    map::MAP_PAGE_ENTRIES,
+    map_cache::{CacheKey, MapCache, PageAddress},
+    map_index::PageIndex,
     query::{QueryError, SnapshotQuery},
     read::SnapshotRead,
     revert::{
         ImportedSnapshot, IntentState, Revert, RevertError, RevertGoal, RevertIntent,
         RevertObstacle, RevertOutcome, RevertProgress, RevertStage,
     },
-    runner::{QueryRunner, RecordRead, RunnerStep, SnapshotReadError, request_repair},
+    runner::{
+        QueryRunner, ReadPriority, RecordRead, RunnerStep, SnapshotReadError, request_repair,
+    },
     scan::SnapshotScan,
 };
 pub(crate) use self::{
     directory::{Directory, DirectoryEntry, encode_header},
-    map::{LayerPages, MAP_PAGE_ENTRIES, MapPage, SavedBlock},
+    map::{LayerPages, MapPage, SavedBlock},
 };

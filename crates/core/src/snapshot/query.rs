@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::{Directory, SnapshotArea};
 use crate::{
-    block::{BLOCK_BYTES, BlockHasher, Checksum, Extent},
+    block::{BLOCK_BYTES, BlockHasher, Checksum, Checksums, Extent, ZERO_BLOCK},
     lineage::Position,
     message::AdminReply,
     record::VolumeRecord,
@@ -38,11 +38,42 @@ pub enum QueryError {
     Node(String),
 }
 
+/// The blocks of one request. Each list is ascending, and no block is in both.
+#[derive(Clone, Default)]
+pub struct BlockSelection {
+    pub indexes: Vec<u64>,
+    /// The query needs only their checksums.
+    pub checksum_indexes: Vec<u64>,
+}
+
+impl BlockSelection {
+    pub fn from_indexes(indexes: Vec<u64>) -> Self {
+        Self { indexes, checksum_indexes: Vec::new() }
+    }
+
+    /// Restores the invariant after additions.
+    pub fn sort_indexes(&mut self) {
+        for indexes in [&mut self.indexes, &mut self.checksum_indexes] {
+            indexes.sort();
+            indexes.dedup();
+        }
+        self.checksum_indexes.retain(|block| self.indexes.binary_search(block).is_err());
+    }
+
+    pub fn has_data(&self, block: u64) -> bool {
+        self.indexes.binary_search(&block).is_ok()
+    }
+
+    pub fn has_checksum(&self, block: u64) -> bool {
+        self.has_data(block) || self.checksum_indexes.binary_search(&block).is_ok()
+    }
+}
+
 /// One request of a query.
 pub enum ReplicaRead {
-    /// The indexes are ascending.
-    Blocks(Vec<u64>),
-    Checksums(Extent),
+    Blocks(BlockSelection),
+    /// The extents are ascending.
+    Checksums(Vec<Extent>),
 }
 
 /// A sequence of requests to one replica. `QueryRunner` chooses the replicas.
@@ -72,21 +103,26 @@ pub struct Sample {
     pub(super) position: Position,
     valid_blocks: BTreeMap<u64, (Checksum, Bytes)>,
     corrupt_blocks: BTreeMap<u64, Checksum>,
+    /// The valid ones of `BlockSelection::checksum_indexes`.
+    checksums: Vec<(u64, Checksum)>,
 }
 
 impl Sample {
-    /// Verifies the answer to `ReplicaRead::Blocks(indexes)`. No copy of a block on which the members
+    /// Verifies the answer to `ReplicaRead::Blocks(selection)`. No copy of a block on which the members
     /// disagree is valid.
     pub(super) fn decode_reply(
         record: &VolumeRecord,
-        indexes: &[u64],
+        BlockSelection { indexes, checksum_indexes }: &BlockSelection,
         position: Position,
         content: AdminReply,
+        checksums: Checksums,
     ) -> Result<Self, QueryError> {
         let AdminReply::Blocks { blocks, corrupt_blocks: mut invalid_blocks } = content else {
             return Err(QueryError::InvalidReply);
         };
-        if !blocks.has_block_count(indexes.len() as u64) {
+        if !blocks.has_block_count(indexes.len() as u64)
+            || checksums.get_count() != checksum_indexes.len()
+        {
             return Err(QueryError::InvalidReply);
         }
         let hasher = BlockHasher::new(record.volume.checksum_key);
@@ -94,19 +130,35 @@ impl Sample {
         invalid_blocks.extend(indexes.iter().filter(|&&block| untrusted.contains(block)));
         invalid_blocks.extend(blocks.find_mismatches(&hasher, indexes.iter().copied()));
         let (mut data, mut valid_blocks, mut corrupt_blocks) =
-            (blocks.to_data(), BTreeMap::new(), BTreeMap::new());
+            (blocks.data, BTreeMap::new(), BTreeMap::new());
         for (&block, checksum) in indexes.iter().zip(blocks.checksums.iter()) {
-            let content = data.split_to(BLOCK_BYTES);
+            let content = match checksum {
+                Checksum::ZERO => Bytes::from_static(&ZERO_BLOCK),
+                _ => data.split_to(BLOCK_BYTES),
+            };
             if invalid_blocks.contains(&block) {
                 corrupt_blocks.insert(block, checksum);
             } else {
                 valid_blocks.insert(block, (checksum, content));
             }
         }
-        Ok(Self { position, valid_blocks, corrupt_blocks })
+        let is_valid = |&(block, checksum): &(u64, Checksum)| {
+            ![Checksum::LOST, Checksum::CONFLICT].contains(&checksum) && !untrusted.contains(block)
+        };
+        let checksums =
+            checksum_indexes.iter().copied().zip(checksums.iter()).filter(is_valid).collect();
+        Ok(Self { position, valid_blocks, corrupt_blocks, checksums })
     }
 
-    pub(super) fn get_block(&self, block: u64) -> Result<&Bytes, QueryError> {
+    /// Returns `None` unless the reply has a valid block, or a valid checksum without the data.
+    pub(crate) fn get_checksum(&self, block: u64) -> Option<Checksum> {
+        match self.checksums.binary_search_by_key(&block, |it| it.0) {
+            Ok(index) => Some(self.checksums[index].1),
+            Err(_) => self.valid_blocks.get(&block).map(|it| it.0),
+        }
+    }
+
+    pub(crate) fn get_block(&self, block: u64) -> Result<&Bytes, QueryError> {
         self.valid_blocks.get(&block).map(|(_, data)| data).ok_or(QueryError::Corrupt { block })
     }
 
@@ -114,7 +166,7 @@ impl Sample {
         self.corrupt_blocks.get(&block) == Some(&Checksum::CONFLICT)
     }
 
-    pub(super) fn read_directory(&self, area: &SnapshotArea) -> Result<Directory, QueryError> {
+    pub(crate) fn read_directory(&self, area: &SnapshotArea) -> Result<Directory, QueryError> {
         let copies = area.get_directory_blocks().map(|block| self.get_block(block).ok().cloned());
         // A readable directory without a result is `DAMAGE_MARKER`, which holds no snapshot.
         Directory::from_copies(area, &copies).map_or_else(

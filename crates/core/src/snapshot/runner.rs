@@ -8,13 +8,14 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     QueryError, Snapshot, SnapshotError, SnapshotQuery,
-    query::{ReplicaRead, Sample},
+    query::{BlockSelection, ReplicaRead, Sample},
 };
 use crate::{
     block::Extent,
     counter::Epoch,
+    format::{ActiveFormat, Feature, Gated},
     id::Name,
-    message::{AdminReply, AdminRequest},
+    message::{AdminReply, AdminRequest, IntactReadOptions},
     record::VolumeRecord,
 };
 
@@ -56,6 +57,16 @@ pub enum RecordRead {
     Failed,
 }
 
+/// How nodes schedule a query's reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum ReadPriority {
+    /// They are paced like a resync.
+    #[default]
+    Background,
+    /// A guest waits for them. Format 5 serves them as `Background`.
+    Foreground,
+}
+
 /// A reply that lacks a block which the query needs.
 struct IncompleteSample {
     sample: Sample,
@@ -69,6 +80,8 @@ pub struct QueryRunner<Q: SnapshotQuery> {
     /// The snapshots that `query` reads.
     snapshots: Vec<Snapshot>,
     first_index: usize,
+    /// `None` in format 5, whose requests have no options.
+    priority: Option<Gated<ReadPriority>>,
     reply_timeout: Duration,
     /// The replicas that this round has tried.
     attempt_count: usize,
@@ -95,6 +108,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
             record,
             snapshots,
             first_index,
+            priority: None,
             reply_timeout,
             attempt_count: 0,
             failures,
@@ -102,6 +116,15 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
             incomplete,
             corrupt_copies,
         }
+    }
+
+    /// Uses the requests of `format`, if it has better ones than the oldest.
+    pub fn with_options(self, format: &ActiveFormat, priority: ReadPriority) -> Self {
+        Self { priority: format.gate_value(Feature::SnapshotIndexReads, priority).ok(), ..self }
+    }
+
+    pub fn get_query(&self) -> &Q {
+        &self.query
     }
 
     pub fn get_record(&self) -> &Arc<VolumeRecord> {
@@ -220,20 +243,36 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
     }
 
     fn get_next_read(&self) -> ReplicaRead {
-        match &self.incomplete {
-            Some(incomplete) => ReplicaRead::Blocks(incomplete.sample.list_corrupt_blocks()),
+        let mut read = match &self.incomplete {
+            Some(IncompleteSample { sample, .. }) => {
+                ReplicaRead::Blocks(BlockSelection::from_indexes(sample.list_corrupt_blocks()))
+            }
             None => self.query.get_next_read(),
+        };
+        if let (ReplicaRead::Blocks(selection), None) = (&mut read, self.priority) {
+            selection.indexes.append(&mut selection.checksum_indexes);
+            selection.sort_indexes();
         }
+        read
     }
 
     fn build_call(&self) -> RunnerStep<Q::Output> {
-        let (extents, is_table_read) = match self.get_next_read() {
-            ReplicaRead::Blocks(indexes) => (Extent::merge_blocks(indexes), false),
-            ReplicaRead::Checksums(extent) => (vec![extent], true),
+        let (extents, checksum_indexes, is_table_read) = match self.get_next_read() {
+            ReplicaRead::Blocks(it) => {
+                (Extent::merge_blocks(it.indexes), it.checksum_indexes, false)
+            }
+            ReplicaRead::Checksums(extents) => (extents, Vec::new(), true),
         };
+        let options = self.priority.map(|priority| {
+            priority.map(|priority| IntactReadOptions {
+                checksum_extents: Extent::merge_blocks(checksum_indexes),
+                is_foreground: priority == ReadPriority::Foreground,
+            })
+        });
         let volume = self.record.volume.id;
         let head_epoch = self.record.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
-        let request = AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read };
+        let request =
+            AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read, options };
         RunnerStep::CallNode { node: self.get_called_node(), request, timeout: self.reply_timeout }
     }
 
@@ -242,18 +281,17 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
         reply: Result<AdminReply, String>,
     ) -> Result<Option<Q::Output>, QueryError> {
         let reply = reply.map_err(QueryError::Node).and_then(|reply| match reply {
-            AdminReply::Intact { position, content } => Ok((position, *content)),
+            AdminReply::Intact { position, content, checksums } => {
+                Ok((position, *content, checksums.as_deref().cloned().unwrap_or_default()))
+            }
             _ => Err(QueryError::InvalidReply),
         });
-        let indexes = match self.get_next_read() {
-            ReplicaRead::Blocks(indexes) => indexes,
-            ReplicaRead::Checksums(_) => {
-                let (position, content) = reply?;
-                return self.query.handle_checksums(position, content).map(|()| None);
-            }
+        let ReplicaRead::Blocks(selection) = self.get_next_read() else {
+            let (position, content, _) = reply?;
+            return self.query.handle_checksums(position, content).map(|()| None);
         };
-        let received = reply.and_then(|(position, content)| {
-            Sample::decode_reply(&self.record, &indexes, position, content)
+        let received = reply.and_then(|(position, content, checksums)| {
+            Sample::decode_reply(&self.record, &selection, position, content, checksums)
         });
         for block in received.iter().flat_map(Sample::list_corrupt_blocks) {
             self.corrupt_copies.push((self.get_called_node(), block));

@@ -7,16 +7,16 @@
 //! The scan visits them in the same order, so it misses no block while the position advances.
 //! That holds only after the snapshot's creation, so the scan begins with the directory.
 
-use std::ops::Range;
+use std::{collections::VecDeque, ops::Range};
 
 use super::{
     Directory, DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, QueryError, SavedBlock, SnapshotArea,
     SnapshotQuery,
-    query::{ReplicaRead, Sample},
+    query::{BlockSelection, ReplicaRead, Sample},
 };
 use crate::{
     bitmap::BlockSet,
-    block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS, iterate_blocks},
     id::SnapshotId,
     lineage::Position,
     lost_blocks::LostBlocks,
@@ -24,10 +24,19 @@ use crate::{
     record::VolumeRecord,
 };
 
+/// What a scan finds.
+#[derive(Clone, Copy, PartialEq)]
+enum Subject {
+    Data,
+    Changes,
+    PooledBlocks,
+}
+
 pub struct SnapshotScan {
+    subject: Subject,
     area: SnapshotArea,
     snapshot: SnapshotId,
-    /// The later snapshot of a search for changes.
+    /// The first later snapshot whose map is not scanned.
     end_snapshot: Option<SnapshotId>,
     blocks: Range<u64>,
     needs_all_replicas: bool,
@@ -36,11 +45,11 @@ pub struct SnapshotScan {
     position: Option<Position>,
     /// `None` until the volume's own blocks are scanned, and the directory has been read after them.
     layers: Option<Vec<DirectoryEntry>>,
-    /// The index in `layers` of the map that is being scanned.
+    /// The index in `layers` of the oldest map that is being scanned.
     layer_index: usize,
     /// The replica's blocks whose checksums are yet to be read.
-    unscanned: Range<u64>,
-    /// The replica's blocks that are unread pages of the present map.
+    unscanned: VecDeque<Range<u64>>,
+    /// The replica's blocks that are unread pages of the present maps.
     unread_pages: BlockSet,
     result: BlockSet,
 }
@@ -53,18 +62,44 @@ impl SnapshotScan {
         new: SnapshotId,
         blocks: Range<u64>,
     ) -> Self {
+        Self::for_maps(record, Subject::Changes, old, Some(new), blocks)
+    }
+
+    /// Finds the blocks whose content the pool stores for `snapshot`, and not for the `next` one.
+    pub fn for_pooled_blocks(
+        record: &VolumeRecord,
+        snapshot: SnapshotId,
+        next: Option<SnapshotId>,
+    ) -> Self {
+        let blocks = 0..record.volume.get_client_block_count();
+        Self::for_maps(record, Subject::PooledBlocks, snapshot, next, blocks)
+    }
+
+    fn for_maps(
+        record: &VolumeRecord,
+        subject: Subject,
+        snapshot: SnapshotId,
+        end_snapshot: Option<SnapshotId>,
+        blocks: Range<u64>,
+    ) -> Self {
         // Only maps are read, and disk format 1 had none.
         let needs_all_replicas = false;
-        Self { end_snapshot: Some(new), needs_all_replicas, ..Self::for_data(record, old, blocks) }
+        Self {
+            subject,
+            end_snapshot,
+            needs_all_replicas,
+            ..Self::for_data(record, snapshot, blocks)
+        }
     }
 
     /// Finds a superset of those of `blocks` that are not zero in `snapshot`.
     pub fn for_data(record: &VolumeRecord, snapshot: SnapshotId, blocks: Range<u64>) -> Self {
         Self {
+            subject: Subject::Data,
             area: record.volume.snapshot_area.expect("a volume with a snapshot has an area"),
             snapshot,
             end_snapshot: None,
-            unscanned: 0..0,
+            unscanned: VecDeque::new(),
             blocks,
             needs_all_replicas: !record.are_members_compared,
             lost_blocks: record.lost_blocks.clone(),
@@ -76,9 +111,14 @@ impl SnapshotScan {
         }
     }
 
-    fn find_table_extent(&self) -> Option<Extent> {
-        let Range { start, end } = self.unscanned;
-        (start < end).then(|| Extent::from_range(start..end.min(start + MAX_CHECKSUM_BLOCKS)))
+    fn list_table_extents(&self) -> Vec<Extent> {
+        let mut room = MAX_CHECKSUM_BLOCKS;
+        let extents = self.unscanned.iter().map_while(|&Range { start, end }| {
+            let block_count = (end - start).min(room);
+            room -= block_count;
+            (block_count > 0).then_some(Extent { first_block: start, block_count })
+        });
+        extents.collect()
     }
 
     fn list_next_pages(&self) -> Vec<u64> {
@@ -98,21 +138,30 @@ impl SnapshotScan {
         if is_continued { Ok(()) } else { Err(QueryError::Interrupted) }
     }
 
-    fn add_checksums(&mut self, extent: Extent, content: AdminReply) -> Result<(), QueryError> {
+    fn add_checksums(&mut self, content: AdminReply) -> Result<(), QueryError> {
+        let extents = self.list_table_extents();
+        let (first, last) = extents.first().zip(extents.last()).ok_or(QueryError::InvalidReply)?;
         let found = if self.layers.is_some() { &mut self.unread_pages } else { &mut self.result };
-        self.unscanned.start = match content {
+        let end_block = match content {
             AdminReply::Zeros { hole_block_count } => {
-                extent.get_end().saturating_add(hole_block_count)
+                last.get_end().max(first.get_end().saturating_add(hole_block_count))
             }
-            AdminReply::Checksums(entries) if entries.get_count() as u64 == extent.block_count => {
-                let pairs = extent.to_range().zip(entries.iter());
-                for (block, _) in pairs.filter(|&(_, checksum)| checksum != Checksum::ZERO) {
-                    found.insert_range(block..block + 1);
-                }
-                extent.get_end()
+            AdminReply::Checksums(entries)
+                if entries.get_count() == iterate_blocks(&extents).count() =>
+            {
+                let pairs = iterate_blocks(&extents).zip(entries.iter());
+                let blocks = pairs.filter(|it| it.1 != Checksum::ZERO).map(|it| it.0);
+                Extent::merge_blocks(blocks)
+                    .iter()
+                    .for_each(|it| found.insert_range(it.to_range()));
+                last.get_end()
             }
             _ => return Err(QueryError::InvalidReply),
         };
+        self.unscanned.retain_mut(|blocks| {
+            blocks.start = blocks.start.max(end_block);
+            !Range::is_empty(blocks)
+        });
         Ok(())
     }
 
@@ -141,29 +190,40 @@ impl SnapshotScan {
         }
         for (map_block, data) in map_blocks.into_iter().zip(pages) {
             self.unread_pages.remove_range(map_block..map_block + 1);
-            let page_index = map_block - self.area.get_map(layers[self.layer_index].slot).start;
+            let page_index = self.area.find_page_index(map_block).expect("a page is in a map");
             let page = MapPage::from_block(data);
-            for (block, entry) in page.iterate_entries(page_index) {
-                let is_match = self.end_snapshot.is_some() || entry != SavedBlock::Zero;
-                if is_match && self.blocks.contains(&block) {
-                    self.result.insert_range(block..block + 1);
-                }
+            let entries = page.iterate_entries(page_index).filter(|(block, entry)| {
+                self.blocks.contains(block)
+                    && match self.subject {
+                        Subject::Data => *entry != SavedBlock::Zero,
+                        Subject::Changes => true,
+                        Subject::PooledBlocks => matches!(entry, SavedBlock::Pooled(_)),
+                    }
+            });
+            for extent in Extent::merge_blocks(entries.map(|(block, _)| block)) {
+                self.result.insert_range(extent.to_range());
             }
         }
         Ok(())
     }
 
-    /// Continues with the next earlier map, if the present one is finished and there is one.
-    fn advance_layer(&mut self) {
-        if self.unscanned.is_empty()
-            && self.unread_pages.is_empty()
-            && let Some(layer) = self.layers.as_ref().and_then(|it| it[..self.layer_index].last())
-        {
-            let start = self.area.get_map(layer.slot).start;
-            self.unscanned = start + self.blocks.start / MAP_PAGE_ENTRIES
-                ..start + self.blocks.end.div_ceil(MAP_PAGE_ENTRIES);
-            self.layer_index -= 1;
+    /// Continues with the next earlier maps, if the present ones are finished. Only a deleted layer
+    /// loses entries, so any maps up to the next such layer can be scanned together.
+    fn advance_layers(&mut self) {
+        let Some(layers) = &self.layers else { return };
+        if !self.unscanned.is_empty() || !self.unread_pages.is_empty() {
+            return;
         }
+        let unvisited = &layers[..self.layer_index];
+        self.layer_index = unvisited.iter().rposition(|layer| layer.is_deleted).unwrap_or(0);
+        let mut starts = Vec::from_iter(
+            unvisited[self.layer_index..].iter().map(|it| self.area.get_map(it.slot).start),
+        );
+        starts.sort_unstable();
+        let pages =
+            self.blocks.start / MAP_PAGE_ENTRIES..self.blocks.end.div_ceil(MAP_PAGE_ENTRIES);
+        let ranges = starts.into_iter().map(|start| start + pages.start..start + pages.end);
+        self.unscanned = ranges.filter(|blocks| !blocks.is_empty()).collect();
     }
 }
 
@@ -175,7 +235,8 @@ impl SnapshotQuery for SnapshotScan {
     }
 
     fn restart_query(&mut self) {
-        (self.position, self.layers, self.layer_index, self.unscanned) = (None, None, 0, 0..0);
+        (self.position, self.layers, self.layer_index) = (None, None, 0);
+        self.unscanned.clear();
         self.unread_pages = BlockSet::default();
         if !self.needs_all_replicas {
             self.result = BlockSet::default();
@@ -183,9 +244,9 @@ impl SnapshotQuery for SnapshotScan {
     }
 
     fn get_next_read(&self) -> ReplicaRead {
-        match self.find_table_extent() {
-            Some(extent) => ReplicaRead::Checksums(extent),
-            None => ReplicaRead::Blocks(self.list_next_blocks()),
+        match self.unscanned.is_empty() {
+            false => ReplicaRead::Checksums(self.list_table_extents()),
+            true => ReplicaRead::Blocks(BlockSelection::from_indexes(self.list_next_blocks())),
         }
     }
 
@@ -195,20 +256,20 @@ impl SnapshotQuery for SnapshotScan {
         let present = self.select_layers(&directory).ok_or(QueryError::NotFound)?;
         let is_first_reply = self.position.is_none();
         self.check_position(sample.position)?;
-        if is_first_reply && self.end_snapshot.is_none() {
+        if is_first_reply && self.subject == Subject::Data {
             // This replica may hold the old copy of a conflict as a hole.
             let untrusted = self.lost_blocks.collect_untrusted_blocks(sample.position.sequence);
             untrusted
                 .iterate_ranges(self.blocks.clone())
                 .for_each(|it| self.result.insert_range(it));
-            self.unscanned = self.blocks.clone();
+            self.unscanned.extend(Some(self.blocks.clone()).filter(|it| !it.is_empty()));
             return Ok(None);
         }
         self.add_pages(sample, present)?;
         if self.layer_index == 0 && self.unread_pages.is_empty() {
             return Ok(Some(self.result.clone()));
         }
-        self.advance_layer();
+        self.advance_layers();
         Ok(None)
     }
 
@@ -218,8 +279,8 @@ impl SnapshotQuery for SnapshotScan {
         content: AdminReply,
     ) -> Result<(), QueryError> {
         self.check_position(position)?;
-        self.add_checksums(self.find_table_extent().ok_or(QueryError::InvalidReply)?, content)?;
-        self.advance_layer();
+        self.add_checksums(content)?;
+        self.advance_layers();
         Ok(())
     }
 }

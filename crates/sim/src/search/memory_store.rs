@@ -171,11 +171,22 @@ impl Store for MemoryStore {
         LogIndex(0)
     }
 
-    fn read_blocks(&mut self, token: ReadToken, _: VolumeId, extents: &[Extent]) {
-        let blocks = self.load_blocks(extents);
+    fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
+        self.read_sample(token, volume, extents, &[]);
+    }
+
+    fn read_sample(
+        &mut self,
+        token: ReadToken,
+        _: VolumeId,
+        extents: &[Extent],
+        checksum_extents: &[Extent],
+    ) {
+        let (blocks, corrupt_blocks) = (self.load_blocks(extents), Vec::new());
+        let other_checksums = self.load_blocks(checksum_extents).checksums;
         self.reads.push_back((
             token,
-            ReadResult::Blocks { blocks, corrupt_blocks: Vec::new(), has_read_error: false },
+            ReadResult::Blocks { blocks, corrupt_blocks, has_read_error: false, other_checksums },
         ));
     }
 

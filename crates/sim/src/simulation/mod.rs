@@ -29,7 +29,7 @@ pub use self::{
     faults::Fault,
     machine::DISK_BYTES,
     machine::NodeDelay,
-    snapshot_reader::{Query, QueryOutcome, SnapshotReader},
+    snapshot_reader::{Query, QueryOutcome, SharedMapCache, SnapshotReader},
 };
 use self::{machine::Machine, witnesses::WitnessDriver};
 use crate::{

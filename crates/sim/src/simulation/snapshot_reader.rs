@@ -1,14 +1,16 @@
 //! Drives the production `QueryRunner`, and gives its results to the oracle.
 
-use std::time::Duration;
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use mirrorvol_core::{
     block::Extent,
+    format::{ActiveFormat, Feature},
     message::AdminReply,
     record::{Assignment, VolumeRecord},
     snapshot::{
-        QueryError, QueryRunner, RecordRead, RunnerStep, Snapshot, SnapshotQuery, SnapshotRead,
-        SnapshotReadError, SnapshotScan, request_repair,
+        MAP_PAGE_ENTRIES, MapCache, PageAddress, QueryError, QueryRunner, ReadPriority, RecordRead,
+        RunnerStep, Snapshot, SnapshotQuery, SnapshotRead, SnapshotReadError, SnapshotScan,
+        request_repair,
     },
 };
 
@@ -36,6 +38,8 @@ trait RunningQuery {
     fn poll_query(&mut self, simulation: &mut Simulation) -> CheckResult<Option<QueryOutcome>>;
 }
 
+pub type SharedMapCache = Rc<RefCell<MapCache>>;
+
 pub struct SnapshotReader(Box<dyn RunningQuery>);
 
 impl SnapshotReader {
@@ -43,9 +47,20 @@ impl SnapshotReader {
     /// requests no repair. Otherwise it makes two rounds, and reads the record after each.
     pub fn new(
         simulation: &mut Simulation,
+        reader: (VolumeIndex, HostIndex),
+        query: Query,
+        only_node: Option<NodeIndex>,
+    ) -> Self {
+        Self::with_cache(simulation, reader, query, only_node, None)
+    }
+
+    /// With a `cache`, a read starts from what earlier ones have left there, and has either priority.
+    pub fn with_cache(
+        simulation: &mut Simulation,
         (volume, host): (VolumeIndex, HostIndex),
         query: Query,
         only_node: Option<NodeIndex>,
+        cache: Option<SharedMapCache>,
     ) -> Self {
         let mut record = simulation.cluster.get_record(volume).clone();
         if let Some(node) = only_node {
@@ -53,16 +68,33 @@ impl SnapshotReader {
         }
         let blocks = 0..record.volume.snapshot_area.expect("a snapshot has an area").first_block;
         let first_index = simulation.rng.usize(..record.assignments.len().max(1));
-        let origin = Origin { volume, host, first_index, is_restricted: only_node.is_some() };
+        let is_foreground = cache.is_some() && first_index % 2 == 1;
+        let priority =
+            if is_foreground { ReadPriority::Foreground } else { ReadPriority::Background };
+        let format = simulation.storage_config.active_format.clone();
+        let uses_summaries = cache.is_some() && format.is_enabled(Feature::SnapshotIndexReads);
+        let is_restricted = only_node.is_some();
+        let origin = Origin { volume, host, first_index, is_restricted, format, priority };
         match query {
             Query::Read(snapshot, extent) => {
-                let query = SnapshotRead::new(&record, snapshot.id, extent);
+                let page_index = extent.first_block / MAP_PAGE_ENTRIES;
+                let address =
+                    PageAddress { volume: record.volume.id, snapshot: snapshot.id, page_index };
+                let index = cache.as_ref().map(|it| it.borrow_mut().load_index(address));
+                let index = index.unwrap_or_default();
+                let query = SnapshotRead::new(&record, snapshot.id, extent)
+                    .with_index(index.clone(), uses_summaries);
                 origin.start_query(
                     query,
                     record,
                     vec![snapshot.clone()],
                     "snapshot: read",
-                    move |oracle, data| oracle.check_snapshot_read(&snapshot, extent, &data),
+                    move |oracle, query, data| {
+                        if let Some(cache) = &cache {
+                            cache.borrow_mut().store_index(address, &index, query.get_index());
+                        }
+                        data.map_or(Ok(()), |it| oracle.check_snapshot_read(&snapshot, extent, &it))
+                    },
                 )
             }
             Query::FindData(snapshot) => {
@@ -73,7 +105,9 @@ impl SnapshotReader {
                     record,
                     vec![snapshot],
                     "snapshot: scanned",
-                    move |oracle, found| oracle.check_snapshot_scan(id, None, &found),
+                    move |oracle, _, found| {
+                        found.map_or(Ok(()), |it| oracle.check_snapshot_scan(id, None, &it))
+                    },
                 )
             }
             Query::FindChanges(old, new) => {
@@ -84,7 +118,11 @@ impl SnapshotReader {
                     record,
                     vec![old, new],
                     "snapshot: scanned",
-                    move |oracle, found| oracle.check_snapshot_scan(old_id, Some(new_id), &found),
+                    move |oracle, _, found| {
+                        found.map_or(Ok(()), |it| {
+                            oracle.check_snapshot_scan(old_id, Some(new_id), &it)
+                        })
+                    },
                 )
             }
         }
@@ -111,6 +149,8 @@ struct Origin {
     host: HostIndex,
     first_index: usize,
     is_restricted: bool,
+    format: ActiveFormat,
+    priority: ReadPriority,
 }
 
 impl Origin {
@@ -120,9 +160,10 @@ impl Origin {
         record: VolumeRecord,
         snapshots: Vec<Snapshot>,
         success_state: &'static str,
-        check_output: impl Fn(&mut Oracle, Q::Output) -> CheckResult + 'static,
+        check_output: impl Fn(&mut Oracle, &Q, Option<Q::Output>) -> CheckResult + 'static,
     ) -> SnapshotReader {
-        let runner = QueryRunner::new(query, record.into(), snapshots, self.first_index);
+        let runner = QueryRunner::new(query, record.into(), snapshots, self.first_index)
+            .with_options(&self.format, self.priority);
         let is_last_round = self.is_restricted;
         let origin = self;
         SnapshotReader(Box::new(Driver {
@@ -154,7 +195,9 @@ struct Call {
     timeout: Duration,
 }
 
-impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> RunningQuery for Driver<Q, F> {
+impl<Q: SnapshotQuery, F: Fn(&mut Oracle, &Q, Option<Q::Output>) -> CheckResult> RunningQuery
+    for Driver<Q, F>
+{
     fn poll_query(&mut self, simulation: &mut Simulation) -> CheckResult<Option<QueryOutcome>> {
         let Origin { volume, host, is_restricted, .. } = self.origin;
         let (now, cluster) = (simulation.get_time(), &mut simulation.cluster);
@@ -199,7 +242,7 @@ impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> RunningQuer
     }
 }
 
-impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> Driver<Q, F> {
+impl<Q: SnapshotQuery, F: Fn(&mut Oracle, &Q, Option<Q::Output>) -> CheckResult> Driver<Q, F> {
     fn finish_query(
         &mut self,
         simulation: &mut Simulation,
@@ -223,11 +266,12 @@ impl<Q: SnapshotQuery, F: Fn(&mut Oracle, Q::Output) -> CheckResult> Driver<Q, F
             simulation
                 .update_record(volume, "repair", |record| request_repair(record, &blocks, 0))?;
         }
-        let output = match result {
-            Ok(output) => output,
-            Err(error) => return Ok(Err(error)),
+        let (output, outcome) = match result {
+            Ok(output) => (Some(output), Ok(())),
+            Err(error) => (None, Err(error)),
         };
-        simulation.coverage.count_state(self.success_state);
-        (self.check_output)(simulation.cluster.get_oracle_mut(volume), output).map(Ok)
+        output.iter().for_each(|_| simulation.coverage.count_state(self.success_state));
+        let oracle = simulation.cluster.get_oracle_mut(volume);
+        (self.check_output)(oracle, self.runner.get_query(), output).map(|()| outcome)
     }
 }

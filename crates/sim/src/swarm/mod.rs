@@ -38,7 +38,7 @@ pub use self::{
 };
 use crate::{
     naming::{NodeIndex, VolumeIndex},
-    simulation::{Fault, Simulation, SnapshotReader},
+    simulation::{Fault, SharedMapCache, Simulation, SnapshotReader},
     trace::Trace,
     violation::{CheckResult, Violation, catch_panic},
 };
@@ -80,6 +80,7 @@ struct Run {
     /// The volumes whose record a refused rebuild has marked, until a rebuild succeeds.
     refused_volumes: BTreeSet<VolumeIndex>,
     snapshot_readers: Vec<SnapshotReader>,
+    map_cache: SharedMapCache,
     connection_count: u64,
     request_count: usize,
     /// Keyed by time, then by the order of insertion.
@@ -120,6 +121,7 @@ impl Run {
             controllers,
             registry,
             snapshot_readers: Vec::new(),
+            map_cache: SharedMapCache::default(),
             simulation,
             refused_volumes: BTreeSet::new(),
             connection_count: 0,

@@ -49,7 +49,14 @@ impl Run {
         {
             let node = self.simulation.rng.usize(..self.simulation.cluster.get_node_count());
             let only_node = Some(node).filter(|_| self.simulation.rng.u8(..4) > 0);
-            let reader = self.start_reader(volume, query, only_node);
+            let (host, cache) = (self.get_controller(volume), Some(self.map_cache.clone()));
+            let reader = SnapshotReader::with_cache(
+                &mut self.simulation,
+                (volume, host),
+                query,
+                only_node,
+                cache,
+            );
             self.snapshot_readers.push(reader);
         }
         let count = self.simulation.cluster.get_record(volume).snapshots.published.len();

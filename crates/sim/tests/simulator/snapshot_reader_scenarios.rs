@@ -48,6 +48,10 @@ impl Script {
     /// Releases the volume first, starts all nodes, and waits until their logs are applied.
     pub fn corrupt_copies(&mut self, copies: &[(NodeIndex, u64)], corruption: Corruption) {
         self.release_writer();
+        self.corrupt_idle_copies(copies, corruption);
+    }
+
+    pub fn corrupt_idle_copies(&mut self, copies: &[(NodeIndex, u64)], corruption: Corruption) {
         self.start_nodes(&[A, B, C]);
         self.run_for(60 * SECOND);
         for &(node, block) in copies {

@@ -49,7 +49,9 @@ use crate::{
     job::Job,
     log::LogWriter,
     overlay::AppliedBlocks,
-    read::{start_block_read, start_checksum_read, start_digest_read, start_search},
+    read::{
+        start_block_read, start_checksum_read, start_digest_read, start_sample_read, start_search,
+    },
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
 };
@@ -536,6 +538,18 @@ impl Store for Engine {
 
     fn read_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
         self.begin_block_read(token, volume, extents, true);
+    }
+
+    fn read_sample(
+        &mut self,
+        token: ReadToken,
+        volume: VolumeId,
+        extents: &[Extent],
+        checksum_extents: &[Extent],
+    ) {
+        let job =
+            start_sample_read(&self.replicas.states[&volume], extents, checksum_extents, true);
+        self.begin_read(Some(token), job);
     }
 
     fn verify_blocks(&mut self, token: ReadToken, volume: VolumeId, extents: &[Extent]) {
