@@ -233,7 +233,7 @@ impl SnapshotReader {
         let snapshots = snapshots.iter().copied().cloned().collect();
         let first_index = self.selector.lock().select_index(&record, Instant::now());
         let format = self.pool.get_process().metadata.get_active_format();
-        QueryRunner::new(query, record, snapshots, first_index).with_options(&format, self.priority)
+        QueryRunner::new(query, record, snapshots, first_index).with_options(format, self.priority)
     }
 
     async fn drive_runner<Q: SnapshotQuery>(
