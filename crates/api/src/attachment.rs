@@ -10,6 +10,7 @@ pub enum Protocol {
     #[default]
     NbdUnix,
     NbdTcp,
+    VhostUser,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -27,7 +28,7 @@ pub struct AttachmentStatus {
     pub uri: Option<String>,
     /// The socket's path in `uri`, on the gateway's host. Null for TCP.
     pub socket: Option<String>,
-    /// The export's name in `uri`.
+    /// The export's name in `uri`. Null for vhost-user.
     pub export: Option<String>,
 }
 
@@ -43,8 +44,8 @@ pub struct AttachVolume {
     /// Adds it beside the attachments of another gateway, for a live migration.
     #[serde(default)]
     pub is_migration: bool,
-    /// For `nbd-unix`, the only user besides root that can connect. Null means the gateway's user
-    /// and group.
+    /// For `nbd-unix` and `vhost-user`, the only user besides root that can connect. Null means the
+    /// gateway's user and group.
     pub owner_uid: Option<u32>,
     /// For `nbd-tcp`, the name in the only certificate that can connect. Null means loopback clients
     /// without TLS.

@@ -56,10 +56,13 @@ impl AttachedExport {
             == (other.format_name(), &other.snapshot, &theirs.principal, theirs.access)
     }
 
+    pub fn is_vhost_user(&self) -> bool {
+        matches!(self.attachment.principal, Principal::VhostUser(_))
+    }
+
     /// File permissions do not apply to root either.
     pub fn is_user_allowed(&self, uid: u32) -> bool {
-        matches!(self.attachment.principal, Principal::User { uid: owner_uid }
-            if uid == 0 || owner_uid.is_none_or(|owner_uid| owner_uid == uid))
+        uid == 0 || self.attachment.principal.get_owner_uid().is_none_or(|owner| owner == uid)
     }
 }
 
@@ -138,7 +141,9 @@ impl ExportDirectory {
 
     async fn publish_export(&self, export: Arc<AttachedExport>) -> Result<PublishedExport, String> {
         let (address, route) = match &export.attachment.principal {
-            Principal::User { uid } => self.start_listener(&export, *uid).await?,
+            Principal::User { .. } | Principal::VhostUser(_) => {
+                self.start_listener(&export).await?
+            }
             Principal::Certificate { name } => self.add_tcp_export(&export, name.as_ref())?,
             Principal::Process { .. } => unreachable!("{} is implicit", export.attachment),
         };
@@ -148,12 +153,12 @@ impl ExportDirectory {
     async fn start_listener(
         &self,
         export: &Arc<AttachedExport>,
-        owner_uid: Option<u32>,
     ) -> Result<(String, Route), String> {
         let directory = self.socket_directory.as_ref();
         let directory =
             directory.ok_or("it has no nbd_socket; set that, or use --protocol nbd-tcp")?;
         let path = get_socket_path(directory, export.attachment.id);
+        let owner_uid = export.attachment.principal.get_owner_uid();
         let mode = owner_uid.map_or(GROUP_SOCKET_MODE, |_| OWNED_SOCKET_MODE);
         let (socket, connections) =
             self.inherited.lock().remove(&export.attachment.id).unwrap_or_default();

@@ -28,14 +28,19 @@ static NEXT_ID: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone, Copy, PartialEq)]
 pub enum Transport {
     Unix,
+    VhostUser,
     Tcp { can_multi_conn: bool },
 }
 
 impl Transport {
+    pub fn is_unix_socket(self) -> bool {
+        matches!(self, Self::Unix | Self::VhostUser)
+    }
+
     /// A lost TCP connection can deliver a write after another connection has overwritten its blocks.
     pub fn can_multi_conn(self, is_read_only: bool) -> bool {
         match self {
-            Self::Unix => true,
+            Self::Unix | Self::VhostUser => true,
             Self::Tcp { can_multi_conn } => can_multi_conn && is_read_only,
         }
     }
@@ -145,13 +150,14 @@ impl Connection {
         // `poll` always reports `HUP` and `ERR`. A Unix socket's peer that has shut down only its
         // writing side still waits for replies; TCP cannot tell that from a close.
         let events = match self.transport {
-            Transport::Unix => PollFlags::empty(),
+            Transport::Unix | Transport::VhostUser => PollFlags::empty(),
             Transport::Tcp { .. } => PollFlags::RDHUP,
         };
         let mut descriptors = [PollFd::new(&self.socket, events)];
         let has_hangup =
             retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0);
-        if has_hangup {
+        // Only the announcement shows that a vhost-user guest has no request to resend.
+        if has_hangup && self.transport != Transport::VhostUser {
             self.note_close_cause(CloseCause::Hangup);
         }
         has_hangup
@@ -171,7 +177,8 @@ impl ClientConnection for Connection {
         self.note_close_cause(CloseCause::Gateway);
         self.is_closed.store(true, Ordering::SeqCst);
         // Otherwise the server discards commands until the stream ends, or `close_if_disconnected`.
-        if !self.may_have_unread_disconnect() {
+        // A device must leave the guest's queues to its successor at once.
+        if self.transport == Transport::VhostUser || !self.may_have_unread_disconnect() {
             self.replies.close_session(reason.to_owned());
         }
     }

@@ -155,7 +155,9 @@ async fn serve_clients(
     requester: Option<Requester>,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
-    let (mut inherited_listeners, volume_sockets) = group_sockets(inherited_sockets);
+    let initial_takeovers = TaskTracker::new();
+    let (mut inherited_listeners, volume_sockets) =
+        group_sockets(inherited_sockets, &initial_takeovers);
     let shared_listener = inherited_listeners.remove(&None).unwrap_or_default();
     // Binding comes first: a second process must fail before it replaces the first's registration.
     let (mut socket, mut control_socket, mut tcp_listener, mut endpoint) = (None, None, None, None);
@@ -188,6 +190,7 @@ async fn serve_clients(
         metadata,
         &mut registry,
         export_directory,
+        initial_takeovers,
         shutdown.clone(),
     )?);
     let acceptor = Arc::new(Acceptor::new(gateway.clone(), config.max_connections, &mut registry));
@@ -274,6 +277,7 @@ impl Gateway {
         metadata: Client,
         registry: &mut Registry,
         export_directory: ExportDirectory,
+        initial_takeovers: TaskTracker,
         shutdown: CancellationToken,
     ) -> Result<Self, Error> {
         let Config { name, io_timeout, eject_timeout, .. } = config.clone();
@@ -320,7 +324,7 @@ impl Gateway {
             client_certificates: Vec::new(),
             acked_position_file_id,
         });
-        let (volumes, initial_reads, initial_takeovers, suspender, tasks) = Default::default();
+        let (volumes, initial_reads, suspender, tasks) = Default::default();
         Ok(Self {
             name,
             metadata,

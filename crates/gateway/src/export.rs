@@ -69,8 +69,8 @@ pub struct VolumeExport {
     name: Name,
     opened: Arc<VolumeConnection>,
     record: watch::Receiver<Option<Arc<VolumeRecord>>>,
-    /// The size that the client was told.
-    size_bytes: u64,
+    /// The size that the client was told, unless its protocol announces growth.
+    fixed_size_bytes: Option<u64>,
     suspender: Suspender,
 }
 
@@ -78,10 +78,10 @@ impl VolumeExport {
     pub fn new(
         name: Name,
         opened: Arc<VolumeConnection>,
-        size_bytes: u64,
+        fixed_size_bytes: Option<u64>,
         suspender: Suspender,
     ) -> Self {
-        Self { name, record: opened.volume.record.subscribe(), opened, size_bytes, suspender }
+        Self { name, record: opened.volume.record.subscribe(), opened, fixed_size_bytes, suspender }
     }
 
     /// Returns the runtime of the volume's shard.
@@ -99,7 +99,7 @@ impl VolumeExport {
     async fn submit_prefix(&mut self, batch: &mut Vec<Submission>) {
         let VolumeConnection { connection, volume } = &*self.opened;
         let (limits, min_connection_bytes) = self.get_settings();
-        if self.size_bytes < min_connection_bytes {
+        if self.fixed_size_bytes.is_some_and(|size_bytes| size_bytes < min_connection_bytes) {
             let reason = "`volume resize --reconnect` asked its client to reconnect";
             return connection.close_connection(reason);
         }

@@ -1,4 +1,4 @@
-//! The gateway daemon: it exports every volume over NBD, and owns one while a client uses it.
+//! The gateway daemon: it exports volumes over NBD and vhost-user-blk, and owns one while a client uses it.
 
 mod attached_exports;
 mod client_certificates;
@@ -23,6 +23,7 @@ mod snapshot_sockets;
 mod socket;
 mod suspension;
 mod tcp_endpoint;
+mod vhost_user;
 mod volume;
 mod volume_list;
 

@@ -1,11 +1,12 @@
-//! Accepts NBD connections. Each negotiates on a worker thread, and then moves to its volume's shard.
+//! Accepts connections. Each negotiates on a worker thread, and then moves to its volume's shard.
 
-use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{fmt::Display, io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use mirrorvol_core::attachment::CloseCause;
 use mirrorvol_nbd::{
     ConnectionError, NegotiatedConnection, ReplyQueue, Server, TlsOffer, state::ConnectionState,
 };
+use mirrorvol_session::MemoryPool;
 use mirrorvol_wire::{ConnectionSource, MovableSocket, RegisteredSocket, run_movable};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
@@ -31,9 +32,15 @@ use crate::{
     },
     socket::{ACCEPT_RETRY_DELAY, InheritedConnection, SocketFile},
     tcp_endpoint::TcpEndpoint,
+    vhost_user::{DeviceConnection, InheritedDevice},
 };
 
-/// Where the service of a connection begins.
+pub enum FrontendStart {
+    Nbd(ConnectionStart),
+    VhostUser(Option<InheritedDevice>),
+}
+
+/// Where the service of an NBD connection begins.
 pub enum ConnectionStart {
     /// A new connection has no state.
     Negotiation(Option<TlsOffer>, Option<ConnectionState>),
@@ -45,19 +52,57 @@ pub struct Acceptor {
     pub gateway: Arc<Gateway>,
     server: Server,
     quotas: Arc<Quotas>,
+    memory: Arc<MemoryPool>,
+    nbd_metrics: FrontendMetrics,
+    vhost_user_metrics: FrontendMetrics,
+}
+
+#[derive(Clone, Default)]
+struct FrontendMetrics {
+    /// Names a connection in the log.
+    description: &'static str,
     open_connections: Gauge,
     failed_connections: Counter,
 }
 
+impl FrontendMetrics {
+    fn register_metrics(
+        registry: &mut Registry,
+        prefix: &str,
+        protocol: &str,
+        description: &'static str,
+    ) -> Self {
+        let metrics = Self { description, ..Self::default() };
+        let registry = registry.sub_registry_with_prefix(prefix);
+        let help = format!("Open {protocol} connections");
+        registry.register("connections", help, metrics.open_connections.clone());
+        let help = format!("{protocol} connections that the gateway ended because of an error");
+        registry.register("connection_errors", help, metrics.failed_connections.clone());
+        metrics
+    }
+}
+
 impl Acceptor {
     pub fn new(gateway: Arc<Gateway>, max_connections: usize, registry: &mut Registry) -> Self {
-        let (open_connections, failed_connections) = (Gauge::default(), Counter::default());
-        let registry = registry.sub_registry_with_prefix("mirrorvol_nbd");
-        registry.register("connections", "Open NBD connections", open_connections.clone());
-        let help = "NBD connections that the gateway ended because of an error";
-        registry.register("connection_errors", help, failed_connections.clone());
-        let (quotas, server) = (Quotas::new(max_connections), Server::default());
-        Self { gateway, server, quotas, open_connections, failed_connections }
+        let nbd_metrics = FrontendMetrics::register_metrics(
+            registry,
+            "mirrorvol_nbd",
+            "NBD",
+            "an NBD connection",
+        );
+        let vhost_user_metrics = FrontendMetrics::register_metrics(
+            registry,
+            "mirrorvol_vhost_user",
+            "vhost-user",
+            "a vhost-user connection",
+        );
+        let (quotas, memory) = (Quotas::new(max_connections), Arc::<MemoryPool>::default());
+        let server = Server::new(memory.clone());
+        Self { gateway, server, quotas, memory, nbd_metrics, vhost_user_metrics }
+    }
+
+    fn get_metrics(&self, transport: Transport) -> &FrontendMetrics {
+        if transport == Transport::VhostUser { &self.vhost_user_metrics } else { &self.nbd_metrics }
     }
 
     /// Accepts on each attachment's socket until the attachment ends.
@@ -89,11 +134,7 @@ impl Acceptor {
         async move {
             // The file must last as long as the listener.
             let SocketFile { listener, path: _path, .. } = { socket };
-            for (descriptor, snapshot, state) in inherited {
-                let start = match snapshot {
-                    Some(snapshot) => ConnectionStart::Snapshot(snapshot, state),
-                    None => ConnectionStart::Negotiation(None, Some(state)),
-                };
+            for (descriptor, start) in inherited {
                 let result = async {
                     let stream = UnixStream::register_descriptor(descriptor)?;
                     self.start_unix_connection(stream, &scope, start).await
@@ -105,13 +146,18 @@ impl Acceptor {
                 while let Some(accepted) =
                     suspension_request.run_until_cancelled(listener.accept()).await
                 {
-                    let start = ConnectionStart::Negotiation(None, None);
+                    let start = match scope.get_attached_export() {
+                        Some(export) if export.is_vhost_user() => FrontendStart::VhostUser(None),
+                        _ => FrontendStart::Nbd(ConnectionStart::Negotiation(None, None)),
+                    };
                     let result =
                         async { self.start_unix_connection(accepted?.0, &scope, start).await };
                     handle_accept_result(result.await).await;
                 }
                 let report = match listener.as_fd().try_clone_to_owned() {
-                    Ok(descriptor) => Report::Suspended(descriptor.into(), state.clone().into()),
+                    Ok(descriptor) => {
+                        Report::Suspended(descriptor.into(), state.clone().into(), Vec::new())
+                    }
                     Err(error) => Report::Refused(format!("cannot duplicate a listener ({error})")),
                 };
                 participant.report_state(report).await;
@@ -123,16 +169,34 @@ impl Acceptor {
         self: &Arc<Self>,
         stream: UnixStream,
         scope: &ExportScope,
-        start: ConnectionStart,
+        start: FrontendStart,
     ) -> io::Result<()> {
         let credentials = stream.peer_cred()?;
         let (peer, uid) = (ConnectionSource::Process(credentials.pid()), credentials.uid());
+        let device_export = scope.get_attached_export().filter(|export| export.is_vhost_user());
+        let transport = device_export.map_or(Transport::Unix, |_| Transport::VhostUser);
         if let Some(export) = scope.get_attached_export().filter(|it| !it.is_user_allowed(uid)) {
-            self.failed_connections.inc();
+            self.get_metrics(transport).failed_connections.inc();
             tracing::warn!(?peer, uid, "refused a user that does not own {}", export.attachment);
             return Ok(());
         }
-        self.start_connection(stream, peer, Transport::Unix, scope.clone(), start).await
+        let provider = self.create_provider(&stream, peer, transport, Some(scope.clone())).await?;
+        match (provider, start, device_export.cloned()) {
+            (Some(provider), FrontendStart::Nbd(start), None) => {
+                self.spawn_connection(stream, provider, start);
+            }
+            (Some(provider), FrontendStart::VhostUser(inherited), Some(attached)) => {
+                let (provider, memory) = (Arc::new(provider), self.memory.clone());
+                let connection = DeviceConnection { provider: provider.clone(), attached, memory };
+                self.spawn_service(provider, async {
+                    let error = connection.serve_device(stream, inherited).await.err();
+                    error.filter(|error| !error.is_disconnect())
+                });
+            }
+            // It is refused, or `volume attach --id` has changed the protocol during a restart.
+            _ => {}
+        }
+        Ok(())
     }
 
     pub async fn accept_tcp(
@@ -149,25 +213,16 @@ impl Acceptor {
                 let peer = ConnectionSource::Address(address.ip());
                 let tls = endpoint.select_tls_offer(&stream);
                 let start = ConnectionStart::Negotiation(tls, None);
-                self.start_connection(stream, peer, transport, ExportScope::OwnAttachments, start)
-                    .await
+                let scope = Some(ExportScope::OwnAttachments);
+                if let Some(provider) =
+                    self.create_provider(&stream, peer, transport, scope).await?
+                {
+                    self.spawn_connection(stream, provider, start);
+                }
+                Ok(())
             };
             handle_accept_result(result.await).await;
         }
-    }
-
-    async fn start_connection(
-        self: &Arc<Self>,
-        stream: impl RegisteredSocket,
-        peer: ConnectionSource,
-        transport: Transport,
-        scope: ExportScope,
-        start: ConnectionStart,
-    ) -> io::Result<()> {
-        if let Some(provider) = self.create_provider(&stream, peer, transport, Some(scope)).await? {
-            self.spawn_connection(stream, provider, start);
-        }
-        Ok(())
     }
 
     /// Returns `None` if the connection is refused.
@@ -180,8 +235,8 @@ impl Acceptor {
     ) -> io::Result<Option<VolumeProvider>> {
         let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
         let Some(quota) = self.quotas.admit_connection(peer).await else {
-            self.failed_connections.inc();
-            tracing::warn!(?peer, "refused an NBD connection: max_connections is reached");
+            self.get_metrics(transport).failed_connections.inc();
+            tracing::warn!(?peer, "refused a connection: max_connections is reached");
             return Ok(None);
         };
         let add_participant = || self.gateway.suspender.add_participant(format!("{peer:?}"));
@@ -193,7 +248,7 @@ impl Acceptor {
             transport,
             quota,
             scope,
-            participant: (transport == Transport::Unix).then(add_participant),
+            participant: transport.is_unix_socket().then(add_participant),
             certificate,
             certificate_summary,
             opened,
@@ -207,26 +262,39 @@ impl Acceptor {
         provider: VolumeProvider,
         start: ConnectionStart,
     ) {
-        let (acceptor, peer, provider) = (self.clone(), provider.peer, Arc::new(provider));
-        self.gateway.tasks.spawn(async move {
-            acceptor.open_connections.inc();
-            let service = acceptor.clone().serve_connection(stream, start, provider.clone());
-            let service = async {
-                tokio::select! {
-                    biased;
-                    result = service => result,
-                    never = provider.close_on_revocation() => never,
-                }
+        let provider = Arc::new(provider);
+        let service = self.clone().serve_connection(stream, start, provider.clone());
+        self.spawn_service(provider.clone(), async move {
+            let result = tokio::select! {
+                biased;
+                result = service => result,
+                never = provider.close_on_revocation() => never,
             };
+            if let Some((_, opened)) = provider.opened.get() {
+                opened.connection.note_end(find_close_cause(&result));
+            }
+            result.err().filter(|error| !error.is_disconnect())
+        });
+    }
+
+    /// `service` returns the error for which the gateway has ended the connection, if any.
+    fn spawn_service<E: Display + Send>(
+        &self,
+        provider: Arc<VolumeProvider>,
+        service: impl Future<Output = Option<E>> + Send + 'static,
+    ) {
+        let FrontendMetrics { description, open_connections, failed_connections } =
+            self.get_metrics(provider.transport).clone();
+        self.gateway.tasks.spawn(async move {
+            open_connections.inc();
             let service = provider.quota.slot.run_until_evicted(service);
-            let result = acceptor.gateway.shutdown.run_until_cancelled(service).await.flatten();
-            if let (Some((_, opened)), Some(result)) = (provider.opened.get(), &result) {
-                opened.connection.note_end(find_close_cause(result));
+            if let Some(Some(Some(error))) =
+                provider.gateway.shutdown.run_until_cancelled(service).await
+            {
+                failed_connections.inc();
+                tracing::warn!(peer = ?provider.peer, %error, "closed {description}");
             }
-            if let Some(Err(error)) = result {
-                acceptor.report_error(peer, &error);
-            }
-            acceptor.open_connections.dec();
+            open_connections.dec();
         });
     }
 
@@ -258,13 +326,6 @@ impl Acceptor {
         }));
         AbortOnDropHandle::new(transmission).await.map_err(io::Error::from)?
     }
-
-    fn report_error(&self, peer: ConnectionSource, error: &ConnectionError) {
-        if !error.is_disconnect() {
-            self.failed_connections.inc();
-            tracing::warn!(?peer, %error, "closed an NBD connection");
-        }
-    }
 }
 
 fn find_close_cause(result: &Result<(), ConnectionError>) -> CloseCause {
@@ -290,7 +351,7 @@ fn configure_tcp_stream(stream: &TcpStream, timeout: Duration) -> io::Result<()>
 
 async fn handle_accept_result(result: io::Result<()>) {
     if let Err(error) = result {
-        tracing::warn!(%error, "cannot accept an NBD connection");
+        tracing::warn!(%error, "cannot accept a connection");
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
 }

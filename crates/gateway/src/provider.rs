@@ -15,7 +15,8 @@ use mirrorvol_core::{
     record::VolumeRecord,
     snapshot::SnapshotName,
 };
-use mirrorvol_nbd::{Export, ExportInfo, ExportProvider, Refusal, ReplyQueue};
+use mirrorvol_nbd::{ExportProvider, ReplyQueue};
+use mirrorvol_session::{Export, ExportInfo, Refusal, ReplySink};
 use mirrorvol_wire::{
     ConnectionSource, Identity, Role,
     credentials::{CertificateSummary, generate_random_bytes},
@@ -200,7 +201,7 @@ impl VolumeProvider {
         let Some(attachment) = attached.as_ref().map(|export| &export.attachment) else {
             return Ok(Client::ByName(self.identify_process(volume).await?));
         };
-        let scope = if self.transport == Transport::Unix && attachment.is_writer() {
+        let scope = if self.transport.is_unix_socket() && attachment.is_writer() {
             WriterScope::Process(identify_peer(self.get_peer_pid()).await.map_err(|cause| {
                 describe_refusal(volume, format!("cannot identify the client: {cause}"))
             })?)
@@ -208,6 +209,21 @@ impl VolumeProvider {
             WriterScope::Connection
         };
         Ok(Client::ById { id: attachment.id, principal: attachment.principal.clone(), scope })
+    }
+
+    /// Opens an export for any frontend. It can be repeated after a refusal.
+    pub async fn open_session(
+        &self,
+        export_name: &str,
+        bitmap_names: &[String],
+        replies: Arc<dyn ReplySink>,
+    ) -> Result<(ExportInfo, GatewayExport), Refusal> {
+        let selection = self.select_export(export_name).await?;
+        let connection = Connection::new(self.socket.clone(), self.transport, replies);
+        match self.find_snapshot(&selection).await? {
+            Some(found) => self.open_snapshot(selection, found, bitmap_names, connection).await,
+            None => self.open_volume(selection, connection).await,
+        }
     }
 
     async fn open_snapshot(
@@ -313,6 +329,14 @@ impl VolumeProvider {
         let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;
         let (opened, volume) =
             VolumeConnection::open_volume(&self.gateway, &name, connection.into(), request).await?;
+        // A device's access is fixed before its export is open.
+        if self.transport == Transport::VhostUser
+            && selection.attached.is_some_and(|export| export.attachment.access != volume.access)
+        {
+            let reason = "another process writes through this attachment; give each guest its own";
+            tracing::warn!(volume = %name, peer = ?self.peer, "refused a client: {reason}");
+            return Err(describe_refusal(&name, reason));
+        }
         let info = self.build_info(volume.size_bytes, volume.access == Access::ReadOnly);
         Ok((info, self.export_volume(name, opened, volume.size_bytes, charge)))
     }
@@ -336,7 +360,9 @@ impl VolumeProvider {
     ) -> GatewayExport {
         self.participant.iter().for_each(|it| it.set_description(format!("volume {name}")));
         let (name, opened) = self.opened.get_or_init(|| (name, opened.into())).clone();
-        let export = VolumeExport::new(name, opened, size_bytes, self.gateway.suspender.clone());
+        let fixed_size_bytes = (self.transport != Transport::VhostUser).then_some(size_bytes);
+        let export =
+            VolumeExport::new(name, opened, fixed_size_bytes, self.gateway.suspender.clone());
         GatewayExport::Volume { export, _charge: charge }
     }
 
@@ -433,11 +459,6 @@ impl ExportProvider for VolumeProvider {
         bitmap_names: &[String],
         replies: Arc<ReplyQueue>,
     ) -> Result<(ExportInfo, GatewayExport), Refusal> {
-        let selection = self.select_export(export_name).await?;
-        let connection = Connection::new(self.socket.clone(), self.transport, replies);
-        match self.find_snapshot(&selection).await? {
-            Some(found) => self.open_snapshot(selection, found, bitmap_names, connection).await,
-            None => self.open_volume(selection, connection).await,
-        }
+        self.open_session(export_name, bitmap_names, replies).await
     }
 }

@@ -9,16 +9,17 @@ use mirrorvol_nbd::{
 };
 use mirrorvol_wire::ConnectionSource;
 use tokio::net::UnixStream;
-use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     connection::{Connection, Transport},
-    listener::{Acceptor, ConnectionStart},
+    listener::{Acceptor, ConnectionStart, FrontendStart},
     restart::{
         format::{ExportState, FrontendState, SocketRole, VolumeState},
         successor::InheritedSockets,
     },
     socket::InheritedListener,
+    vhost_user::InheritedDevice,
     volume::VolumeConnection,
 };
 
@@ -28,12 +29,13 @@ pub struct VolumeSocket {
     state: ConnectionState,
 }
 
-/// Returns the listeners by attachment, and the connections to volumes, which need no listener.
+/// Returns the listeners by attachment, and the NBD connections to volumes, which need no listener.
 pub fn group_sockets(
     sockets: InheritedSockets,
+    takeovers: &TaskTracker,
 ) -> (BTreeMap<Option<AttachmentId>, InheritedListener>, Vec<VolumeSocket>) {
     let (mut listeners, mut volume_sockets) = (BTreeMap::<_, InheritedListener>::new(), Vec::new());
-    for (socket, state) in sockets {
+    for (socket, state, descriptors) in sockets {
         let listener = listeners.entry(state.attachment).or_default();
         match state.role {
             SocketRole::Listener { inode } => listener.socket = Some((socket, inode)),
@@ -43,10 +45,19 @@ pub fn group_sockets(
                         volume_sockets.push(VolumeSocket { socket, volume, state });
                     }
                     Some(ExportState::Snapshot(snapshot)) => {
-                        listener.connections.push((socket, Some(snapshot), state));
+                        let start = ConnectionStart::Snapshot(snapshot, state);
+                        listener.connections.push((socket, FrontendStart::Nbd(start)));
                     }
-                    None => listener.connections.push((socket, None, state)),
+                    None => {
+                        let start = ConnectionStart::Negotiation(None, Some(state));
+                        listener.connections.push((socket, FrontendStart::Nbd(start)));
+                    }
                 }
+            }
+            SocketRole::Connection { frontend: FrontendState::VhostUser(state), .. } => {
+                let device =
+                    InheritedDevice { state, descriptors, takeover_token: takeovers.token() };
+                listener.connections.push((socket, FrontendStart::VhostUser(Some(device))));
             }
         }
     }

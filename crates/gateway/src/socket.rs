@@ -15,10 +15,9 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_nbd::state::ConnectionState;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
-use crate::restart::format::SnapshotState;
+use crate::listener::FrontendStart;
 
 /// An accept fails for as long as the process has no free file descriptor.
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -47,8 +46,8 @@ pub struct SocketFile {
     pub path: Option<SocketPath>,
 }
 
-/// A connection that has selected no export yet, or that snapshot.
-pub type InheritedConnection = (OwnedFd, Option<SnapshotState>, ConnectionState);
+/// A connection that continues through its listener, which is any but that of an NBD volume.
+pub type InheritedConnection = (OwnedFd, FrontendStart);
 
 /// What a predecessor has passed on for one socket file.
 #[derive(Default)]

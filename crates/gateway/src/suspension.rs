@@ -46,7 +46,11 @@ impl Suspension for VolumeProvider {
                 let attached = self.scope.as_ref().and_then(ExportScope::get_attached_export);
                 let attachment = attached.map(|export| export.attachment.id);
                 let role = SocketRole::Connection { export, frontend: FrontendState::Nbd(state) };
-                Report::Suspended(self.socket.clone(), SocketState { attachment, role }.into())
+                Report::Suspended(
+                    self.socket.clone(),
+                    SocketState { attachment, role }.into(),
+                    Vec::new(),
+                )
             }
             Err(report) => report,
         };

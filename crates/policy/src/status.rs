@@ -145,19 +145,26 @@ pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> Attachment
     let uri = address.map(|address| match &attachment.principal {
         Principal::Certificate { name: Some(_) } => format!("nbds://{address}/{export}"),
         Principal::Certificate { name: None } => format!("nbd://{address}/{export}"),
+        Principal::VhostUser(_) => {
+            format!("vhost-user://{}", utf8_percent_encode(address, ESCAPED))
+        }
         _ => format!("nbd+unix:///{export}?socket={}", utf8_percent_encode(address, ESCAPED)),
     });
-    let is_tcp = matches!(attachment.principal, Principal::Certificate { .. });
+    let protocol = match attachment.principal {
+        Principal::Process { .. } | Principal::User { .. } => Protocol::NbdUnix,
+        Principal::Certificate { .. } => Protocol::NbdTcp,
+        Principal::VhostUser(_) => Protocol::VhostUser,
+    };
     AttachmentStatus {
         id: attachment.id.to_string(),
         gateway: attachment.gateway.clone(),
         client: attachment.principal.to_string(),
-        protocol: if is_tcp { Protocol::NbdTcp } else { Protocol::NbdUnix },
+        protocol,
         is_read_only: !attachment.is_writer(),
         is_explicit: attachment.is_explicit(),
         uri,
-        socket: address.filter(|_| !is_tcp).cloned(),
-        export: address.and(Some(export)),
+        socket: address.filter(|_| protocol != Protocol::NbdTcp).cloned(),
+        export: address.and(Some(export)).filter(|_| protocol != Protocol::VhostUser),
     }
 }
 

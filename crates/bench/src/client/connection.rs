@@ -19,7 +19,7 @@ use super::{
     handshake::{NegotiatedStream, Reader, Writer, open_session},
 };
 
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
+pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
 const CHUNK_ERROR_BIT: u16 = 1 << 15;
 
 pub struct Request {
@@ -31,7 +31,7 @@ pub struct Request {
 }
 
 impl Request {
-    fn complete(self, result: Result<Bytes, ClientError>) {
+    pub fn complete(self, result: Result<Bytes, ClientError>) {
         // The caller may have dropped its future.
         let _ = self.completion.send(result);
     }

@@ -38,6 +38,7 @@ pub async fn open_session(uri: &NbdUri) -> Result<NegotiatedStream, ClientError>
             NegotiatedStream::new(connect_tcp(address).await?.into_split())
         }
         Address::Unix(path) => NegotiatedStream::new(UnixStream::connect(path).await?.into_split()),
+        Address::VhostUser(_) => unreachable!("{uri} is not an NBD URI"),
     };
     session.exchange_greeting().await?;
     if let Address::Tls { credentials_dir, .. } = &uri.address {

@@ -1,4 +1,4 @@
-//! A pipelined NBD client.
+//! A pipelined client of NBD and of vhost-user-blk.
 //!
 //! Each call is one request, and any number of calls may run concurrently. Like QEMU, the client
 //! can reconnect and resend its outstanding requests, so one write may be applied more than once
@@ -7,6 +7,7 @@
 mod connection;
 mod handshake;
 mod uri;
+pub mod vhost_user;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -27,7 +28,7 @@ pub enum ClientError {
     Connection(Arc<io::Error>),
     #[error("the server refused the export: {0}")]
     Refused(String),
-    #[error("the server violated the NBD protocol: {0}")]
+    #[error("the server violated the protocol: {0}")]
     Protocol(&'static str),
     #[error("the server failed the request: {}", io::Error::from_raw_os_error(*errno as i32))]
     Request { errno: u32 },
@@ -61,8 +62,21 @@ impl Client {
     /// After a connection is lost, requests wait up to `reconnect_timeout` for a new one. Later
     /// requests fail until an attempt succeeds. With zero, the client never reconnects.
     pub async fn connect(uri: &NbdUri, reconnect_timeout: Duration) -> Result<Self, ClientError> {
-        let session = handshake::open_session(uri).await?;
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        if let Address::VhostUser(path) = &uri.address {
+            let (guest, channel, size_bytes, is_read_only) =
+                vhost_user::Guest::connect(path.clone()).await?;
+            let task = tokio::spawn(guest.run_connection(channel, reconnect_timeout, receiver))
+                .abort_handle();
+            return Ok(Self {
+                requests,
+                size_bytes,
+                is_read_only,
+                has_allocation_context: false,
+                task,
+            });
+        }
+        let session = handshake::open_session(uri).await?;
         let handshake::NegotiatedStream {
             size_bytes, is_read_only, has_allocation_context, ..
         } = session;

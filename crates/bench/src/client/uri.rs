@@ -1,5 +1,5 @@
 //! NBD URIs: `nbd://HOST[:PORT]/EXPORT`, `nbds://HOST[:PORT]/EXPORT?tls-certificates=DIR` and
-//! `nbd+unix:///EXPORT?socket=PATH`.
+//! `nbd+unix:///EXPORT?socket=PATH`. `vhost-user:///PATH` is a vhost-user-blk socket.
 
 use std::{
     fmt,
@@ -23,6 +23,8 @@ pub enum Address {
         credentials_dir: Option<PathBuf>,
     },
     Unix(PathBuf),
+    /// It has no export name.
+    VhostUser(PathBuf),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -34,7 +36,8 @@ pub struct NbdUri {
 #[derive(Debug, thiserror::Error)]
 #[error(
     "invalid NBD URI {text:?}; use nbd://HOST[:PORT]/EXPORT, \
-     nbds://HOST[:PORT]/EXPORT?tls-certificates=DIR or nbd+unix:///EXPORT?socket=PATH"
+     nbds://HOST[:PORT]/EXPORT?tls-certificates=DIR, nbd+unix:///EXPORT?socket=PATH or \
+     vhost-user:///PATH"
 )]
 pub struct UriError {
     text: String,
@@ -68,6 +71,10 @@ fn parse_uri(text: &str) -> Option<NbdUri> {
             Address::Tls { address: get_address()?, credentials_dir: get_path("tls-certificates=") }
         }
         "nbd+unix" => Address::Unix(get_path("socket=")?),
+        "vhost-user" if !url.has_host() && url.path().starts_with('/') => {
+            let address = Address::VhostUser(decode_component(url.path())?.into());
+            return Some(NbdUri { address, export: String::new() });
+        }
         _ => return None,
     };
     let export = decode_component(url.path().strip_prefix('/').unwrap_or(url.path()))?;
@@ -93,6 +100,7 @@ impl fmt::Display for NbdUri {
                     .map(|path| format!("?tls-certificates={}", encode_path(path)));
                 write!(formatter, "nbds://{address}/{export}{}", query.unwrap_or_default())
             }
+            Address::VhostUser(path) => write!(formatter, "vhost-user://{}", encode_path(path)),
             Address::Unix(path) => {
                 write!(formatter, "nbd+unix:///{export}?socket={}", encode_path(path))
             }
@@ -108,15 +116,18 @@ mod tests {
     fn uris_survive_formatting_and_parsing() {
         let uri = NbdUri::from_socket("/tmp/a b&c+d/nbd.sock", "vm?1");
         assert_eq!(uri.to_string().parse::<NbdUri>().unwrap(), uri);
-        let text = "nbds://host:1/vm?tls-certificates=/a%20b";
-        assert_eq!(text.parse::<NbdUri>().unwrap().to_string(), text);
+        for text in ["nbds://host:1/vm?tls-certificates=/a%20b", "vhost-user:///a%20b/c.sock"] {
+            assert_eq!(text.parse::<NbdUri>().unwrap().to_string(), text);
+        }
         let uri: NbdUri = "nbd://[::1]".parse().unwrap();
         assert_eq!(uri.to_string(), "nbd://[::1]:10809/");
     }
 
     #[test]
     fn unsupported_uris_are_rejected() {
-        for text in ["", "vm-1", "http://127.0.0.1/a", "nbd+unix:///a", "nbd:///a"] {
+        for text in
+            ["", "vm-1", "http://127.0.0.1/a", "nbd+unix:///a", "nbd:///a", "vhost-user://a/b"]
+        {
             assert!(text.parse::<NbdUri>().is_err(), "{text}");
         }
     }

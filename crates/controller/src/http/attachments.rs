@@ -14,6 +14,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     attachment::{Access, Attachment, Command, Principal, SocketState},
+    format::Feature,
     id::{AttachmentId, Name},
     record::VolumeRecord,
 };
@@ -95,11 +96,16 @@ pub async fn build_attachment(
     let principal = match (protocol, owner_uid, certificate) {
         (Protocol::NbdUnix, uid, None) => Principal::User { uid },
         (Protocol::NbdTcp, None, name) => Principal::Certificate { name },
-        (Protocol::NbdUnix, ..) => {
+        (Protocol::VhostUser, uid, None) => Principal::VhostUser(
+            context.metadata.get_active_format().gate_value(Feature::VhostUser, uid)?,
+        ),
+        (Protocol::NbdUnix | Protocol::VhostUser, ..) => {
             return reject("certificate applies only to nbd-tcp: omit it, or set that protocol");
         }
         (Protocol::NbdTcp, ..) => {
-            return reject("owner_uid applies only to nbd-unix: omit it, and name a certificate");
+            return reject(
+                "owner_uid applies only to nbd-unix and vhost-user: omit it, and name a certificate",
+            );
         }
     };
     let generate_id = || AttachmentId(u64::from_le_bytes(generate_random_bytes()));

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, fmt};
 
 use crate::{
     counter::Epoch,
+    format::Gated,
     id::{AttachmentId, Name},
 };
 
@@ -20,6 +21,19 @@ pub enum Principal {
     User { uid: Option<u32> },
     /// The TCP peers with this certificate. `None` is any peer of a listener without TLS.
     Certificate { name: Option<Name> },
+    /// Like `User`, and the socket has the vhost-user protocol.
+    VhostUser(Gated<Option<u32>>),
+}
+
+impl Principal {
+    /// Returns the only user besides root that can open the attachment's socket, if it names one.
+    pub fn get_owner_uid(&self) -> Option<u32> {
+        match self {
+            Self::User { uid } => *uid,
+            Self::VhostUser(uid) => **uid,
+            Self::Process { .. } | Self::Certificate { .. } => None,
+        }
+    }
 }
 
 impl fmt::Display for Principal {
@@ -30,6 +44,10 @@ impl fmt::Display for Principal {
             Self::User { uid: Some(uid) } => write!(formatter, "a dedicated socket for uid {uid}"),
             Self::Certificate { name: None } => write!(formatter, "a TCP client without TLS"),
             Self::Certificate { name: Some(name) } => write!(formatter, "certificate {name}"),
+            Self::VhostUser(uid) => match **uid {
+                None => write!(formatter, "a vhost-user socket"),
+                Some(uid) => write!(formatter, "a vhost-user socket for uid {uid}"),
+            },
         }
     }
 }

@@ -80,6 +80,8 @@ define_features! {
     Reverts = 6, "reverts and backup imports";
     /// A read of a snapshot confirms cached map pages by their checksums, and can be foreground I/O.
     SnapshotIndexReads = 6, "indexed snapshot reads";
+    /// An attachment has the protocol vhost-user-blk.
+    VhostUser = 6, "vhost-user attachments";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -85,6 +85,7 @@ define_stored_enum!(StoredPrincipal for Principal {
     Process { pid: i32 },
     User { uid: Option<u32> },
     Certificate { name: Option<Name> },
+    VhostUser(uid: Gated<Option<u32>>),
 });
 
 define_stored_enum!(StoredAccess for Access {

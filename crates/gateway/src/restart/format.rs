@@ -31,13 +31,15 @@ pub enum Message {
         state_versions: Vec<u32>,
         settings: FixedSettings,
     },
-    /// Carries the requester's socket. `socket_count` messages follow.
+    /// Carries the requester's socket. `socket_count` sockets follow.
     Begin {
         state_version: u32,
         socket_count: usize,
     },
     /// Carries that socket.
     Socket(Box<SocketState>),
+    /// Carries the next descriptor of the last socket's `DeviceState`.
+    Descriptor,
     /// From the successor: the predecessor may exit.
     Accepted,
     /// From the predecessor: it holds no lock and no port, and exits.
@@ -86,6 +88,8 @@ pub enum SocketRole {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FrontendState {
     Nbd(mirrorvol_nbd::state::ConnectionState),
+    /// Only with format 6, which no gateway without this variant can join.
+    VhostUser(mirrorvol_vhost::DeviceState),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +155,18 @@ impl From<ProcessState> for ProcessIdentity {
     }
 }
 
+impl SocketState {
+    /// Returns how many `Message::Descriptor` follow it.
+    pub fn count_descriptors(&self) -> usize {
+        match &self.role {
+            SocketRole::Connection { frontend: FrontendState::VhostUser(state), .. } => {
+                state.count_descriptors()
+            }
+            _ => 0,
+        }
+    }
+}
+
 impl SnapshotState {
     pub fn get_full_name(&self) -> SnapshotName {
         SnapshotName { volume: self.volume.clone(), snapshot: self.name.clone() }
@@ -158,7 +174,7 @@ impl SnapshotState {
 }
 
 impl VolumeState {
-    /// Requires a connection of a Unix socket.
+    /// Requires an NBD connection of a Unix socket.
     pub fn new(name: Name, open_index: u64, retained: RetainedConnection) -> Self {
         let RetainedConnection { volume_id, attachment_id, follows_interruption, .. } = retained;
         let client = match retained.client {
@@ -170,7 +186,7 @@ impl VolumeState {
                 };
                 ClientState::ById { owner_uid: uid, process }
             }
-            Client::ById { principal, .. } => unreachable!("{principal} has no Unix socket"),
+            Client::ById { principal, .. } => unreachable!("{principal} has no NBD socket"),
         };
         let is_writer = retained.access == Access::ReadWrite;
         Self { name, volume_id, attachment_id, open_index, client, is_writer, follows_interruption }

@@ -171,7 +171,9 @@ impl Successor {
         let mut messages = Vec::new();
         for report in reports {
             match report {
-                Report::Suspended(socket, state) => messages.push((Message::Socket(state), socket)),
+                Report::Suspended(socket, state, files) => {
+                    messages.push((Message::Socket(state), socket, files))
+                }
                 Report::Closing => {}
                 Report::Refused(reason) => return Err(Error::Refused(reason)),
             }
@@ -181,8 +183,11 @@ impl Successor {
             let send_messages = async {
                 let begin = Message::Begin { state_version: STATE_VERSION, socket_count };
                 self.channel.send_message(&begin, Some(requester.0.as_fd())).await?;
-                for (message, socket) in &messages {
+                for (message, socket, files) in &messages {
                     self.channel.send_message(message, Some(socket.as_fd())).await?;
+                    for file in files {
+                        self.channel.send_message(&Message::Descriptor, Some(file.as_fd())).await?;
+                    }
                 }
                 io::Result::Ok(())
             };

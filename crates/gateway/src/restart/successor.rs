@@ -35,7 +35,8 @@ pub struct Predecessor {
 /// Waits for the result of the restart.
 pub struct Requester(Channel);
 
-pub type InheritedSockets = Vec<(OwnedFd, SocketState)>;
+/// Each has the descriptors that its state refers to.
+pub type InheritedSockets = Vec<(OwnedFd, SocketState, Vec<OwnedFd>)>;
 
 fn build_unexpected_error() -> io::Error {
     io::Error::other("a message is unexpected or lacks its descriptor; check RLIMIT_NOFILE")
@@ -77,10 +78,18 @@ impl Predecessor {
         let (requester, mut sockets) =
             (Requester(Channel::from_descriptor(requester)?), Vec::new());
         while sockets.len() < socket_count {
-            match self.channel.receive_message().await? {
-                (Message::Socket(state), Some(socket)) => sockets.push((socket, *state)),
-                _ => return Err(build_unexpected_error()),
+            let (Message::Socket(state), Some(socket)) = self.channel.receive_message().await?
+            else {
+                return Err(build_unexpected_error());
+            };
+            let mut descriptors = Vec::new();
+            for _ in 0..state.count_descriptors() {
+                match self.channel.receive_message().await? {
+                    (Message::Descriptor, Some(descriptor)) => descriptors.push(descriptor),
+                    _ => return Err(build_unexpected_error()),
+                }
             }
+            sockets.push((socket, *state, descriptors));
         }
         let connection_count =
             sockets.iter().filter(|it| matches!(it.1.role, SocketRole::Connection { .. })).count();

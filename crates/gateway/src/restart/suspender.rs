@@ -1,6 +1,6 @@
 //! Suspends all Unix listeners and connections together, and collects their states.
 
-use std::{collections::BTreeMap, os::fd::OwnedFd, sync::Arc};
+use std::{collections::BTreeMap, fs::File, os::fd::OwnedFd, sync::Arc};
 
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -9,7 +9,8 @@ use super::format::SocketState;
 
 #[derive(Clone)]
 pub enum Report {
-    Suspended(Arc<OwnedFd>, Box<SocketState>),
+    /// With the files of a vhost-user device.
+    Suspended(Arc<OwnedFd>, Box<SocketState>, Vec<Arc<File>>),
     /// The gateway is closing the socket.
     Closing,
     /// No other process can continue the socket, for this reason.

@@ -35,6 +35,8 @@ pub struct VolumeHandle {
     pub waiting_requests: Notify,
     /// The newest record that the task knows.
     pub record: watch::Sender<Option<Arc<VolumeRecord>>>,
+    /// The size in `record`, or 0 without one.
+    pub size_bytes: watch::Sender<u64>,
     /// A throttled connection holds the lock while it waits, so connections pass in FIFO order.
     pub limiter: tokio::sync::Mutex<RateLimiter>,
 }

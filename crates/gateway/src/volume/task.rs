@@ -116,6 +116,7 @@ impl VolumeTask {
             shard,
             waiting_requests: Default::default(),
             record: Default::default(),
+            size_bytes: Default::default(),
             limiter: Default::default(),
         });
         let task = Self {
@@ -391,6 +392,10 @@ impl VolumeTask {
         let (expiry_time, now) = (self.handle.clients.expire_requests(), self.get_time());
         self.manager.set_requests_waiting(expiry_time.is_some(), now);
         self.handle.record.send_replace(self.manager.get_record().cloned());
+        let size_bytes = self.manager.get_record().map_or(0, |record| record.volume.size_bytes);
+        self.handle
+            .size_bytes
+            .send_if_modified(|it| std::mem::replace(it, size_bytes) != size_bytes);
         while let Some(action) = self.manager.poll_action(now) {
             self.perform_action(action);
         }

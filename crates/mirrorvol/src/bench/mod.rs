@@ -59,7 +59,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct LoadOptions {
-    /// The volumes, whose data is OVERWRITTEN: nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH
+    /// The volumes, whose data is OVERWRITTEN: nbd://HOST[:PORT]/EXPORT, nbd+unix:///EXPORT?socket=PATH or vhost-user:///PATH
     #[arg(value_name = "[GROUP=]URI", value_parser = parse_target)]
     targets: Vec<Target>,
     /// Read more volumes from this file, one [GROUP=]URI per line

@@ -39,6 +39,8 @@ pub enum AttachmentCommand {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum ProtocolChoice {
+    /// A vhost-user-blk socket on the gateway's host, for a guest with shared memory
+    VhostUser,
     /// A Unix socket of its own, on the gateway's host
     NbdUnix,
     /// An export of the gateway's TCP address
@@ -52,8 +54,8 @@ pub struct AttachOptions {
     gateway: Name,
     #[arg(long, default_value = "nbd-unix")]
     protocol: ProtocolChoice,
-    /// With nbd-unix, the only user besides root that can connect [default: the gateway's user and
-    /// group]
+    /// With vhost-user or nbd-unix, the only user besides root that can connect [default: the
+    /// gateway's user and group]
     #[arg(long, value_name = "UID")]
     owner: Option<u32>,
     /// With nbd-tcp, the NAME of the only certificate nbd-client/NAME that can connect [default:
@@ -77,6 +79,7 @@ impl From<AttachOptions> for AttachVolume {
         Self {
             gateway: options.gateway,
             protocol: match options.protocol {
+                ProtocolChoice::VhostUser => Protocol::VhostUser,
                 ProtocolChoice::NbdUnix => Protocol::NbdUnix,
                 ProtocolChoice::NbdTcp => Protocol::NbdTcp,
             },

@@ -190,7 +190,8 @@ fn attach_that_cannot_be_served_is_refused_and_leaves_no_attachment() {
             ("--protocol=nbd-tcp", "nbd_address"),
             ("--protocol=nbd-tcp --owner=7", "owner_uid applies only to nbd-unix"),
             ("--certificate=guest", "certificate applies only to nbd-tcp"),
-            ("--protocol=vhost-user", "nbd-unix, nbd-tcp"),
+            ("--protocol=iscsi", "vhost-user, nbd-unix, nbd-tcp"),
+            ("--protocol=vhost-user --certificate=guest", "certificate applies only to nbd-tcp"),
             ("--id=+1", "invalid attachment id"),
         ] {
             let command = format!("volume attach {target} --gateway=gateway-0 {options}");

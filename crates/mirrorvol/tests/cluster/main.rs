@@ -71,6 +71,7 @@ mod snapshots;
 mod status;
 mod takeover;
 mod unconfirmed_answers;
+mod vhost_user;
 mod visibility;
 mod volumes;
 mod volumes_transfer;

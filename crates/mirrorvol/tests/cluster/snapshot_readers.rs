@@ -155,7 +155,7 @@ fn format_source(uri: &NbdUri) -> String {
         Address::Tcp(address) => {
             format!("type=inet,server.host={}", address.replace(':', ",server.port="))
         }
-        Address::Tls { .. } => panic!("{uri} needs credentials"),
+        Address::Tls { .. } | Address::VhostUser(_) => panic!("{uri} is not plain NBD"),
     };
     format!("driver=nbd,server.{server},export={},reconnect-delay=3", uri.export)
 }

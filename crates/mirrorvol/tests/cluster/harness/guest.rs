@@ -42,6 +42,7 @@ impl Guest {
         };
         let mut command = Command::new("qemu-io");
         let server = match &uri.address {
+            Address::VhostUser(_) => panic!("qemu-io cannot open {uri}"),
             Address::Unix(socket) => format!("server.type=unix,server.path={}", socket.display()),
             Address::Tcp(address) => format_inet_server(address),
             Address::Tls { address, credentials_dir } => {

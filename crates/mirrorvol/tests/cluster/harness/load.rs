@@ -1,6 +1,7 @@
 //! Background traffic with verified reads, which reconnects and resends like QEMU.
 
 use mirrorvol_bench::{
+    client::NbdUri,
     load::{LoadConfig, LoadRun, Pattern, Target},
     report::Report,
     verifier::InitialContent,
@@ -17,9 +18,15 @@ pub struct Load(LoadRun);
 impl TestCluster {
     /// Starts skewed, mixed, partly misaligned traffic through `gateway-0`, on unwritten volumes.
     pub fn start_load(&self, volumes: &[&str]) -> Load {
-        let targets: Vec<_> = (volumes.iter())
-            .map(|volume| Target { uri: self.get_uri("gateway-0", volume), group: "test".into() })
-            .collect();
+        let exports = volumes.iter().map(|volume| (*volume, self.get_uri("gateway-0", volume)));
+        self.start_load_on_uris(&Vec::from_iter(exports))
+    }
+
+    /// Like `start_load`, through any export of each volume.
+    pub fn start_load_on_uris(&self, volumes: &[(&str, NbdUri)]) -> Load {
+        let create_target =
+            |(_, uri): &(_, NbdUri)| Target { uri: uri.clone(), group: "test".into() };
+        let targets: Vec<_> = volumes.iter().map(create_target).collect();
         let config = LoadConfig {
             rate: Some(REQUESTS_PER_SECOND),
             pattern: Pattern {
@@ -35,7 +42,7 @@ impl TestCluster {
             ..LoadConfig::default()
         };
         let run = LoadRun::start(&targets, &config).unwrap();
-        let names = volumes.iter().map(|volume| volume.to_string());
+        let names = volumes.iter().map(|(volume, _)| volume.to_string());
         self.verifiers.lock().extend(names.zip(run.get_verifiers().iter().cloned()));
         let load = Load(run);
         load.wait_for_progress();

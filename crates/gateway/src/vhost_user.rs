@@ -1,0 +1,144 @@
+//! The connections of vhost-user attachments. Each outlasts failed attempts to open its export.
+//!
+//! The guest's memory shows its unanswered requests. So a restart passes on only the device, and the
+//! successor opens the export like a guest that has reconnected.
+
+use std::{io, os::fd::OwnedFd, sync::Arc, time::Duration};
+
+use mirrorvol_core::attachment::CloseCause;
+use mirrorvol_session::{Export, MemoryPool, Refusal};
+use mirrorvol_vhost::{Device, DeviceError, DeviceState, Disk, ReplyQueue};
+use mirrorvol_wire::run_movable;
+use tokio::{net::UnixStream, sync::watch, time::sleep};
+use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
+
+use crate::{
+    attached_exports::AttachedExport,
+    export::GatewayExport,
+    provider::VolumeProvider,
+    restart::{
+        format::{FrontendState, SocketRole, SocketState},
+        suspender::Report,
+    },
+};
+
+const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What a predecessor has passed on with a connection.
+pub struct InheritedDevice {
+    pub state: DeviceState,
+    pub descriptors: Vec<OwnedFd>,
+    /// Delays the end of the restart until the first attempt to open the export has ended.
+    pub takeover_token: TaskTrackerToken,
+}
+
+pub struct DeviceConnection {
+    pub provider: Arc<VolumeProvider>,
+    pub attached: Arc<AttachedExport>,
+    pub memory: Arc<MemoryPool>,
+}
+
+impl DeviceConnection {
+    pub async fn serve_device(
+        self,
+        socket: UnixStream,
+        inherited: Option<InheritedDevice>,
+    ) -> Result<(), DeviceError> {
+        let (mut device, takeover_token) = match inherited {
+            Some(InheritedDevice { state, descriptors, takeover_token }) => {
+                (Device::restore_device(socket, state, descriptors)?, Some(takeover_token))
+            }
+            None => (Device::new(socket, !self.attached.attachment.is_writer()), None),
+        };
+        let opening = self.open_disk(&mut device, takeover_token);
+        let Some(disk) = self.attached.removal.run_until_cancelled(opening).await.transpose()?
+        else {
+            return Ok(());
+        };
+        let runtime = disk.export.get_runtime().clone();
+        let service = runtime.spawn(run_movable(self.serve_disk(device, disk)));
+        AbortOnDropHandle::new(service).await.map_err(io::Error::from)?
+    }
+
+    /// A refusal fails the start of a new guest. A running guest's requests wait for the next attempt.
+    async fn open_disk(
+        &self,
+        device: &mut Device,
+        mut takeover_token: Option<TaskTrackerToken>,
+    ) -> Result<Disk<GatewayExport>, DeviceError> {
+        let mut delay = Duration::ZERO;
+        loop {
+            let opening = async {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                self.open_session().await
+            };
+            let suspension_request = self.provider.gateway.suspender.create_request_token();
+            match device.wait_for_disk(opening, &suspension_request).await? {
+                Some(Ok(disk)) => return Ok(disk),
+                Some(Err(refusal)) if device.is_awaiting_disk() => {
+                    return Err(DeviceError::SessionClosed(refusal.to_string()));
+                }
+                Some(Err(_)) => delay = OPEN_RETRY_DELAY,
+                None => self.hold_device(device).await,
+            }
+            takeover_token.take();
+        }
+    }
+
+    async fn open_session(&self) -> Result<Disk<GatewayExport>, Refusal> {
+        let (provider, replies) = (&self.provider, Arc::new(ReplyQueue::default()));
+        let (info, export) =
+            provider.open_session(&self.attached.format_name(), &[], replies.clone()).await?;
+        let (size_changes, serial) = match (provider.opened.get(), provider.opened_snapshot.get()) {
+            (Some((_, opened)), _) => {
+                let id = opened.volume.record.borrow().as_ref().map(|it| it.volume.id.to_string());
+                (opened.volume.size_bytes.subscribe(), id.unwrap_or_default())
+            }
+            (None, snapshot) => {
+                let id = snapshot.expect("the export is open").id;
+                (watch::channel(info.size_bytes).1, id.to_string())
+            }
+        };
+        Ok(Disk { export, replies, size_bytes: info.size_bytes, size_changes, serial })
+    }
+
+    async fn serve_disk(
+        self,
+        mut device: Device,
+        mut disk: Disk<GatewayExport>,
+    ) -> Result<(), DeviceError> {
+        let window = self.memory.open_window(disk.export.get_volume_name());
+        let error = loop {
+            let suspension_request = self.provider.gateway.suspender.create_request_token();
+            match device.serve_disk(&mut disk, &window, &suspension_request).await {
+                Ok(()) => self.hold_device(&device).await,
+                Err(error) => break error,
+            }
+        };
+        // Any other guest may return with its requests, so no other process writes until it exits.
+        if error.is_disconnect() && device.is_stopped() {
+            disk.export.note_disconnect_command(device.has_had_queues());
+        }
+        if let Some((_, opened)) = self.provider.opened.get() {
+            opened.connection.note_end(CloseCause::Gateway);
+        }
+        Err(error)
+    }
+
+    /// Returns if the restart has failed.
+    async fn hold_device(&self, device: &Device) {
+        let (state, files) = device.describe_state();
+        let role =
+            SocketRole::Connection { export: None, frontend: FrontendState::VhostUser(state) };
+        let state = SocketState { attachment: Some(self.attached.attachment.id), role };
+        let report = Report::Suspended(self.provider.socket.clone(), state.into(), files);
+        self.provider
+            .participant
+            .as_ref()
+            .expect("it has a Unix socket")
+            .report_state(report)
+            .await;
+    }
+}

@@ -1,0 +1,134 @@
+//! The messages on a device's Unix socket.
+//!
+//! rust-vmm's request handler blocks its thread, and hides the state that a restart must pass on.
+//! So only the payload types are its own.
+
+use std::{
+    fs::File,
+    io::{self, IoSliceMut},
+    mem::MaybeUninit,
+    os::fd::AsFd,
+    sync::Arc,
+    time::Duration,
+};
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, recvmsg, send,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
+    net::UnixStream,
+    time::timeout,
+};
+use vhost::vhost_user::message::{
+    BackendReq, FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE, VhostUserHeaderFlag,
+    VhostUserMsgValidator,
+};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::error::DeviceError;
+
+const PROTOCOL_VERSION: u32 = 1;
+/// A front end sends each message at once, and waits for its reply. A restart waits for both.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Header {
+    request: u32,
+    flags: u32,
+    size: u32,
+}
+
+#[derive(Clone)]
+pub struct Message {
+    pub request: FrontendReq,
+    pub needs_acknowledgement: bool,
+    pub payload: Vec<u8>,
+    pub files: Vec<Arc<File>>,
+}
+
+impl Message {
+    pub fn build_error(&self, reason: &str) -> DeviceError {
+        DeviceError::InvalidMessage(format!("{:?} {reason}", self.request))
+    }
+
+    /// Decodes the value at `offset` of the payload.
+    pub fn decode_value<T: VhostUserMsgValidator + Default>(
+        &self,
+        offset: usize,
+    ) -> Result<T, DeviceError> {
+        let mut value = T::default();
+        let bytes = self.payload.get(offset..offset + size_of::<T>());
+        value
+            .as_mut_slice()
+            .copy_from_slice(bytes.ok_or_else(|| self.build_error("is too short"))?);
+        value.is_valid().then_some(value).ok_or_else(|| self.build_error("has an invalid value"))
+    }
+
+    pub fn get_file(&self, index: usize) -> Result<Arc<File>, DeviceError> {
+        self.files.get(index).cloned().ok_or_else(|| self.build_error("lacks a file descriptor"))
+    }
+}
+
+pub fn decode_request(code: u32) -> Result<FrontendReq, DeviceError> {
+    code.try_into().map_err(|()| DeviceError::InvalidMessage(format!("unknown request {code}")))
+}
+
+async fn limit_transfer<T>(transfer: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(TRANSFER_TIMEOUT, transfer).await?
+}
+
+/// Returns `None` unless a message has begun to arrive.
+pub async fn receive_message(socket: &mut UnixStream) -> Result<Option<Message>, DeviceError> {
+    let (mut header, mut files) = (Header::default(), Vec::new());
+    let receive_start = || {
+        let mut space =
+            [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENTRIES))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let buffers = &mut [IoSliceMut::new(header.as_mut_bytes())];
+        let received = recvmsg(socket.as_fd(), buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        for message in control.drain() {
+            if let RecvAncillaryMessage::ScmRights(descriptors) = message {
+                files.extend(descriptors.map(|descriptor| Arc::new(File::from(descriptor))));
+            }
+        }
+        if received.flags.contains(ReturnFlags::CTRUNC) {
+            return Err(io::Error::other("cannot receive all file descriptors of a message"));
+        }
+        Ok(received.bytes)
+    };
+    let received_bytes = match socket.try_io(Interest::READABLE, receive_start) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+        result => result?,
+    };
+    limit_transfer(socket.read_exact(&mut header.as_mut_bytes()[received_bytes..])).await?;
+    let Header { request, flags, size } = header;
+    let acknowledgement_flag = VhostUserHeaderFlag::NEED_REPLY.bits();
+    if flags & !acknowledgement_flag != PROTOCOL_VERSION || size as usize > MAX_MSG_SIZE {
+        return Err(DeviceError::InvalidMessage(format!(
+            "request {request:#x} has the flags {flags:#x} and {size} bytes"
+        )));
+    }
+    let (request, mut payload) = (decode_request(request)?, vec![0; size as usize]);
+    limit_transfer(socket.read_exact(&mut payload)).await?;
+    let needs_acknowledgement = flags & acknowledgement_flag != 0;
+    Ok(Some(Message { request, needs_acknowledgement, payload, files }))
+}
+
+pub async fn send_reply(
+    socket: &mut UnixStream,
+    request: FrontendReq,
+    payload: &[u8],
+) -> io::Result<()> {
+    let flags = PROTOCOL_VERSION | VhostUserHeaderFlag::REPLY.bits();
+    let header = Header { request: request.into(), flags, size: payload.len() as u32 };
+    limit_transfer(socket.write_all(&[header.as_bytes(), payload].concat())).await
+}
+
+/// Asks the front end to read the configuration again. The caller repeats that until it has.
+pub fn send_config_change(backend_channel: &File) {
+    let request = BackendReq::CONFIG_CHANGE_MSG.into();
+    let header = Header { request, flags: PROTOCOL_VERSION, size: 0 };
+    send(backend_channel, header.as_bytes(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
+}

@@ -1,0 +1,219 @@
+//! The guest's memory by its physical addresses, and the log of the pages that the device changes.
+
+use std::{
+    fs::File,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering},
+    },
+};
+
+use vhost::vhost_user::message::VhostUserMemoryRegion;
+use vm_memory::{AtomicAccess, Bytes, VolatileMemory, VolatileSlice};
+
+use crate::{
+    error::{DeviceError, GuestError},
+    mapping::{SharedMapping, append_slice},
+};
+
+/// QEMU 7.2's limit.
+pub const MAX_REGION_COUNT: usize = 256;
+const LOG_PAGE_BYTES: u64 = 4096;
+/// Covers 64 TiB of guest addresses.
+const MAX_LOG_BYTES: u64 = 2 << 30;
+/// A guest may have this many times the host's memory and swap space. Sparse files could otherwise
+/// use up the gateway's address space.
+const MAX_OVERCOMMIT_FACTOR: u64 = 4;
+
+struct Region {
+    description: VhostUserMemoryRegion,
+    mapping: SharedMapping,
+}
+
+#[derive(Default)]
+pub struct GuestMemory {
+    /// Disjoint, and ordered by guest address.
+    regions: Vec<Region>,
+    /// One bit for each page.
+    log: Option<SharedMapping>,
+    pub is_logging: bool,
+}
+
+fn compute_max_memory_bytes() -> u64 {
+    let host = rustix::system::sysinfo();
+    (host.totalram + host.totalswap) * u64::from(host.mem_unit) * MAX_OVERCOMMIT_FACTOR
+}
+
+impl GuestMemory {
+    /// Requires that `description.is_valid()`, so that no sum overflows.
+    pub fn add_region(
+        &mut self,
+        description: VhostUserMemoryRegion,
+        file: Arc<File>,
+    ) -> Result<(), DeviceError> {
+        let VhostUserMemoryRegion { guest_phys_addr: start, memory_size, mmap_offset, .. } =
+            description;
+        let refuse = |reason| {
+            let message = format!("the region of {memory_size} bytes at {start:#x} {reason}");
+            Err(DeviceError::InvalidMemory(message))
+        };
+        let index = self.regions.partition_point(|it| it.get_end() <= start);
+        let mapped_bytes: u64 = self.regions.iter().map(|it| it.mapping.get_length()).sum();
+        if self.regions.get(index).is_some_and(|next| next.get_start() < start + memory_size) {
+            return refuse("overlaps another");
+        } else if self.regions.len() == MAX_REGION_COUNT {
+            return refuse("exceeds the limit of regions");
+        } else if mapped_bytes.saturating_add(memory_size) > compute_max_memory_bytes() {
+            return refuse("makes the guest much larger than this host");
+        }
+        let mapping = SharedMapping::map_file(file, mmap_offset, memory_size)?;
+        self.regions.insert(index, Region { description, mapping });
+        Ok(())
+    }
+
+    pub fn remove_region(&mut self, description: VhostUserMemoryRegion) {
+        self.regions.retain(|region| region.get_start() != description.guest_phys_addr);
+    }
+
+    pub fn clear_regions(&mut self) {
+        self.regions.clear();
+    }
+
+    pub fn iter_regions(&self) -> impl Iterator<Item = (VhostUserMemoryRegion, &Arc<File>)> {
+        self.regions.iter().map(|region| (region.description, region.mapping.get_file()))
+    }
+
+    pub fn set_log(
+        &mut self,
+        file: Arc<File>,
+        offset: u64,
+        length: u64,
+    ) -> Result<(), DeviceError> {
+        if length > MAX_LOG_BYTES {
+            let message = format!("its dirty page log has {length} bytes, above {MAX_LOG_BYTES}");
+            return Err(DeviceError::InvalidMemory(message));
+        }
+        self.log = Some(SharedMapping::map_file(file, offset, length)?);
+        Ok(())
+    }
+
+    /// A front end may ask for logging before it has sent the log.
+    pub fn is_writable(&self) -> bool {
+        !self.is_logging || self.log.is_some()
+    }
+
+    /// Returns the guest address for an address of the front end's process.
+    pub fn translate_address(&self, user_address: u64) -> Option<u64> {
+        self.regions.iter().find_map(|region| {
+            let offset = user_address.checked_sub(region.description.user_addr)?;
+            (offset < region.mapping.get_length()).then(|| region.get_start() + offset)
+        })
+    }
+
+    /// Calls `visit` with the mapping, the offset and the length of each part of a range.
+    #[inline]
+    fn visit_parts(
+        &self,
+        mut address: u64,
+        mut length: usize,
+        mut visit: impl FnMut(&SharedMapping, u64, usize) -> Result<(), GuestError>,
+    ) -> Result<(), GuestError> {
+        while length > 0 {
+            let region =
+                self.regions.get(self.regions.partition_point(|it| it.get_end() <= address));
+            let region = region.filter(|region| region.get_start() <= address);
+            let region = region.ok_or(GuestError::InvalidAddress(address))?;
+            let part_length = length.min((region.get_end() - address) as usize);
+            visit(&region.mapping, address - region.get_start(), part_length)?;
+            (address, length) = (address + part_length as u64, length - part_length);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn access_parts(
+        &self,
+        address: u64,
+        length: usize,
+        mut access: impl FnMut(VolatileSlice),
+    ) -> Result<(), GuestError> {
+        self.visit_parts(address, length, |mapping, offset, length| {
+            mapping.access_range(offset, length, &mut access)
+        })
+    }
+
+    pub fn check_range(&self, address: u64, length: usize) -> Result<(), GuestError> {
+        self.visit_parts(address, length, |_, _, _| Ok(()))
+    }
+
+    #[inline]
+    pub fn read_bytes(&self, address: u64, output: &mut [u8]) -> Result<(), GuestError> {
+        let mut offset = 0;
+        self.access_parts(address, output.len(), |part| {
+            offset += part.copy_to(&mut output[offset..])
+        })
+    }
+
+    pub fn append_bytes(
+        &self,
+        address: u64,
+        length: usize,
+        output: &mut Vec<u8>,
+    ) -> Result<(), GuestError> {
+        self.access_parts(address, length, |part| append_slice(part, output))
+    }
+
+    pub fn write_bytes(&self, address: u64, mut data: &[u8]) -> Result<(), GuestError> {
+        let length = data.len();
+        self.access_parts(address, length, |part| {
+            part.copy_from(data);
+            data = &data[part.len()..];
+        })?;
+        self.log_pages(address, length)
+    }
+
+    #[inline]
+    pub fn load_value<T: AtomicAccess>(&self, address: u64) -> Result<T, GuestError> {
+        let mut value = None;
+        self.access_parts(address, size_of::<T>(), |it| {
+            value = it.load(0, Ordering::Acquire).ok()
+        })?;
+        value.ok_or(GuestError::InvalidAddress(address))
+    }
+
+    #[inline]
+    pub fn store_value<T: AtomicAccess>(&self, address: u64, value: T) -> Result<(), GuestError> {
+        let mut result = None;
+        self.access_parts(address, size_of::<T>(), |part| {
+            result = part.store(value, 0, Ordering::Release).ok();
+        })?;
+        result.ok_or(GuestError::InvalidAddress(address))?;
+        self.log_pages(address, size_of::<T>())
+    }
+
+    /// Follows the change, since the front end may send a page and clear its bit at any time.
+    #[inline]
+    fn log_pages(&self, address: u64, length: usize) -> Result<(), GuestError> {
+        if !self.is_logging || length == 0 {
+            return Ok(());
+        }
+        for page in address / LOG_PAGE_BYTES..=(address + length as u64 - 1) / LOG_PAGE_BYTES {
+            let log = self.log.as_ref().filter(|log| page / 8 < log.get_length());
+            log.ok_or(GuestError::LogTooShort(address))?.access_range(page / 8, 1, |byte| {
+                let byte: &AtomicU8 = byte.get_atomic_ref(0).expect("a byte is aligned");
+                byte.fetch_or(1 << (page % 8), Ordering::SeqCst);
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Region {
+    fn get_start(&self) -> u64 {
+        self.description.guest_phys_addr
+    }
+
+    fn get_end(&self) -> u64 {
+        self.get_start() + self.mapping.get_length()
+    }
+}
