@@ -40,6 +40,7 @@ macro_rules! define_error_codes {
 
 define_error_codes! {
     InvalidRequest = 400, false, "A parameter is malformed or out of range.";
+    InvalidBackup = 400, false, "The body is no complete and intact backup stream.";
     Unauthorized = 401, false, "The bearer token is missing, wrong, expired or revoked.";
     Forbidden = 403, false, "The token's role does not permit the request.";
     NotFound = 404, false, "The named volume, snapshot, attachment, node or rack does not exist.";
@@ -51,6 +52,7 @@ define_error_codes! {
     LimitExceeded = 409, false, "The request would exceed a maximum count or size.";
     InsufficientCapacity = 409, false, "Too few racks have a node with room for it.";
     SnapshotDamaged = 409, false, "The snapshot cannot be read.";
+    BaseMismatch = 409, false, "The volume is not an unchanged copy of the delta's base.";
     PreviewOutdated = 409, false, "The replicas have changed since the preview.";
     NeedsFinalize = 409, false, "The feature needs `mirrorvol cluster upgrade finalize`.";
     NeedsRebuild = 409, false, "etcd was lost or restored, and needs `mirrorvol cluster rebuild`.";

@@ -6,6 +6,8 @@
 
 mod access;
 mod attachment;
+mod backup;
+pub mod backup_stream;
 mod cluster;
 mod error;
 pub mod export;
@@ -21,6 +23,6 @@ mod upgrade;
 mod volume;
 
 pub use self::{
-    access::*, attachment::*, cluster::*, error::*, graph::*, limits::*, lineage::*, load::*,
-    node::*, recovery::*, snapshot::*, upgrade::*, volume::*,
+    access::*, attachment::*, backup::*, cluster::*, error::*, graph::*, limits::*, lineage::*,
+    load::*, node::*, recovery::*, snapshot::*, upgrade::*, volume::*,
 };

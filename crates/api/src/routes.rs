@@ -102,6 +102,12 @@ define_routes! {
     DETACH_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", DetachVolume => Empty;
     /// Ascending, and at most `MAX_DIFF_RANGE_COUNT`.
     DIFF_SNAPSHOTS = Get "/v1/volumes/{volume}/snapshots/{snapshot}/diff", DiffSnapshots => Vec<ByteRange>;
+    /// Returns once the intent is durable. Poll `GET_VOLUME` until its `revert` has ended.
+    REVERT_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots/{snapshot}/revert", RevertSnapshot => RevertStatus;
+    /// The response is not JSON, but a backup stream.
+    EXPORT_BACKUP = Get "/v1/volumes/{volume}/snapshots/{snapshot}/backup", ExportBackup => backup_stream::BackupFrame;
+    /// The request's body is not JSON, but a backup stream of any length.
+    IMPORT_BACKUP = Put "/v1/volumes/{volume}/backup", backup_stream::BackupFrame => ImportedBackup;
 
     LIST_NODES = Get "/v1/nodes", NodeQuery => Vec<NodeStatus>;
     GET_NODE = Get "/v1/nodes/{node}", Empty => NodeStatus;

@@ -26,6 +26,9 @@ pub struct SnapshotStatus {
     pub name: Name,
     /// A name can be reused; an id never is. A pending snapshot has none.
     pub id: String,
+    /// The id that it shares with its imported copies, and by which a delta names its base.
+    #[serde(default)]
+    pub content_id: String,
     /// The volume's size when the snapshot was taken.
     pub size_bytes: u64,
     /// The Unix time of the request.

@@ -83,6 +83,8 @@ pub struct VolumeStatus {
     /// Its import has not finished, so it is `unavailable`.
     #[serde(default)]
     pub is_importing: bool,
+    #[serde(default)]
+    pub revert: Option<crate::RevertStatus>,
     pub is_scrub_pending: bool,
     pub last_scrub: Option<ScrubStatus>,
     /// The volume's own 4 KiB blocks that have no valid copy on a replica in sync. Reads of them fail.

@@ -25,6 +25,7 @@ mod rebuild_tests;
 pub mod recovery;
 pub mod repair;
 pub mod resync_meter;
+pub mod reverts;
 #[cfg(test)]
 mod scale_tests;
 pub mod settings;

@@ -20,7 +20,7 @@ use super::{
     },
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
-    losses,
+    losses, reverts,
     space::{get_volume_bytes, lacks_space},
 };
 use crate::view::{DiskState, View};
@@ -88,6 +88,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         is_shared: record.attachments.is_shared(),
         writer_permit_count: record.writer_permit_count,
         is_importing: record.is_importing,
+        revert: reverts::describe_revert(record),
         lost_block_count: losses::count_volume_blocks(record),
         lost_ranges: losses::list_volume_ranges(record),
         lost_snapshot_block_count: losses::count_snapshot_blocks(record),
@@ -111,6 +112,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     } else if assessment.needs_attention(view) {
         explain_state(view, assessment, &mut status);
     }
+    reverts::explain_revert(record, &mut status);
     if record.is_importing {
         explain_import(&mut status);
     }
@@ -123,7 +125,7 @@ fn explain_import(status: &mut VolumeStatus) {
     status.state = VolumeState::Unavailable;
     status.reason = Some(format!("its import has not finished{other_reason}"));
     status.options.extend([
-        "Wait for `mirrorvol volume import`, if it is still running.".into(),
+        "Wait for the import, if it is still running.".into(),
         format!(
             "If the import succeeded and etcd was restored since, run `mirrorvol volume \
              confirm-import {name}`."

@@ -15,7 +15,9 @@ use axum::{
 use futures_util::StreamExt;
 use mirrorvol_api::{
     ClusterEvent, Empty, ErrorCode, EventQuery, MAX_EVENT_LIMIT, Revocations, SetRevocations,
-    routes::{EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS},
+    routes::{
+        EXPORT_BACKUP, EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS,
+    },
 };
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::{Event, EventLevel};
@@ -77,7 +79,7 @@ pub async fn authorize_request(
     let (role, actor, _) = verify_bearer_token(&verifier, &request)?;
     let (is_query, description) =
         (request.method().is_safe(), format!("{} {}", request.method(), request.uri().path()));
-    if is_query && route.as_str() != EXPORT_REPLICA.path {
+    if is_query && ![EXPORT_REPLICA.path, EXPORT_BACKUP.path].contains(&route.as_str()) {
         return Ok(next.run(request).await);
     }
     if role != Role::Operator {

@@ -53,7 +53,7 @@ pub fn build_routes() -> ApiRouter {
 
 /// Declares the content of an imported volume complete, so that clients can open it by name.
 #[utoipa::path(post, path = CONFIRM_IMPORT.path, params(("volume" = String, Path)), responses((status = OK, body = VolumeStatus)))]
-async fn confirm_import(
+pub async fn confirm_import(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
 ) -> Reply<VolumeStatus> {
@@ -82,7 +82,7 @@ async fn confirm_import(
 
 /// Creates volumes, and returns when they are usable.
 #[utoipa::path(post, path = CREATE_VOLUMES.path, request_body = CreateVolumes, responses((status = OK, body = CreatedVolumes)))]
-async fn create_volumes(
+pub async fn create_volumes(
     State(context): State<Arc<Context>>,
     Json(request): Json<CreateVolumes>,
 ) -> Reply<CreatedVolumes> {

@@ -66,7 +66,7 @@ pub fn check_size(size_bytes: u64) -> Result<(), Failure> {
 
 /// Grows a volume. Replicas that are down grow when they return.
 #[utoipa::path(put, path = RESIZE_VOLUME.path, params(("volume" = String, Path)), request_body = ResizeVolume, responses((status = OK, body = VolumeStatus)))]
-async fn resize_volume(
+pub async fn resize_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
     Json(request): Json<ResizeVolume>,
@@ -139,7 +139,7 @@ async fn resize_volume(
 
 /// Deletes a volume. Its space is freed in the background.
 #[utoipa::path(delete, path = DELETE_VOLUME.path, params(("volume" = String, Path), DeleteVolume), responses((status = OK, body = Empty)))]
-async fn delete_volume(
+pub async fn delete_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
     Query(request): Query<DeleteVolume>,

@@ -4,12 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
-    extract::{DefaultBodyLimit, FromRequest, Request, State},
+    extract::{DefaultBodyLimit, FromRequest, MatchedPath, Request, State},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use http_body_util::BodyExt;
-use mirrorvol_api::{ErrorCode, routes::SET_REVOCATIONS};
+use mirrorvol_api::{
+    ErrorCode,
+    routes::{EXPORT_BACKUP, IMPORT_BACKUP, SET_REVOCATIONS},
+};
 use mirrorvol_wire::ConnectionSlot;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -20,6 +23,8 @@ use crate::failure::Failure;
 
 pub const MAX_CONNECTIONS: usize = 512;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// They last long and buffer up to 20 MiB each, so they do not count as requests.
+const MAX_CONCURRENT_BACKUPS: usize = 64;
 /// Holds a revocation list of 450,000 entries of 36 bytes, as an array of JSON numbers.
 const MAX_REVOCATION_BODY_BYTES: usize = 64 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,14 +34,16 @@ const MAX_UNSENT_BYTES: usize = 256 << 20;
 
 pub struct Limits {
     requests: Arc<Semaphore>,
+    backups: Arc<Semaphore>,
     unsent_bytes: Arc<Semaphore>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        let [requests, unsent_bytes] = [MAX_CONCURRENT_REQUESTS, MAX_UNSENT_BYTES]
-            .map(|count| Arc::new(Semaphore::new(count)));
-        Self { requests, unsent_bytes }
+        let [requests, backups, unsent_bytes] =
+            [MAX_CONCURRENT_REQUESTS, MAX_CONCURRENT_BACKUPS, MAX_UNSENT_BYTES]
+                .map(|count| Arc::new(Semaphore::new(count)));
+        Self { requests, backups, unsent_bytes }
     }
 }
 
@@ -54,29 +61,37 @@ impl AsRef<[u8]> for ChargedBytes {
 /// A request counts as running from the end of its body to the end of its response's production.
 pub async fn apply_limits(
     State(limits): State<Arc<Limits>>,
+    route: MatchedPath,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     if request.uri().path() == SET_REVOCATIONS.path {
         DefaultBodyLimit::max(MAX_REVOCATION_BODY_BYTES).apply(&mut request);
     }
-    let (parts, body) = request.into_parts();
-    let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &());
-    let body = match timeout(BODY_TIMEOUT, body).await {
-        Ok(Ok(body)) => body,
-        Ok(Err(rejection)) => return Ok(rejection.into_response()),
-        Err(_) => {
-            let message = format!("the request's body did not arrive within {BODY_TIMEOUT:?}");
-            return Err(Failure::new(ErrorCode::InvalidRequest, message));
-        }
-    };
-    let permit = limits.requests.clone().try_acquire_owned().map_err(|_| {
-        let message = format!("{MAX_CONCURRENT_REQUESTS} requests are already running; try again");
+    let (parts, mut body) = request.into_parts();
+    if route.as_str() != IMPORT_BACKUP.path {
+        let bytes = Bytes::from_request(Request::from_parts(parts.clone(), body), &());
+        body = match timeout(BODY_TIMEOUT, bytes).await {
+            Ok(Ok(bytes)) => bytes.into(),
+            Ok(Err(rejection)) => return Ok(rejection.into_response()),
+            Err(_) => {
+                let message = format!("the request's body did not arrive within {BODY_TIMEOUT:?}");
+                return Err(Failure::new(ErrorCode::InvalidRequest, message));
+            }
+        };
+    }
+    let (permits, max_count, noun) =
+        match [IMPORT_BACKUP.path, EXPORT_BACKUP.path].contains(&route.as_str()) {
+            true => (&limits.backups, MAX_CONCURRENT_BACKUPS, "backup streams"),
+            false => (&limits.requests, MAX_CONCURRENT_REQUESTS, "requests"),
+        };
+    let permit = permits.clone().try_acquire_owned().map_err(|_| {
+        let message = format!("{max_count} {noun} are already running; try again");
         Failure::new(ErrorCode::Overloaded, message)
     })?;
     let slot: &Arc<ConnectionSlot> = parts.extensions.get().expect("`serve_http` adds the slot");
     let guards = (permit, slot.prevent_eviction());
-    let (parts, body) = next.run(Request::from_parts(parts, body.into())).await.into_parts();
+    let (parts, body) = next.run(Request::from_parts(parts, body)).await.into_parts();
     let body = match body.size_hint().exact() {
         Some(..=MAX_SMALL_RESPONSE_BYTES) => body,
         Some(_) => limits.charge_response(body).await?,

@@ -3,6 +3,9 @@
 mod access;
 mod attachment_commands;
 mod attachments;
+mod backup_export;
+mod backup_import;
+mod backup_upload;
 mod certificates;
 mod choices;
 mod cluster;
@@ -17,6 +20,7 @@ mod maintenance;
 mod nodes;
 mod recovery;
 mod replica_settings;
+mod revert;
 mod snapshot_attachments;
 mod snapshot_requests;
 mod snapshots;
@@ -99,6 +103,9 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(lifecycle::build_routes())
         .merge(snapshots::build_routes())
         .merge(snapshot_attachments::build_routes())
+        .merge(revert::build_routes())
+        .merge(backup_export::build_routes())
+        .merge(backup_import::build_routes())
         .merge(choices::build_routes())
         .merge(export::build_routes())
         .merge(load::build_routes())

@@ -97,6 +97,7 @@ fn describe_snapshot(
     SnapshotStatus {
         name,
         id,
+        content_id: snapshot.get_content_id().to_string(),
         size_bytes,
         created_millis,
         creation,
@@ -112,6 +113,7 @@ fn describe_pending((name, &created_millis): (&Name, &u64)) -> SnapshotStatus {
     SnapshotStatus {
         name,
         id,
+        content_id: String::new(),
         size_bytes,
         created_millis,
         creation,

@@ -6,6 +6,8 @@
 //! The first response about a volume pins its name to its id. All later requests carry that id, so
 //! no step of a command applies to a later volume of the same name.
 
+mod upload;
+
 use std::{
     collections::HashMap,
     sync::Mutex,
@@ -52,16 +54,19 @@ pub struct ApiClient {
     volume_ids: Mutex<HashMap<Name, String>>,
 }
 
+fn configure_http_client(cluster_file: &ClusterFile) -> Result<reqwest::ClientBuilder> {
+    let credentials = Credentials::load(&cluster_file.credentials_dir)?;
+    Ok(reqwest::Client::builder()
+        .tls_backend_preconfigured(credentials.build_client_config())
+        .no_proxy()
+        .redirect(Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT))
+}
+
 impl ApiClient {
     pub fn new(cluster_file: &ClusterFile) -> Result<Self> {
         let directory = &cluster_file.credentials_dir;
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(Credentials::load(directory)?.build_client_config())
-            .no_proxy()
-            .redirect(Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(READ_TIMEOUT)
-            .build()?;
+        let http = configure_http_client(cluster_file)?.read_timeout(READ_TIMEOUT).build()?;
         let urls = cluster_file.controller_urls.iter().map(|text| {
             let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
             url.with_context(|| format!("controller_urls has {text:?}; use https://HOST:PORT"))
@@ -169,13 +174,14 @@ impl ApiClient {
     }
 
     /// Returns a successful response whose body has not been read.
-    pub async fn open_stream<T>(
+    pub async fn open_stream<Request: Serialize, T>(
         &self,
-        route: Route<Empty, T>,
+        route: Route<Request, T>,
         names: &[&Name],
+        request: &Request,
     ) -> Result<Response> {
         let url = self.select_controller().await?;
-        let request = self.build_request(url, &route, names, &Empty {});
+        let request = self.build_request(url, &route, names, request);
         let response = self.send_request(request, route.find_volume(names)).await;
         check_status(response.map_err(|error| describe_outage(&[(url, error.into())]))?).await
     }

@@ -1,7 +1,4 @@
 //! Sparse raw image files.
-//!
-//! An output image is readable only by its owner. It gets its final name once it is complete and
-//! durable, and replaces an existing file only on request.
 
 use std::{
     cell::Cell,
@@ -13,24 +10,17 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context as _, Result, ensure};
-use clap::Args;
+use anyhow::Result;
+use bytes::Bytes;
 use mirrorvol_core::block::BLOCK_BYTES;
 use rustix::io::Errno;
 use serde::Serialize;
-use tempfile::NamedTempFile;
 
-use super::{format::format_bytes, image_format::quote_unused_path};
-
-#[derive(Args)]
-pub struct OutputOptions {
-    /// The raw image to write
-    #[arg(long, value_name = "FILE")]
-    output: PathBuf,
-    /// Replace FILE if it exists
-    #[arg(long)]
-    overwrite: bool,
-}
+use super::{
+    Context,
+    format::format_bytes,
+    output::{Output, OutputOptions, STANDARD_STREAM, print_export_result},
+};
 
 #[derive(Serialize)]
 pub struct TransferSummary {
@@ -46,82 +36,41 @@ impl TransferSummary {
     }
 }
 
-/// Dropping it before `commit_image` removes the temporary file.
 pub struct OutputImage {
-    file: NamedTempFile,
-    options: OutputOptions,
+    output: Output,
     size_bytes: u64,
     data_bytes: u64,
 }
 
 impl OutputImage {
     pub fn create(options: OutputOptions) -> Result<Self> {
-        let path = &options.output;
-        if let Ok(metadata) = path.symlink_metadata() {
-            ensure!(metadata.is_file(), "{path:?} is not a regular file: choose another --output");
-            ensure!(
-                options.overwrite,
-                "{path:?} exists, and may be the only copy of other data: use --output {}",
-                quote_unused_path(
-                    path,
-                    &path.extension().unwrap_or("img".as_ref()).to_string_lossy()
-                )?
-            );
-        }
-        let mut builder = tempfile::Builder::new();
-        let file = builder.prefix("mirrorvol-").suffix(".partial").tempfile_in(get_directory(path));
-        let file =
-            file.with_context(|| format!("cannot create {path:?}; choose another --output"))?;
-        Ok(Self { file, options, size_bytes: 0, data_bytes: 0 })
+        Ok(Self { output: Output::create(options)?, size_bytes: 0, data_bytes: 0 })
     }
 
     pub fn set_size(&mut self, size_bytes: u64) -> Result<()> {
         self.size_bytes = size_bytes;
-        self.file.as_file().set_len(size_bytes).with_context(|| self.describe_write_failure())
+        self.output.set_file_size(size_bytes)
     }
 
-    /// Leaves blocks of zeros as holes, and ignores bytes past the image's size.
-    pub fn write_data(&mut self, offset_bytes: u64, data: &[u8]) -> Result<()> {
+    /// Requires ascending offsets. Leaves blocks of zeros as holes, and ignores bytes past the image's size.
+    pub async fn write_data(&mut self, offset_bytes: u64, data: Bytes) -> Result<()> {
         let length = self.size_bytes.saturating_sub(offset_bytes).min(data.len() as u64);
         for range in find_nonzero_ranges(&data[..length as usize]) {
             self.data_bytes += range.len() as u64;
-            let result = self
-                .file
-                .as_file()
-                .write_all_at(&data[range.clone()], offset_bytes + range.start as u64);
-            result.with_context(|| self.describe_write_failure())?;
+            self.output.skip_to_offset(offset_bytes + range.start as u64).await?;
+            self.output.append_data(data.slice(range)).await?;
         }
         Ok(())
     }
 
-    pub fn commit_image(self) -> Result<TransferSummary> {
-        self.file.as_file().sync_all().with_context(|| self.describe_write_failure())?;
-        let Self {
-            file,
-            options: OutputOptions { output: path, overwrite },
-            size_bytes,
-            data_bytes,
-        } = self;
-        let result = if overwrite { file.persist(&path) } else { file.persist_noclobber(&path) };
-        result
-            .map_err(|error| error.error)
-            .and_then(|_| File::open(get_directory(&path))?.sync_all())
-            .with_context(|| {
-                format!("cannot store the image as {path:?}; choose another --output")
-            })?;
-        Ok(TransferSummary { path, size_bytes, data_bytes })
+    /// `subject` names what was exported.
+    pub async fn commit_image(self, context: &Context, subject: &str) -> Result<()> {
+        let Self { mut output, size_bytes, data_bytes } = self;
+        output.skip_to_offset(size_bytes).await?;
+        let summary =
+            TransferSummary { path: output.commit_output().await?, size_bytes, data_bytes };
+        print_export_result(context, &summary, (subject, &summary.path, &summary.format_sizes()))
     }
-
-    fn describe_write_failure(&self) -> String {
-        format!(
-            "cannot write {:?}; free some space, or choose another --output",
-            self.options.output
-        )
-    }
-}
-
-fn get_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 pub struct InputImage {
@@ -136,10 +85,14 @@ pub struct InputImage {
 
 impl InputImage {
     pub fn open(path: &Path) -> io::Result<Self> {
+        let path = if path.as_os_str() == STANDARD_STREAM { Path::new("/dev/stdin") } else { path };
         let file_type = path.metadata()?.file_type();
         let is_block_device = file_type.is_block_device();
         if !file_type.is_file() && !is_block_device {
-            return Err(io::Error::other("it is neither a regular file nor a block device"));
+            return Err(io::Error::other(
+                "it is neither a regular file nor a block device, so nothing would show that the image is \
+                 complete; `mirrorvol backup` works with pipes",
+            ));
         }
         let mut file = File::open(path)?;
         let size_bytes = file.seek(SeekFrom::End(0))?;
@@ -223,6 +176,8 @@ pub fn find_nonzero_ranges(data: &[u8]) -> Vec<Range<usize>> {
 
 #[cfg(test)]
 mod tests {
+    use tempfile::NamedTempFile;
+
     use super::*;
 
     #[test]
@@ -244,19 +199,5 @@ mod tests {
         file.as_file().set_len(BLOCK_BYTES as u64).unwrap();
         let error = image.read_data(BLOCK_BYTES as u64, 1).unwrap_err();
         assert!(error.to_string().contains("changed during the import"), "{error}");
-    }
-
-    #[test]
-    fn file_created_during_the_export_is_not_replaced() {
-        let directory = tempfile::tempdir().unwrap();
-        let output = directory.path().join("disk.raw");
-        let image = OutputImage::create(OutputOptions { output: output.clone(), overwrite: false })
-            .unwrap();
-        assert!(!output.exists());
-        std::fs::write(&output, "other").unwrap();
-
-        assert!(image.commit_image().is_err());
-        assert_eq!(std::fs::read(&output).unwrap(), b"other");
-        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
     }
 }

@@ -6,15 +6,17 @@
 use std::{io, path::Path};
 
 use anyhow::Result;
+use mirrorvol_api::backup_stream::MAGIC;
+use mirrorvol_core::id::Name;
 
 use self::{
-    Conversion::{Extract, QemuImg, Redirect, ReferencedFile, WithOutput},
+    Conversion::{BackupImport, Extract, QemuImg, Redirect, ReferencedFile, WithOutput},
     Signature::{Descriptor, Extension, Footer, Header, ZstdSkippableFrame},
 };
-use super::image_file::InputImage;
+use super::{image_file::InputImage, output::STANDARD_STREAM};
 
 /// The length of the header and of the footer in which signatures are searched.
-const PROBE_BYTES: u64 = 512;
+pub const PROBE_BYTES: u64 = 512;
 
 enum Signature {
     /// These bytes at this offset.
@@ -40,6 +42,8 @@ enum Conversion {
     Extract(&'static str, &'static str),
     /// The file describes a machine, whose disks are other files.
     ReferencedFile,
+    /// `backup import` reads the file.
+    BackupImport,
 }
 
 pub struct ImageFormat(&'static str, &'static [Signature], Conversion);
@@ -53,6 +57,7 @@ const FORMATS: &[ImageFormat] = &[
         &[Header(0, b"conectix"), Footer(512, b"conectix"), Footer(511, b"conectix")],
         QemuImg("vpc"),
     ),
+    ImageFormat("a backup stream", &[Header(0, MAGIC)], BackupImport),
     ImageFormat("a VHDX image", &[Header(0, b"vhdxfile")], QemuImg("vhdx")),
     ImageFormat("a qcow image", &[Header(0, b"QFI\xfb\0\0\0\x01")], QemuImg("qcow")),
     ImageFormat("a qcow2 image", &[Header(0, b"QFI\xfb")], QemuImg("qcow2")),
@@ -133,7 +138,7 @@ impl ImageFormat {
         Ok(Self::match_signatures(&header, &footer, path))
     }
 
-    fn match_signatures(header: &[u8], footer: &[u8], path: &Path) -> Option<&'static Self> {
+    pub fn match_signatures(header: &[u8], footer: &[u8], path: &Path) -> Option<&'static Self> {
         let is_present = |signature: &Signature| match *signature {
             Header(offset, magic) => header.get(offset..).is_some_and(|it| it.starts_with(magic)),
             Footer(distance, magic) => (footer.len().checked_sub(distance))
@@ -147,6 +152,23 @@ impl ImageFormat {
             ZstdSkippableFrame => matches!(header, [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..]),
         };
         FORMATS.iter().find(|ImageFormat(_, signatures, _)| signatures.iter().any(is_present))
+    }
+
+    /// Returns the error message for the input of `backup import`, which has this format.
+    pub fn describe_wrong_backup(&self, volume: &Name, path: &Path) -> Result<String> {
+        let Self(description, _, conversion) = self;
+        let source = match path.as_os_str() == STANDARD_STREAM {
+            true => "... |".into(),
+            false => format!("<{}", quote_path(&std::path::absolute(path)?)?),
+        };
+        let remedy = match conversion {
+            Redirect(command) => format!(
+                "Decompress it:\n  {source} {command} | mirrorvol backup import {volume} --input -"
+            ),
+            Extract(..) => "Extract it, and import the backup that it holds.".into(),
+            _ => "`mirrorvol volume import` takes disk images.".to_owned(),
+        };
+        Ok(format!("the input is {description}, not a backup stream. {remedy}"))
     }
 
     /// Returns the error message for the file at `path`, which has this format.
@@ -168,6 +190,7 @@ impl ImageFormat {
                  {option}{}",
                 quote_unused_path(&absolute_path, "extracted")?
             ),
+            BackupImport => "Import it with `mirrorvol backup import`.".to_owned(),
             ReferencedFile => "Import the disk image that it names.".to_owned(),
         };
         Ok(format!(

@@ -16,8 +16,11 @@ impl SignalHandlers {
     }
 
     /// Turns a signal into an error, so that the caller removes its incomplete output.
-    pub async fn run_until_signal<T>(self, transfer: impl Future<Output = Result<T>>) -> Result<T> {
-        let Self([mut interrupt, mut terminate, mut hangup]) = self;
+    pub async fn run_until_signal<T>(
+        &mut self,
+        transfer: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Self([interrupt, terminate, hangup]) = self;
         tokio::select! {
             result = transfer => return result,
             _ = interrupt.recv() => {}

@@ -4,6 +4,7 @@
 
 mod attachment;
 pub mod authority_rotation;
+mod backup;
 mod choice;
 mod client;
 mod cluster;
@@ -18,8 +19,10 @@ mod interruption;
 mod lineage;
 mod losses;
 mod node;
+mod output;
 mod recovery;
 mod replica;
+mod revert;
 pub mod revocation;
 mod scrub;
 mod size;
@@ -60,9 +63,12 @@ pub enum Command {
     /// Create, inspect and repair volumes
     #[command(subcommand)]
     Volume(volume::VolumeCommand),
-    /// Take, compare and delete snapshots of a volume
+    /// Take, compare and delete snapshots of a volume, or revert it to one
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
+    /// Export and import full and incremental backups of snapshots
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Read one replica of a volume
     #[command(subcommand)]
     Replica(replica::ReplicaCommand),
@@ -101,6 +107,7 @@ pub async fn run_command(options: GlobalOptions, command: Command) -> Result<()>
     match command {
         Command::Volume(command) => volume::run_command(&context, command).await,
         Command::Snapshot(command) => snapshot::run_command(&context, command).await,
+        Command::Backup(command) => backup::run_command(&context, command).await,
         Command::Replica(command) => replica::run_command(&context, command).await,
         Command::Node(command) => node::run_command(&context, command).await,
         Command::Gateway(command) => gateway::run_command(&context, command).await,

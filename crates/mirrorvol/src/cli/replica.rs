@@ -3,14 +3,15 @@
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::BytesMut;
 use clap::Subcommand;
-use mirrorvol_api::{export::ExportFrame, routes};
+use mirrorvol_api::{Empty, export::ExportFrame, routes};
 use mirrorvol_core::id::Name;
 
 use super::{
     Context,
     format::{format_count, start_transfer_bar},
-    image_file::{OutputImage, OutputOptions},
+    image_file::OutputImage,
     interruption::SignalHandlers,
+    output::OutputOptions,
 };
 
 #[derive(Subcommand)]
@@ -32,11 +33,12 @@ pub enum ReplicaCommand {
 
 pub async fn run_command(context: &Context, command: ReplicaCommand) -> Result<()> {
     let ReplicaCommand::Export { name, node, output, skip_corrupt_blocks } = command;
-    let signals = SignalHandlers::install_handlers()?;
+    let mut signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
     let corrupt_block_count = signals
         .run_until_signal(async {
-            let response = context.api.open_stream(routes::EXPORT_REPLICA, &[&name, &node]).await?;
+            let response =
+                context.api.open_stream(routes::EXPORT_REPLICA, &[&name, &node], &Empty {}).await?;
             receive_image(response, &mut image, skip_corrupt_blocks).await
         })
         .await?;
@@ -44,9 +46,7 @@ pub async fn run_command(context: &Context, command: ReplicaCommand) -> Result<(
         let blocks = format_count(corrupt_block_count, "corrupt block");
         eprintln!("warning: the image has zeros in place of {blocks}");
     }
-    context.print_result(&image.commit_image()?, |summary| {
-        format!("Exported {name} from {node} to {:?}: {}.", summary.path, summary.format_sizes())
-    })
+    signals.run_until_signal(image.commit_image(context, &format!("{name} from {node}"))).await
 }
 
 /// Returns the number of corrupt blocks.
@@ -75,7 +75,7 @@ async fn receive_image(
                 }
             }
             ExportFrame::Data { offset_bytes, data } => {
-                image.write_data(offset_bytes, &data)?;
+                image.write_data(offset_bytes, data).await?;
                 bar.set_position(offset_bytes);
             }
             ExportFrame::Corrupt { offset_bytes } => {
@@ -95,7 +95,7 @@ async fn receive_image(
                     "{message}: add --skip-corrupt-blocks to save this one, which may be old"
                 );
                 bar.suspend(|| eprintln!("warning: {message}, and this one may be old"));
-                image.write_data(offset_bytes, &data)?;
+                image.write_data(offset_bytes, data).await?;
             }
             ExportFrame::Progress { offset_bytes } => bar.set_position(offset_bytes),
             ExportFrame::Failed { message } => bail!(message),

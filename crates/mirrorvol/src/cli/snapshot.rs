@@ -62,6 +62,8 @@ pub enum SnapshotCommand {
         #[arg(value_name = "NAME@NEW")]
         new: SnapshotName,
     },
+    /// Give a detached volume the content of its snapshot. All snapshots remain
+    Revert(super::revert::RevertOptions),
     /// Delete a snapshot. Its clients' reads then fail
     Delete {
         #[arg(value_name = "NAME@SNAPSHOT")]
@@ -90,6 +92,7 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
                 render_table(&["OFFSET", "LENGTH"], rows)
             })
         }
+        SnapshotCommand::Revert(options) => super::revert::revert_volume(context, options).await,
         SnapshotCommand::Delete { name, yes } => {
             ensure!(
                 yes,

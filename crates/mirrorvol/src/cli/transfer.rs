@@ -24,10 +24,11 @@ use mirrorvol_core::id::Name;
 use super::{
     Context, POLL_INTERVAL,
     format::{format_bytes, start_transfer_bar},
-    image_file::{InputImage, OutputImage, OutputOptions, TransferSummary, find_nonzero_ranges},
+    image_file::{InputImage, OutputImage, TransferSummary, find_nonzero_ranges},
     image_format::ImageFormat,
     interruption::SignalHandlers,
     losses::SkippableRanges,
+    output::OutputOptions,
     parse_size,
     snapshot::VolumeOrSnapshot,
     transfer_connection::{GatewayConnection, GatewayOptions},
@@ -101,7 +102,7 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
         limits: Default::default(),
         is_import: true,
     };
-    let signals = SignalHandlers::install_handlers()?;
+    let mut signals = SignalHandlers::install_handlers()?;
     let created = context.api.call_route(routes::CREATE_VOLUMES, &[], &request).await?;
     let id = created.ids.first().context("the controller returned no id for the new volume")?;
     context.api.pin_volume(&name, id);
@@ -174,7 +175,7 @@ pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<
     let ExportOptions { name, output, skip_corrupt_blocks, gateway } = options;
     let skipped = SkippableRanges::fetch_ranges(context, &name, skip_corrupt_blocks).await?;
     let connection = gateway.prepare_connection(context, name.clone())?;
-    let signals = SignalHandlers::install_handlers()?;
+    let mut signals = SignalHandlers::install_handlers()?;
     let mut image = OutputImage::create(output)?;
     let result = signals
         .run_until_signal(async {
@@ -195,9 +196,7 @@ pub async fn export_volume(context: &Context, options: ExportOptions) -> Result<
         eprintln!("Warning: the export's attachment remains: {error:#}");
     }
     result?;
-    context.print_result(&image.commit_image()?, |summary| {
-        format!("Exported {name} to {:?}: {}.", summary.path, summary.format_sizes())
-    })
+    signals.run_until_signal(image.commit_image(context, &name.to_string())).await
 }
 
 /// Excludes other writers by holding the only read-write attachment from the first read to the last.
@@ -276,8 +275,8 @@ async fn download_image(
     });
     let mut reads = pin!(reads.try_buffered(CHUNKS_IN_FLIGHT).map_err(describe_io_failure));
     while let Some((start, data)) = reads.try_next().await? {
-        image.write_data(start, &data)?;
         bar.set_position(start + data.len() as u64);
+        image.write_data(start, data).await?;
     }
     bar.set_position(size_bytes);
     Ok(())

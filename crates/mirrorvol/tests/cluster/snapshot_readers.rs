@@ -1,11 +1,9 @@
-//! What a snapshot's readers get: from unproven and corrupt replicas, through a reused name, after an
-//! interrupted creation, and from the manual's backup script.
+//! What a snapshot's readers get: from unproven and corrupt replicas, through a reused name, and
+//! after an interrupted creation.
 
 use std::{
-    env, fs,
-    os::unix::fs::PermissionsExt,
-    path::Path,
-    process::{Child, Command, Output, Stdio},
+    fs,
+    process::{Child, Command, Stdio},
     thread,
 };
 
@@ -16,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     harness::{
-        BINARY, Disk, Guest, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
+        Disk, Guest, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
         data_directory::corrupt_block,
         run_program,
         scenario::{
@@ -407,87 +405,6 @@ fn read_state_after_rebuild(cluster: &TestCluster) -> CreationState {
             cluster.query_json(&["snapshot", "list", VOLUME]);
         list.ok().and_then(|mut list| list.pop()).map(|it| it.creation).ok_or("no snapshot")
     })
-}
-
-/// The script of docs/snapshots.md, in a directory of its own.
-pub struct BackupScript<'a> {
-    cluster: &'a TestCluster,
-    directory: String,
-}
-
-impl<'a> BackupScript<'a> {
-    pub fn install(cluster: &'a TestCluster) -> Self {
-        let directory = cluster.get_scratch_path("backups");
-        fs::create_dir_all(format!("{directory}/bin")).unwrap();
-        let script = Self { cluster, directory };
-        script.write_program("backup", Self::find_code_block("#!/bin/bash"));
-        script
-    }
-
-    /// Returns the manual's code block that begins with `start`.
-    pub fn find_code_block(start: &str) -> &'static str {
-        let manual = include_str!("../../../../docs/snapshots.md");
-        let text = &manual[manual.find(&format!("\n{start}")).unwrap() + 1..];
-        text.split_once("```").unwrap().0
-    }
-
-    /// A shell writes the file: a descriptor of this process could leak into another test's child,
-    /// which would make the file busy.
-    fn write_program(&self, name: &str, text: &str) {
-        let path = format!("{}/{name}", self.directory);
-        run_program("sh", &["-c", r#"printf %s "$1" >"$2""#, "sh", text, &path]);
-        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
-    }
-
-    pub fn run_commands(&self, commands: &str) -> Output {
-        let (directory, binaries) = (&self.directory, Path::new(BINARY).parent().unwrap());
-        let path = format!("{directory}/bin:{}:{}", binaries.display(), env::var("PATH").unwrap());
-        Command::new("bash")
-            .args(["-ec", commands])
-            .current_dir(directory)
-            .env("PATH", path)
-            .env("MIRRORVOL_CLUSTER", self.cluster.get_directory())
-            .env("SOCKET", self.cluster.get_process("gateway-0").nbd_socket.as_ref().unwrap())
-            .output()
-            .unwrap()
-    }
-
-    fn list_files(&self) -> String {
-        run_program("sh", &["-c", r#"cd "$1" && cksum vm-*"#, "sh", &self.directory])
-    }
-
-    #[track_caller]
-    fn assert_failure(&self, commands: &str, expected: &str) {
-        let (files, output) = (self.list_files(), self.run_commands(commands));
-        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
-        assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
-        assert_eq!(self.list_files(), files);
-    }
-}
-
-#[test]
-fn failed_incremental_backup_leaves_no_copy() {
-    let cluster = start_with_snapshot(&[]);
-    let script = BackupScript::install(&cluster);
-    assert!(script.run_commands("./backup vm nightly").status.success());
-    cluster.fill_regions(&[(1, 2)]);
-    cluster.run(&["snapshot", "create", "vm@next"]);
-
-    // Each of these programs is replaced by one that first changes the snapshots.
-    let replace_next = "mirrorvol snapshot delete vm@next --yes; mirrorvol snapshot create vm@next";
-    for (program, change, expected) in [
-        ("qemu-img", replace_next, "vm@next was replaced"),
-        ("nbdinfo", "mirrorvol snapshot delete vm@nightly --yes", "qemu:dirty-bitmap:nightly"),
-    ] {
-        let text = format!("#!/bin/sh\nrm \"$0\"\n({change}) >&2\nexec {program} \"$@\"\n");
-        script.write_program(&format!("bin/{program}"), &text);
-        script.assert_failure("./backup vm next nightly", expected);
-    }
-    script.assert_failure("./backup vm next nightly", "no complete snapshot nightly");
-
-    cluster.run(&["snapshot", "create", SNAPSHOT]);
-    cluster.run(&["snapshot", "create", "vm@last"]);
-    script.assert_failure("./backup vm last nightly", "No such file");
 }
 
 #[test]

@@ -12,7 +12,6 @@ use crate::{
         wait_until,
     },
     metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
-    snapshot_readers::BackupScript,
 };
 
 /// Three pages of a map, and a partial last block.
@@ -187,12 +186,9 @@ fn incremental_backup_restores_a_file_system() {
     let dirty_bytes: u64 = dirty.iter().map(|range| range.end - range.start).sum();
     assert!((250_000..300_000).contains(&dirty_bytes), "dirty_bytes={dirty_bytes}");
 
-    let commands = BackupScript::find_code_block("./backup vm monday");
-    let output = BackupScript::install(&cluster).run_commands(commands);
-    assert!(output.status.success(), "{output:?}");
-    assert_export_content(&cluster, "restored", &fs::read(&image).unwrap());
     let restored = cluster.get_scratch_path("restored.raw");
-    cluster.run(&["volume", "export", "restored", "--output", &restored]);
+    run_program("nbdcopy", &[&uri, &restored]);
+    assert_same_content(&fs::read(&restored).unwrap(), &fs::read(&image).unwrap());
     run_program("e2fsck", &["-fn", &restored]);
 }
 

@@ -1,0 +1,96 @@
+//! The status of a volume's revert or backup import.
+
+use mirrorvol_api::{RevertState, RevertStatus, VolumeStatus};
+use mirrorvol_core::{
+    block::BLOCK_LENGTH,
+    id::Name,
+    record::VolumeRecord,
+    snapshot::{RevertGoal, RevertObstacle, RevertOutcome, RevertStage},
+};
+
+fn find_target_name(record: &VolumeRecord) -> Option<&Name> {
+    let id = record.snapshots.revert.as_ref()?.goal.get_snapshot_id()?;
+    record.snapshots.published.iter().find(|snapshot| snapshot.id == id).map(|it| &it.name)
+}
+
+pub fn describe_revert(record: &VolumeRecord) -> Option<RevertStatus> {
+    let revert = record.snapshots.revert.as_ref()?;
+    let (state, percent) = match revert.stage {
+        RevertStage::Requested { .. } => (RevertState::Starting, 0),
+        RevertStage::Importing | RevertStage::Committing => (RevertState::Importing, 0),
+        RevertStage::Reverting(progress) => {
+            let percent = (100 * progress.finished_page_count).checked_div(progress.page_count);
+            let state = progress.obstacle.map_or(RevertState::Reverting, |_| RevertState::Blocked);
+            (state, percent.unwrap_or(0) as u8)
+        }
+        RevertStage::Ended(RevertOutcome::Completed) => (RevertState::Completed, 100),
+        RevertStage::Ended(RevertOutcome::Abandoned) => (RevertState::Abandoned, 0),
+        RevertStage::Ended(_) => (RevertState::Cancelled, 0),
+    };
+    let (is_import, snapshot) = match &revert.goal {
+        RevertGoal::Import(import) => (true, Some(import.name.clone())),
+        RevertGoal::Snapshot { .. } => (false, find_target_name(record).cloned()),
+    };
+    Some(RevertStatus { id: format!("{:016x}", revert.id), is_import, snapshot, state, percent })
+}
+
+pub fn find_obstacle(record: &VolumeRecord) -> Option<RevertObstacle> {
+    match record.snapshots.find_active_revert()?.stage {
+        RevertStage::Reverting(progress) => progress.obstacle,
+        _ => None,
+    }
+}
+
+/// Adds the reason for which clients are refused, and what ends a blocked revert.
+pub fn explain_revert(record: &VolumeRecord, status: &mut VolumeStatus) {
+    let (Some(revert), Some(target)) =
+        (record.snapshots.find_active_revert(), find_target_name(record))
+    else {
+        return;
+    };
+    let (name, percent) = (&record.name, status.revert.as_ref().map_or(0, |it| it.percent));
+    let mut reason = match (&revert.goal, revert.stage) {
+        (RevertGoal::Snapshot { .. }, _) => {
+            format!("its revert to snapshot {target} is {percent}% done")
+        }
+        (RevertGoal::Import(_), RevertStage::Reverting(_)) => {
+            format!(
+                "a backup import has failed, and its revert to snapshot {target} is {percent}% done"
+            )
+        }
+        (RevertGoal::Import(import), _) => {
+            format!("the backup of snapshot {} is being imported", import.name)
+        }
+    } + ", so it accepts no client";
+    match find_obstacle(record) {
+        None => {}
+        Some(RevertObstacle::NoSpace) => {
+            reason += "; the revert waits for space on its nodes";
+            status.options.push(format!(
+                "Free space on its nodes, or delete its snapshots after {target}. The revert then continues."
+            ));
+        }
+        Some(RevertObstacle::LostBlock(block)) => {
+            let offset_bytes = block * BLOCK_LENGTH;
+            reason +=
+                &format!("; no replica can read the snapshot's block at offset {offset_bytes}");
+            status.options.extend([
+                format!("Start its absent nodes, and run `mirrorvol volume scrub {name}`."),
+                "Revert it to another snapshot.".into(),
+                format!(
+                    "Accept zeros in place of the lost blocks: `mirrorvol snapshot revert \
+                     {name}@{target} --skip-corrupt-blocks --yes`."
+                ),
+            ]);
+        }
+        Some(RevertObstacle::DamagedSnapshot) => {
+            reason += "; that snapshot is damaged";
+            status.options.push(format!(
+                "If no replica can restore it, accept a volume that is partly reverted: `mirrorvol \
+                 snapshot delete {name}@{target} --yes`."
+            ));
+        }
+    }
+    status.reason =
+        Some(status.reason.take().into_iter().fold(reason, |it, other| it + "; " + &other));
+}
