@@ -10,3 +10,63 @@ One machine shares one disk and 32 cores among all nodes, and carries 15,000 wri
 2. With 1,000 replica writes/s on each node's own disk, how far is the p99 above the probe's, for mixed sizes too, and under `majority`? 9 and 90 nodes.
 3. Do real power losses, partitions and a second failure during the resync lose anything? 9 nodes suffice, since the histories are per volume.
 4. Does a rack catch up 20 times faster than it fell behind, and does a dead node's rebuild get faster with the fleet's size? The same runs.
+
+No more than 500 machines were available. So the full-size run has two nodes on each of 450 machines of 2 cores, and 45 gateways of 8 cores instead of 90 of 4.
+
+## Full size, at 6142089b
+
+One run of `scripts/fleet`'s `outage`: 6,000 sparse volumes of 200 GB with a working set of 120 MiB each, 4 KiB requests in an open loop, Zipf 0.9 across and within volumes, one read for nine writes.
+The rack goes silent, loses power, and starts after 60 s. A defect of the script left one gateway of 45 idle, so the load was 293,000 writes/s.
+
+**The limit is the probe:** plain TCP to the same three machines for each volume, with the same rates, and one direct synchronous write on each. It ran alone at the full rate, and at 100 writes/s for each gateway beside the load.
+**These machines cannot reach 10 ms at this size.** Their hosts stole nothing while the fleet was idle, and 5 to 21% of the median machine under load, up to 73% of a gateway. The network is a tunnel on the same cores.
+
+| phase | writes, ms: p50; p99 | the median gateway's p99 | probe, 3 answers: p50; p99 | 2 answers | degraded volumes |
+| --- | --- | --- | --- | --- | --- |
+| the probe alone | | 140 for the probe | 29; 14,700 | 18; 11,900 | |
+| healthy | 26; 10,600 | 149 | 26; 1,030 | 18; 650 | 252 |
+| the first 3 s of the failure | 31; 25,900 | 340 | 30; 620 | 18; 360 | 700 |
+| the rack is away | 24; 15,700 | 178 | 25; 620 | 16; 370 | 804 |
+| the resync's first 35 s | 24; 4,380 | 202 | 25; 560 | 16; 350 | 765 |
+| twice the load | 194; 32,100 | 13,800 | 95; 2,100 | 55; 920 | 535 |
+| three times the load | 1,300; 30,800 | 18,300 | alone: 584; over 1% unanswered | alone: 262; 5,900 | 420 |
+
+For the median gateway, the p99 was 1.0 times its probe's when healthy, and 1.14 times in the resync. The fleet's p99 belongs to three to seven gateways that lost 50 to 69% of their time to steal and fell behind.
+The light probe has no such backlog, and the probe at the full rate had one too.
+
+| task | 50% of the nodes | 90% | the last | the limit |
+| --- | --- | --- | --- | --- |
+| every replica is ejected | 5.8 s | 8.6 s | 10.8 s | an idle volume waits for its next write. By replica: 0.65, 2.2 and 10.8 s |
+| every resync has started | 2.6 s | 3.5 s | 3.9 s | the log's replay, about 1 s |
+| every replica is in sync | **113 s** | 118 s | 131 s | about 6 s: 126 MiB for each machine, at the 21 MiB/s that the fast probe wrote to one |
+| two dead nodes' 40 replicas are rebuilt | 45 s | 70 s | 122 s | about 2 s: at most 37 MiB for a machine, at that rate |
+
+The resyncs finished only after the load had ended, 84 s after the return.
+
+| the median machine, resync's first 35 s | daemon | load generator | network and kernel | stolen | idle | disk busy | waiting for a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| gateway, 8 cores | 15% | 7% | 16% | 14% | 49% | | 0.66 threads |
+| returning nodes, 2 cores | 20% | | 25% | 6% | 37% | 56% | 0.51 threads |
+| other nodes, 2 cores | 14% | | 26% | 10% | 45% | 55% | 0.31 threads |
+| etcd, 8 cores | 10% | | 7% | 8% | 74% | 22% | |
+
+| stage, healthy | `gateway_queue` | `replication` | `node_queue` | `commit` | `device` |
+| --- | --- | --- | --- | --- | --- |
+| mean, ms | 14.6 | 93 | 0.16 | 2.9 | 1.4 |
+| above 10 ms | 2% | 86% | 0.25% | 5% | 1.4% |
+
+So a write spends 97% of `replication` outside the node: in the tunnel, and waiting for a core. A gateway's write took 184 us of CPU time, and a node's 152 us.
+No request failed or returned wrong data, with 99.5 GiB read back. 5,990 volumes had three equal images. The other ten had two, and the third's checksum was cut off by the run's time limit.
+
+### Why the last were last
+
+- **The pacer stayed at its floor of 1 MiB/s on every returning node, for the whole resync.** The rack copied 10 MiB/s, with its machines 37% idle. The resync did not cause the latency: p50 was 24 ms with and without it.
+  The last node had the most to copy: 251 MiB on its machine, against a median of 126.
+- **250 volumes were degraded with no fault.** 1,400 replicas were ejected as on a slow node, and were out for 13 s at the median and 76 s at the 90th percentile. 2,000 were ejected for lag, and were back in 0.33 s.
+- **The load breaks at twice the design point,** in the gateways: the median one completed 12,000 of 13,300 writes/s, and 16,400 at four times, with a third of its cores idle. The probe broke at three times.
+
+## Nine nodes, at 6142089b
+
+One run, with one core for each node and 3,333 writes/s. The probe alone had a p99 of 30 ms for three answers and 11 ms for two, with 17 to 33% steal in that phase.
+The writes' p50 and p99 were 3.3 and 13.5 ms when healthy, and 3.0 and 9.5 ms in the resync. The resync took 22 s, a catch-up ratio of 2.7.
+Here the pacer allowed 80 to 440 MiB/s, and a node copied 3 to 14 MiB/s with 25% of its core: the resync waits for round trips of 3 ms, not for the pacer or the disk.
