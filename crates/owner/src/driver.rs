@@ -203,7 +203,7 @@ impl Driver {
             return output;
         }
         if state.coordinator.get_deadline() <= now {
-            self.pool.process.exchange_latencies(&mut state.coordinator, now);
+            self.pool.process.exchange_latencies(&mut state.coordinator, &self.pool.links, now);
             state.coordinator.handle_tick(now);
         }
 

@@ -5,8 +5,10 @@ use std::{sync::Arc, time::Duration};
 use mirrorvol_core::{
     coordinator::Coordinator,
     health::Health,
+    id::Name,
     record::{OwnerKind, REPLICA_COUNT, VolumeRecord},
 };
+use mirrorvol_wire::LinkPool;
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
@@ -46,12 +48,16 @@ impl OwnerProcess {
     pub(crate) fn exchange_latencies(
         self: &Arc<Self>,
         coordinator: &mut Coordinator,
+        links: &LinkPool,
         now: Duration,
     ) {
         let mut health = self.slow_nodes.health.lock();
         coordinator.exchange_latencies(&mut health, now);
-        let events = health.take_events();
+        let (events, pings) = (health.take_events(), health.take_pings());
         drop(health);
+        for node in pings {
+            tokio::spawn(self.clone().ping_node(node, links.clone()));
+        }
         if events.is_empty() {
             return;
         }
@@ -60,10 +66,16 @@ impl OwnerProcess {
         tokio::spawn(async move {
             for driver in process.list_drivers() {
                 driver.apply_input(|state, now| {
-                    process.exchange_latencies(&mut state.coordinator, now)
+                    process.exchange_latencies(&mut state.coordinator, driver.get_links(), now)
                 });
             }
             events.into_iter().for_each(|event| process.events.report_node_event(event));
         });
+    }
+
+    async fn ping_node(self: Arc<Self>, node: Name, links: LinkPool) {
+        if links.ping_node(&node).await {
+            self.slow_nodes.health.lock().record_ping_reply(&node, self.start_time.elapsed());
+        }
     }
 }

@@ -20,18 +20,24 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, NodeError, Reply, Request},
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::{runtime::Handle, sync::mpsc};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    runtime::Handle,
+    sync::mpsc,
+};
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Credentials, LinkError,
     credentials::Revocations,
-    dialer::{AddressResolver, Dialer},
+    dialer::{AddressResolver, Dialer, limit_duration},
     link::Link,
     list_protocol_names,
     queue::{QueueSender, create_queue},
 };
+
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct LinkConfig {
@@ -150,6 +156,18 @@ impl LinkPool {
     pub async fn probe_node(&self, node: &Name) -> bool {
         let dialer = self.access_link(node, |link| link.dialer.clone());
         dialer.open_socket().await.inspect_err(|_| dialer.refresh_address()).is_ok()
+    }
+
+    /// Returns whether the process of `node` runs: it closes a new connection that sends nothing. The
+    /// queues of the link and of the node's disk do not delay that.
+    pub async fn ping_node(&self, node: &Name) -> bool {
+        let dialer = self.access_link(node, |link| link.dialer.clone());
+        let Ok(mut socket) = dialer.open_socket().await else { return false };
+        let exchange = async {
+            socket.shutdown().await?;
+            socket.read(&mut [0]).await
+        };
+        limit_duration(PING_TIMEOUT, exchange).await.is_ok()
     }
 
     /// Sends `body` and waits for its reply. Only `Refused` proves that it was not executed.

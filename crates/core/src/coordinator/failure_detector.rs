@@ -11,11 +11,23 @@ use super::{
     membership::Membership,
     replica::{RemoteReplica, Role},
     session::ReplicaSession,
+    stall_timer::Tick,
     volume::{MAX_FAILURE_TIMEOUT, OwnedVolume, REQUIRED_REPLICA_MULTIPLE},
 };
 
 /// For how long a follower that nothing waits for may make no progress.
 pub const TRAILING_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_TICK_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(40);
+const TICKS_PER_TIMEOUT: u32 = 8;
+
+/// Returns the resolution of all timeouts, while a request is overdue. Under overload that is true of
+/// every volume, and frequent ticks would add to the load.
+pub fn get_tick_interval(volume: &OwnedVolume) -> Duration {
+    let open_sessions = volume.sessions.iter().filter(|session| session.get_open().is_some());
+    let timeout = open_sessions.map(|session| session.health.base_timeout).min();
+    (timeout.unwrap_or_default() / TICKS_PER_TIMEOUT).clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL)
+}
 
 /// Starts and stops the stall timers. It must follow every batch of input.
 pub fn record_progress(volume: &mut OwnedVolume, membership: &Membership) {
@@ -106,14 +118,18 @@ fn measure_lag(
     // An ejection is cheaper than the end of the session, so it comes first.
     let stall_timeout =
         session.health.stall_timeout.min(failure_timeout * (REQUIRED_REPLICA_MULTIPLE - 1));
-    // The replicas share the gateway's link, so a queue at any of them can delay this one.
-    let tolerated_lag = volume.sessions.iter().map(|it| it.health.tolerated_lag).max()?;
-    let (stall_timeout, timeout) =
-        (stall_timeout.max(tolerated_lag), timeout.max(tolerated_lag * 4 / 3));
+    let tolerated_lag = volume.get_tolerated_lag().max(session.health.overload_lag);
+    let stall_timeout = match session.health.is_silent {
+        true => volume.context.config.eject_timeout,
+        false => stall_timeout.max(tolerated_lag),
+    };
+    let timeout = timeout.max(tolerated_lag * 4 / 3);
     let (overdue_time, now) = (session.get_overdue_time(), volume.context.get_time());
+    // A pause of this process must not count against replicas whose replies it has not read.
+    let tick = Tick { last_time: last_tick, time: now, max_duration: 2 * get_tick_interval(volume) };
     let open = volume.sessions[index].get_open_mut()?;
-    open.timers.commit.record_tick(is_commit_behind, overdue_time, last_tick, now);
-    open.timers.confirmation.record_tick(is_round_behind, overdue_time, last_tick, now);
+    open.timers.commit.record_tick(is_commit_behind, overdue_time, tick);
+    open.timers.confirmation.record_tick(is_round_behind, overdue_time, tick);
     let lag = open.timers.get_lag();
     if lag.behind_enough >= stall_timeout && open.set_stalled(true) {
         open.timers.unreported_stall = open.timers.get_wait_start();

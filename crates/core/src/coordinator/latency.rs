@@ -34,6 +34,8 @@ pub struct HealthReporter {
     /// Until it is reported.
     swap_latency: Option<Duration>,
     last_swap_latency: Duration,
+    /// The longest one that has ended since the last report.
+    shared_wait: Duration,
 }
 
 /// The exhaustive search must not tell apart states that differ only in their statistics.
@@ -79,9 +81,9 @@ impl HealthReporter {
             health.record_metadata_latency(latency, now);
         }
         if volume.record.is_serving() {
-            let is_wait_shared = is_wait_shared(volume);
+            let shared_wait = std::mem::take(&mut self.shared_wait).max(measure_shared_wait(volume));
             for index in 0..volume.sessions.len() {
-                report_replica(volume, index, health, is_wait_shared, last_read_block);
+                report_replica(volume, index, health, shared_wait, last_read_block);
             }
         }
     }
@@ -93,6 +95,7 @@ impl HealthReporter {
         index: usize,
         reply: Option<TimedRequest>,
     ) {
+        self.shared_wait = self.shared_wait.max(measure_shared_wait(volume));
         reply.inspect(|&reply| record_answer(volume, index, reply));
         let sample = reply.and_then(|reply| time_reply(volume, index, reply));
         let (session, now) = (&mut volume.sessions[index], volume.context.get_time());
@@ -142,10 +145,7 @@ impl HealthReporter {
 /// Notes the queue in which `reply` has waited. A queue of writes is shared while every follower has
 /// one outstanding. Reads go to one replica, so no peer shows whether it is slow or the link is full.
 fn record_answer(volume: &mut OwnedVolume, index: usize, reply: TimedRequest) {
-    let followers = volume.sessions.iter().filter_map(ReplicaSession::get_writable_follower);
-    let commit_start = (followers.map(|open| open.timers.get_commit_start()))
-        .reduce(|first, second| Some(first?.max(second?)))
-        .flatten();
+    let commit_start = find_shared_commit_start(volume);
     let Some(open) = volume.sessions[index].get_open_mut() else { return };
     let (queue_start, shared_queue_start) = match reply {
         TimedRequest::Write { .. } => (open.timers.get_bulk_commit_start(), commit_start),
@@ -158,26 +158,29 @@ fn record_answer(volume: &mut OwnedVolume, index: usize, reply: TimedRequest) {
     open.timers.last_answer = Some(Answer { time, queue_start, shared_queue_start });
 }
 
-/// Returns whether no follower makes progress, so that the cause is in none of them.
-fn is_wait_shared(volume: &OwnedVolume) -> bool {
-    let is_waiting = |session: &ReplicaSession| {
-        let wait_start = session.get_open().and_then(|open| open.timers.get_wait_start());
-        wait_start.is_some_and(|start| {
-            volume.context.get_time() >= start + session.health.base_timeout / 2
-        })
-    };
-    let followers = || volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
-    followers().count() > volume.get_min_member_count() && followers().all(is_waiting)
+/// Returns since when every follower has had a write outstanding.
+fn find_shared_commit_start(volume: &OwnedVolume) -> Option<Duration> {
+    let followers = volume.sessions.iter().filter_map(ReplicaSession::get_writable_follower);
+    (followers.map(|open| open.timers.get_commit_start()))
+        .reduce(|first, second| Some(first?.max(second?)))
+        .flatten()
+}
+
+/// Returns for how long all followers have waited. The wait of a single one may be its own fault.
+fn measure_shared_wait(volume: &OwnedVolume) -> Duration {
+    let start = find_shared_commit_start(volume).filter(|_| volume.count_writable_followers() > 1);
+    start.map_or(Duration::ZERO, |start| volume.context.get_time() - start)
 }
 
 fn report_replica(
     volume: &mut OwnedVolume,
     index: usize,
     health: &mut Health,
-    is_wait_shared: bool,
+    shared_wait: Duration,
     last_read_block: Option<u64>,
 ) {
     let (now, owns_head) = (volume.context.get_time(), volume.owns_head());
+    let tolerated_lag = volume.get_tolerated_lag();
     let had_node_stall = find_node_stall(volume, index).is_some();
     let session = &mut volume.sessions[index];
     let can_read = owns_head && session.get_writable_follower().is_some();
@@ -190,7 +193,8 @@ fn report_replica(
         load: std::mem::take(&mut timers.load),
         lag: timers.get_lag().behind_enough,
         stall_start: timers.unreported_stall.take(),
-        is_wait_shared,
+        shared_wait,
+        tolerated_lag,
         is_resyncing,
         can_probe: owns_head && !timers.is_running(RequestKind::Commit),
         samples: &timers.samples,

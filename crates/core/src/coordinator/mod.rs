@@ -71,9 +71,6 @@ use crate::{
     saved_acked_position::SavedAckedPosition,
 };
 
-/// The resolution of all timeouts, while a request is overdue.
-const TICK_INTERVAL: Duration = Duration::from_millis(5);
-
 #[derive(Clone, Hash)]
 pub struct Coordinator {
     volume: OwnedVolume,
@@ -175,7 +172,9 @@ impl Coordinator {
         let deadline = self.volume.context.get_control_deadline();
         let tick_time = match self.find_overdue_start() {
             _ if self.health_reporter.is_due() => self.volume.context.get_time(),
-            Some(start) if start <= self.last_tick => self.last_tick + TICK_INTERVAL,
+            Some(start) if start <= self.last_tick => {
+                self.last_tick + failure_detector::get_tick_interval(&self.volume)
+            }
             start => start.unwrap_or(Duration::MAX),
         };
         deadline.min(tick_time)

@@ -5,8 +5,13 @@ use std::{
     time::Duration,
 };
 
-/// A pause of this process must not count against replicas whose replies it has not read.
-const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+#[derive(Clone, Copy)]
+pub struct Tick {
+    pub last_time: Duration,
+    pub time: Duration,
+    /// The most that one tick adds to a lag.
+    pub max_duration: Duration,
+}
 
 /// For how long other replicas were ahead.
 #[derive(Clone, Copy, Default, Hash)]
@@ -46,19 +51,19 @@ impl<T: Copy + PartialEq> StallTimer<T> {
         self.lag
     }
 
-    /// Adds the time since `last_tick`. No tick is due in the first `overdue_time` of a wait, so all
+    /// Adds the time since the last tick. No tick is due in the first `overdue_time` of a wait, so all
     /// of that counts. `is_behind` is for any replica, and for enough.
     pub fn record_tick(
         &mut self,
         is_behind: [bool; 2],
         overdue_time: Duration,
-        last_tick: Duration,
-        now: Duration,
+        tick: Tick,
     ) {
+        let Tick { last_time: last_tick, time: now, max_duration } = tick;
         let Some(start) = self.get_wait_start() else { return };
         let overdue_start = start + overdue_time;
         let limit =
-            if last_tick < overdue_start { overdue_start } else { last_tick + MAX_TICK_DURATION };
+            if last_tick < overdue_start { overdue_start } else { last_tick + max_duration };
         let elapsed = now.min(limit).saturating_sub(last_tick.max(start));
         let extend_lag = |lag, is_behind| if is_behind { lag + elapsed } else { Duration::ZERO };
         self.lag = Lag {
@@ -75,13 +80,14 @@ mod tests {
     #[test]
     fn pause_of_the_process_adds_little_and_progress_resets_the_lag() {
         let [overdue_time, first_tick, second_tick] = [15, 500, 900].map(Duration::from_millis);
-        let mut timer = StallTimer::default();
+        let (mut timer, max_duration) = (StallTimer::default(), Duration::from_millis(10));
+        let create_tick = |last_time, time| Tick { last_time, time, max_duration };
         timer.record_progress(Some(1), Duration::ZERO);
-        timer.record_tick([true, false], overdue_time, Duration::ZERO, first_tick);
+        timer.record_tick([true, false], overdue_time, create_tick(Duration::ZERO, first_tick));
         assert_eq!(timer.get_lag().behind_any, overdue_time);
-        timer.record_tick([true, true], overdue_time, first_tick, second_tick);
-        assert_eq!(timer.get_lag().behind_any, overdue_time + MAX_TICK_DURATION);
-        assert_eq!(timer.get_lag().behind_enough, MAX_TICK_DURATION);
+        timer.record_tick([true, true], overdue_time, create_tick(first_tick, second_tick));
+        assert_eq!(timer.get_lag().behind_any, overdue_time + max_duration);
+        assert_eq!(timer.get_lag().behind_enough, max_duration);
         timer.record_progress(Some(2), second_tick);
         assert_eq!(timer.get_lag().behind_any, Duration::ZERO);
     }

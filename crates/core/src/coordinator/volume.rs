@@ -272,6 +272,11 @@ impl OwnedVolume {
         adaptive.max((eject_timeout * FAILURE_MULTIPLE).min(MIN_FAILURE_TIMEOUT)).max(eject_timeout)
     }
 
+    /// The replicas share the gateway's link, so a queue at any of them can delay each.
+    pub fn get_tolerated_lag(&self) -> Duration {
+        self.sessions.iter().map(|it| it.health.tolerated_lag).max().unwrap_or_default()
+    }
+
     /// Returns whether no generation can be formed without the follower or resync target in `session`.
     pub fn is_required(&self, session: &ReplicaSession) -> bool {
         let other_count = self.count_writable_followers()

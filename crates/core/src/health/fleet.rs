@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{HealthEvent, budget::Budget, widespread_lag::WidespreadLag};
+use super::{HealthEvent, budget::Budget, shared_wait::SharedWait, widespread_lag::WidespreadLag};
 use crate::id::Name;
 
 /// The base timeout is this multiple of the median node's p99 lag, and at least this multiple of
@@ -20,7 +20,7 @@ const GROUP_NODE_COUNT: usize = 5;
 const OUTAGE_NODE_COUNT: usize = 2;
 const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 /// A volume with an overdue request reports more often than this.
-pub const REPORT_VALIDITY: Duration = Duration::from_millis(12);
+const REPORT_VALIDITY: Duration = Duration::from_millis(12);
 const STALL_REFILL_INTERVAL: Duration = Duration::from_secs(10);
 const SLOW_REFILL_INTERVAL: Duration = Duration::from_secs(40);
 const METADATA_LATENCY_VALIDITY: Duration = Duration::from_secs(3);
@@ -49,8 +49,10 @@ pub struct FleetState {
     /// For a stall of a single node, and of a group.
     stall_budgets: [Budget; 2],
     pub widespread_lag: WidespreadLag,
+    pub shared_wait: SharedWait,
     pub slow_budget: Budget,
     pub events: Vec<HealthEvent>,
+    pub pings: Vec<Name>,
 }
 
 impl FleetState {
@@ -67,8 +69,10 @@ impl FleetState {
             node_stalls: Vec::new(),
             stall_budgets: [STALL_REFILL_INTERVAL; 2].map(Budget::new),
             widespread_lag: WidespreadLag::default(),
+            shared_wait: SharedWait::default(),
             slow_budget: Budget::new(SLOW_REFILL_INTERVAL),
             events: Vec::new(),
+            pings: Vec::new(),
         }
     }
 

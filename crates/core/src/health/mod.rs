@@ -17,7 +17,9 @@ mod budget;
 mod evidence;
 mod fleet;
 mod node;
+mod pings;
 mod queue_delay;
+mod shared_wait;
 #[cfg(test)]
 mod tests;
 mod widespread_lag;
@@ -89,8 +91,10 @@ pub struct NodeReport<'a> {
     pub lag: Duration,
     /// The replica has exceeded its stall timeout, with no progress since this time.
     pub stall_start: Option<Duration>,
-    /// All replicas of the volume have overdue requests.
-    pub is_wait_shared: bool,
+    /// The longest time for which a write has waited for all replicas of the volume.
+    pub shared_wait: Duration,
+    /// The greatest `Assessment::tolerated_lag` among the volume's replicas.
+    pub tolerated_lag: Duration,
     /// The last one since the previous report.
     pub answer: Option<Answer>,
     pub is_resyncing: bool,
@@ -109,6 +113,10 @@ pub struct Assessment {
     /// The queue of this process's own requests, or a shortage on many nodes, explains a lag of up
     /// to this. No timeout is shorter.
     pub tolerated_lag: Duration,
+    /// Like `tolerated_lag`, for an overload that has delayed all replicas of some volume.
+    pub overload_lag: Duration,
+    /// The node answers no ping, so neither of those explains its lag.
+    pub is_silent: bool,
     /// Nothing else would show the node's recovery. No other volume is asked to probe it meanwhile.
     pub needs_probe: bool,
 }
@@ -121,6 +129,8 @@ impl Assessment {
             base_timeout: timeout,
             stall_timeout: timeout,
             tolerated_lag: Duration::ZERO,
+            overload_lag: Duration::ZERO,
+            is_silent: false,
             needs_probe: false,
         }
     }
@@ -151,6 +161,17 @@ impl Health {
 
     pub fn take_events(&mut self) -> Vec<HealthEvent> {
         std::mem::take(&mut self.fleet.events)
+    }
+
+    /// The caller pings these nodes, and calls `record_ping_reply` for each answer.
+    pub fn take_pings(&mut self) -> Vec<Name> {
+        std::mem::take(&mut self.fleet.pings)
+    }
+
+    pub fn record_ping_reply(&mut self, node: &Name, now: Duration) {
+        if let Some(state) = self.nodes.get_mut(node) {
+            state.pings.record_answer(now);
+        }
     }
 
     pub fn list_slow_nodes(&self) -> impl Iterator<Item = &Name> {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{
     Answer, Assessment, HealthEvent, LatencySample, NodeReport, RequestKind,
     evidence::{BlockedTime, LateShare, TailLag},
-    fleet::{FleetState, LOADED_MULTIPLE, REPORT_VALIDITY, TIMEOUT_MULTIPLE},
+    fleet::{FleetState, LOADED_MULTIPLE, TIMEOUT_MULTIPLE},
+    pings::{MAX_SILENCE_TIMEOUT, Pings},
     queue_delay::QueueDelay,
 };
 use crate::{id::Name, record::Slowness};
@@ -14,6 +15,8 @@ use crate::{id::Name, record::Slowness};
 const MAX_BASE_MULTIPLE: u32 = 2;
 /// Lags of this many configured timeouts are rare even in a fleet with a heavy tail.
 const WIDESPREAD_LAG_MULTIPLE: u32 = 4;
+/// A node that answers no ping may lag by this multiple of the wait that all replicas have shared.
+const SILENCE_MULTIPLE: u32 = 2;
 /// A node's own queue excuses at most this multiple of its peers' latency. That of a slow node grows.
 const MAX_QUEUE_MULTIPLE: u32 = 50;
 /// A node is saturated once this much nominal service time is queued on it.
@@ -30,8 +33,10 @@ const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
 const MAX_FLAP_COUNT: u32 = 6;
 /// A verdict within this time of the node's recovery is a flap.
 const FLAP_TIME: Duration = Duration::from_secs(10);
-/// This `LateShare` score, or one pause, suffices for a flap and extends the hold time.
+/// These scores suffice for a flap, and extend the hold time. The second exceeds that of one pause, or
+/// rare pauses would keep a node slow for ever.
 const SUSPECT_LATE_SCORE: f32 = 0.6;
+const SUSPECT_BLOCKED_SCORE: f32 = BlockedTime::MAX_INCREMENT + 0.01;
 const PROBE_INTERVAL: Duration = Duration::from_millis(64);
 /// The reported latencies change this rarely, because each volume writes them to its record.
 const SLOWNESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -60,7 +65,7 @@ pub struct NodeState {
     busy_end: Duration,
     saturation_end: Duration,
     resync_end: Duration,
-    shared_wait_end: Duration,
+    pub pings: Pings,
     last_timely_commit_time: Duration,
     last_sample_time: Duration,
     last_probe_time: Duration,
@@ -115,18 +120,24 @@ impl NodeState {
         if let Some(Answer { time, queue_start, shared_queue_start }) = report.answer {
             self.queue_delay.record_steady_answer(queue_start, time);
             self.shared_queue_delay.record_answer(shared_queue_start, time);
+            self.pings.record_answer(time);
         }
         if report.is_resyncing {
             self.resync_end = now + RESYNC_GRACE_TIME;
         }
-        if report.is_wait_shared {
-            self.shared_wait_end = now + REPORT_VALIDITY;
+        // A shorter wait is this fleet's ordinary latency.
+        let min_wait = fleet.min_timeout / 2;
+        if report.shared_wait >= fleet.median_p99_lag.clamp(min_wait, min_wait * 4) {
+            fleet.shared_wait.record_wait(report.shared_wait, now);
         }
         if (self.get_base_timeout(fleet, now)..MAX_GROUP_LAG).contains(&report.lag) {
             fleet.record_lagging_node(node, now);
         }
         for &sample in report.samples {
             self.record_sample(node, sample, fleet, now);
+        }
+        if !report.lag.is_zero() && self.poll_ping(report, fleet, now) {
+            fleet.pings.push(node.clone());
         }
         if self.stall_start.take_if(|start| *start < self.last_timely_commit_time).is_some() {
             fleet.record_node_resumption(node, now);
@@ -145,6 +156,18 @@ impl NodeState {
         }
     }
 
+    /// Returns whether to ping the node, which lags. That needs a timeout that a ping could shorten.
+    fn poll_ping(&mut self, report: &NodeReport, fleet: &FleetState, now: Duration) -> bool {
+        let base_timeout = self.get_base_timeout(fleet, now);
+        let timeout = fleet.compute_stall_timeout(base_timeout, now).max(report.tolerated_lag);
+        let silence_timeout = timeout
+            .max(fleet.shared_wait.get_wait(now) * SILENCE_MULTIPLE)
+            .min(MAX_SILENCE_TIMEOUT.max(fleet.min_timeout));
+        self.stall_start.is_none()
+            && timeout.max(fleet.shared_wait.get_tolerated_lag(now)) > silence_timeout * 3 / 2
+            && self.pings.poll_ping(report.lag, silence_timeout, now)
+    }
+
     pub fn build_assessment(
         &mut self,
         can_probe: bool,
@@ -159,19 +182,17 @@ impl NodeState {
             self.last_probe_time = now;
         }
         let base_timeout = self.get_base_timeout(fleet, now);
-        let stall_timeout = match now < self.shared_wait_end {
-            true => Duration::MAX,
-            false => fleet.compute_stall_timeout(base_timeout, now),
-        };
         let slowness = self.slow_period.as_ref().map(|period| period.slowness);
         Assessment {
             slowness,
             stall_start: self.stall_start,
             base_timeout,
-            stall_timeout,
+            stall_timeout: fleet.compute_stall_timeout(base_timeout, now),
             tolerated_lag: self
                 .get_tolerated_lag(now)
                 .max(fleet.widespread_lag.get_tolerated_lag(now)),
+            overload_lag: fleet.shared_wait.get_tolerated_lag(now),
+            is_silent: self.pings.is_silent(),
             needs_probe,
         }
     }
@@ -184,6 +205,7 @@ impl NodeState {
         now: Duration,
     ) {
         self.last_sample_time = now;
+        self.pings.record_answer(sample.get_end_time());
         if sample.get_lag() >= fleet.min_timeout * WIDESPREAD_LAG_MULTIPLE && !self.is_slow() {
             fleet.widespread_lag.record_lag(node, sample.get_lag(), now);
         }
@@ -222,7 +244,7 @@ impl NodeState {
         let lag = sample.get_lag() / if is_loaded { LOADED_MULTIPLE } else { 1 };
         let max_score = fleet.slow_budget.get_multiple(now) as f32;
         let (min_late_score, min_blocked_score) = match is_slow || now < self.flap_end {
-            true => (SUSPECT_LATE_SCORE, BlockedTime::MAX_INCREMENT),
+            true => (SUSPECT_LATE_SCORE, SUSPECT_BLOCKED_SCORE),
             false => (max_score, max_score),
         };
         // Queues make an overloaded fleet's lags persist, so those must be much longer.
@@ -235,7 +257,12 @@ impl NodeState {
         // A shorter queue is ordinary latency, which must not hide a slow node.
         let is_congested = queue_lag >= fleet.min_timeout * TIMEOUT_MULTIPLE;
         let queue_lag = if is_congested { queue_lag } else { Duration::ZERO };
-        let min_lag = (fleet.min_timeout / 4).max(overload_lag).max(queue_lag);
+        let shared_lag = Some(fleet.shared_wait.get_tolerated_lag(now))
+            .filter(|_| fleet.shared_wait.get_wait(now) >= fleet.min_timeout * TIMEOUT_MULTIPLE);
+        let min_lag = (fleet.min_timeout / 4)
+            .max(overload_lag)
+            .max(queue_lag)
+            .max(shared_lag.unwrap_or_default());
         let is_late = lag >= min_lag.max(sample.peer_latency / 2);
         let late_score =
             self.late_shares[sample.kind as usize].record_sample(is_late, max_score, now);

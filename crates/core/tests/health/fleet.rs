@@ -42,6 +42,7 @@ pub struct Counts {
     /// The ticks that no input caused.
     pub timer_count: usize,
     pub report_count: usize,
+    pub ping_count: usize,
     /// The mean share of the volumes that had fewer than three members.
     pub degraded_share: f64,
 }
@@ -59,6 +60,7 @@ enum Input {
     Reply(usize, SessionId, OwnerReply),
     Swapped(Box<VolumeRecord>),
     RecordRead,
+    PingReply(usize),
 }
 
 struct Volume {
@@ -70,6 +72,8 @@ struct Volume {
 pub struct Fleet {
     pub shape: Shape,
     pub node_latency: NodeLatency,
+    /// The nodes whose latency is that of a disk. For the others it also applies to a ping.
+    pub is_responsive: fn(usize) -> bool,
     pub health: Health,
     pub now: Duration,
     rng: Rng,
@@ -99,6 +103,7 @@ impl Fleet {
         let mut fleet = Self {
             shape,
             node_latency,
+            is_responsive: |_| false,
             health: Health::new(OwnerKind::Gateway, CoordinatorConfig::default().eject_timeout),
             now: Duration::ZERO,
             rng: Rng::with_seed(seed),
@@ -180,6 +185,7 @@ impl Fleet {
             Input::Write => self.submit_write(index),
             Input::Timer => self.counts.timer_count += 1,
             Input::Verdict => {}
+            Input::PingReply(node) => self.health.record_ping_reply(&get_name(node), now),
             Input::Reply(node, session, reply) => {
                 coordinator.handle_reply(&get_name(node), session, reply, now)
             }
@@ -198,6 +204,15 @@ impl Fleet {
         }
         if is_due {
             coordinator.handle_tick(now);
+        }
+        for node in self.health.take_pings() {
+            self.counts.ping_count += 1;
+            let node = node.as_str().parse().unwrap();
+            let latency = match (self.is_responsive)(node) {
+                true => Duration::from_millis(1),
+                false => (self.node_latency)(node, now, &mut self.rng.clone()),
+            };
+            self.schedule_input(now + latency, index, Input::PingReply(node));
         }
         let events = self.health.take_events();
         self.counts.slow_verdict_count +=

@@ -95,12 +95,13 @@ fn print_counts(label: &str, counts: &Counts) {
     let [p50, p99, max] = [50, 99, 100].map(|percent| counts.get_percentile(percent));
     let per_write = |count| count as f64 / counts.latencies.len() as f64;
     println!(
-        "{label}: p50={p50:.1?} p99={p99:.1?} max={max:.1?} generations={} slow={} degraded={:.3}% timers/write={:.3} reports/write={:.3}",
+        "{label}: p50={p50:.1?} p99={p99:.1?} max={max:.1?} generations={} slow={} degraded={:.3}% timers/write={:.3} reports/write={:.3} pings/write={:.4}",
         counts.generation_count,
         counts.slow_verdict_count,
         counts.degraded_share * 100.0,
         per_write(counts.timer_count),
         per_write(counts.report_count),
+        per_write(counts.ping_count),
     );
 }
 
@@ -304,4 +305,49 @@ fn rare_short_pauses_of_many_nodes_cause_no_generations_and_a_small_rack_is_ejec
     let counts = fleet.run_for(SECOND / 4);
     print_counts("rare pauses, silent rack", &counts);
     assert!(counts.get_percentile(100) <= 150 * MILLISECOND);
+}
+
+/// A disk that all nodes share throttles from this call on. Its queue grows to `max_wait` within a
+/// second and then drains, and a commit passes it one to four times.
+fn add_throttled_disk(fleet: &mut Fleet, max_wait: Duration) {
+    let start = fleet.now;
+    fleet.is_responsive = |_| true;
+    fleet.node_latency = Box::new(move |node, now, rng| {
+        let seconds = (now - start).as_secs_f64();
+        let pass_count = Rng::with_seed((seconds * 5.0) as u64 * 1000 + node as u64).u32(1..=4);
+        let wait = max_wait.mul_f64((1.0 - (seconds % 3.0 - 1.0).abs()).max(0.0));
+        wait * pass_count + draw_log_normal(MILLISECOND, 0.4, rng)
+    });
+}
+
+const ONE_DISK: Shape =
+    Shape { node_count: 30, volume_count: 200, writes_per_second: 700.0, ..ONE_MACHINE };
+
+#[test]
+fn throttled_disk_that_all_nodes_share_ejects_none() {
+    for (seed, max_wait_millis) in SEEDS.zip([30, 100, 300, 1000]) {
+        let mut fleet = Fleet::start(ONE_DISK, create_quiet_latency(), seed);
+        add_throttled_disk(&mut fleet, max_wait_millis * MILLISECOND);
+        let counts = fleet.run_for(30 * SECOND);
+        print_counts("throttled disk", &counts);
+        assert_eq!(counts.generation_count, 0, "max_wait_millis={max_wait_millis}");
+    }
+}
+
+#[test]
+fn silent_rack_is_ejected_soon_although_overload_tolerates_long_lags() {
+    let mut fleet = Fleet::start(ONE_DISK, create_quiet_latency(), 0);
+    fleet.is_responsive = |_| true;
+    // The queue grows to 2 s, and stays.
+    add_delay(&mut fleet, |_, time| (time / 4).min(2 * SECOND));
+    assert_eq!(fleet.run_for(12 * SECOND).generation_count, 0);
+    fleet.is_responsive = |node| node % 3 != 0;
+    add_delay(&mut fleet, |node, _| 60 * SECOND * u32::from(node % 3 == 0));
+    let start = fleet.now;
+    while fleet.count_volumes_with_member(0) > 0 && fleet.now < start + 30 * SECOND {
+        fleet.run_for(10 * MILLISECOND);
+    }
+    println!("overload, silent rack: {:?}", fleet.now - start);
+    // The queue delays both the evidence and the generation change by 2 s.
+    assert!(fleet.now - start < 6 * SECOND);
 }

@@ -34,7 +34,7 @@ pub use self::{
 use self::{machine::Machine, witnesses::WitnessDriver};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
-    naming::{HostIndex, NodeIndex},
+    naming::{HostIndex, NodeIndex, get_node_index},
     trace::Trace,
     violation::CheckResult,
 };
@@ -198,6 +198,7 @@ impl Simulation {
             Some((_, process)) => {
                 if let Process::Host(host) = process {
                     self.cluster.exchange_latencies(host, &mut self.monitors);
+                    self.answer_pings(host);
                 }
                 self.cluster.tick_process(process)?;
             }
@@ -208,6 +209,19 @@ impl Simulation {
         }
         self.collect_outputs();
         Ok(true)
+    }
+
+    fn answer_pings(&mut self, host: HostIndex) {
+        for name in self.monitors.get_mut(&host).map(Health::take_pings).unwrap_or_default() {
+            let node = get_node_index(&name);
+            if self.cluster.get_node(node).is_some()
+                && !self.is_link_blocked(Process::Host(host), Process::Node(node))
+                && !self.is_link_blocked(Process::Node(node), Process::Host(host))
+                && let Some(health) = self.monitors.get_mut(&host)
+            {
+                health.record_ping_reply(&name, self.cluster.now);
+            }
+        }
     }
 
     fn get_deadline(&self, process: Process) -> Option<Duration> {
