@@ -26,6 +26,8 @@ use crate::{
 /// The size of a paced bulk write's parts. One of them ahead of a small write adds less than that
 /// write's own latency.
 pub const PACED_PART_BYTES: usize = 64 << 10;
+/// No `OwnerReply::BulkRate` is lower.
+pub const MIN_BULK_BYTES_PER_SECOND: u64 = 16 << 20;
 /// The ids of an owner's requests to one particular replica start here. Those of its reads and
 /// inspections of the volume stay below it.
 pub const MIN_BATCH_REQUEST_ID: u64 = 1 << 63;
@@ -300,6 +302,8 @@ pub enum OwnerReply {
     },
     /// The node will exit soon, and answers until then. This reply may precede `Opened`.
     Stopping,
+    /// Like `Contended`, with the most bytes per second that the bulk writes should have.
+    BulkRate(Gated<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

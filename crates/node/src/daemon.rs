@@ -139,6 +139,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (links, link_events) = create_links(&shard, &credentials, &client, resync_received_bytes);
     let mut node = Node::new(config.build_node_config()?, config.name.clone(), incarnation, engine);
     node.set_max_file_bytes(max_file_bytes);
+    node.set_active_format(client.get_active_format().clone());
     let node = NodeState::new(node, requests, links, witness.clone(), status.clone(), data_dir);
     let driver = {
         let _guard = shard.enter();

@@ -126,7 +126,8 @@ fn measure_lag(
     let timeout = timeout.max(tolerated_lag * 4 / 3);
     let (overdue_time, now) = (session.get_overdue_time(), volume.context.get_time());
     // A pause of this process must not count against replicas whose replies it has not read.
-    let tick = Tick { last_time: last_tick, time: now, max_duration: 2 * get_tick_interval(volume) };
+    let tick =
+        Tick { last_time: last_tick, time: now, max_duration: 2 * get_tick_interval(volume) };
     let open = volume.sessions[index].get_open_mut()?;
     open.timers.commit.record_tick(is_commit_behind, overdue_time, tick);
     open.timers.confirmation.record_tick(is_round_behind, overdue_time, tick);

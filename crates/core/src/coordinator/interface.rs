@@ -5,7 +5,6 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     classification::Verdict,
     counter::Sequence,
     id::{AckedPositionFileId, Name},
@@ -13,9 +12,6 @@ use crate::{
     message::{NodeError, Request},
     record::{ScrubResult, VolumeRecord},
 };
-
-/// A write request of this size is split, and yields to other volumes under contention.
-pub const BULK_WRITE_BYTES: usize = MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES;
 
 #[derive(Clone, Debug, Hash)]
 pub struct CoordinatorConfig {

@@ -81,7 +81,8 @@ impl HealthReporter {
             health.record_metadata_latency(latency, now);
         }
         if volume.record.is_serving() {
-            let shared_wait = std::mem::take(&mut self.shared_wait).max(measure_shared_wait(volume));
+            let shared_wait =
+                std::mem::take(&mut self.shared_wait).max(measure_shared_wait(volume));
             for index in 0..volume.sessions.len() {
                 report_replica(volume, index, health, shared_wait, last_read_block);
             }

@@ -182,7 +182,11 @@ impl Coordinator {
 
     /// Starts or ends a period in which new bulk writes are paced.
     pub fn set_contended(&mut self, is_contended: bool) {
-        self.io.set_contended(is_contended, self.volume.context.get_time());
+        let (pacer, now) = (self.io.get_bulk_pacer(), self.volume.context.get_time());
+        match is_contended {
+            true => pacer.record_report(SessionId::default(), u64::MAX, now),
+            false => pacer.clear_reports(),
+        }
     }
 
     /// Tells the nodes that this owner works, so that the controller does not fence it.
@@ -442,6 +446,13 @@ impl Coordinator {
                 self.takeover.handle_fence_checked(&mut self.volume, session, id);
             }
             OwnerReply::Contended => self.set_contended(true),
+            // A resync target or an ejected replica must not slow the guest down.
+            OwnerReply::BulkRate(rate) => {
+                if self.volume.get_reader(&self.volume.sessions[index]).is_some() {
+                    let now = self.volume.context.get_time();
+                    self.io.get_bulk_pacer().record_report(session_id, *rate, now);
+                }
+            }
             OwnerReply::Prepared(id) => {
                 open.prepared_id = Some(id);
                 self.volume.context.request_control();

@@ -53,12 +53,7 @@ impl<T: Copy + PartialEq> StallTimer<T> {
 
     /// Adds the time since the last tick. No tick is due in the first `overdue_time` of a wait, so all
     /// of that counts. `is_behind` is for any replica, and for enough.
-    pub fn record_tick(
-        &mut self,
-        is_behind: [bool; 2],
-        overdue_time: Duration,
-        tick: Tick,
-    ) {
+    pub fn record_tick(&mut self, is_behind: [bool; 2], overdue_time: Duration, tick: Tick) {
         let Tick { last_time: last_tick, time: now, max_duration } = tick;
         let Some(start) = self.get_wait_start() else { return };
         let overdue_start = start + overdue_time;

@@ -74,6 +74,8 @@ macro_rules! define_features {
 define_features! {
     /// A resync target writes copied blocks to its image only, and not to its log first.
     UnloggedInstalls = 6, "unlogged installs";
+    /// A node tells a bulk writer's owner the rate that keeps other volumes within the latency target.
+    BulkRates = 6, "rates for bulk writers";
     /// Labels, the creation time and renaming. The replicas store them, and the I/O limits.
     VolumeSettings = 6, "labels and renaming";
     /// The record and the snapshot directory hold the state of a revert or an import.

@@ -162,6 +162,7 @@ define_stored_enum!(StoredOwnerReply for OwnerReply {
     Closed(value: StoredNodeError),
     FenceChecked { id: u64 },
     Stopping,
+    BulkRate(value: Gated<u64>),
 });
 
 define_stored_enum!(StoredPeerRequest for PeerRequest {

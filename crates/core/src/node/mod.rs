@@ -37,6 +37,7 @@ use self::{
     space::SpaceAdmission,
 };
 use crate::{
+    format::ActiveFormat,
     id::{Incarnation, Name, VolumeId},
     message::{NodeError, OwnerReply, Reply, Request},
     store::{ReadResult, Store, StoreHealth},
@@ -77,6 +78,11 @@ impl<S: Store> Node<S> {
     /// Makes the node refuse replicas whose image exceeds `max_file_bytes`.
     pub fn set_max_file_bytes(&mut self, max_file_bytes: u64) {
         self.max_file_bytes = max_file_bytes;
+    }
+
+    /// Without this call the node sends only the messages of the oldest format.
+    pub fn set_active_format(&mut self, active_format: ActiveFormat) {
+        self.contention.active_format = active_format;
     }
 
     pub fn get_store(&self) -> &S {

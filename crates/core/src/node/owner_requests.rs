@@ -150,17 +150,26 @@ impl<S: Store> Node<S> {
                 self.space.start_reservation(&mut self.context, owner, id, extents, zero_blocks)?;
             }
             OwnerRequest::Write { write, acked_sequence, latency_micros } => {
+                let (data_bytes, now) = (write.get_data_bytes(), self.context.get_time());
+                // A bulk writer's many short parts would outweigh the latencies of the other volumes.
+                let is_contended = self.contention.record_write(volume, data_bytes, now);
                 // The owner's latency omits a resync target.
                 let is_timed = latency_micros == 0 || replica.summary.resync_epoch.is_some();
-                let start_time = is_timed.then(|| self.context.get_time());
+                let start_time = (is_timed && !is_contended).then_some(now);
                 let known_sequence =
                     replica.summary.acked_sequence.max(replica.summary.stream_acked_sequence);
                 self.store_write(owner, write, acked_sequence, start_time, verified_key)?;
-                if latency_micros > 0 {
+                if is_contended {
+                    let rate = self.context.scheduler.record_bulk_write(data_bytes, now);
+                    if let Some(report) = self.contention.poll_report(volume, rate, now) {
+                        // It then shares a packet with the write's confirmation.
+                        self.context.reply_when_durable(owner, report);
+                    }
+                } else if latency_micros > 0 {
                     self.context.scheduler.record_write_latencies(
                         Duration::from_micros(latency_micros.into()),
                         acked_sequence.count_writes_since(known_sequence),
-                        self.context.get_time(),
+                        now,
                     );
                 }
             }
@@ -310,16 +319,10 @@ impl<S: Store> Node<S> {
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
         self.resyncs.note_write(volume, write.extent);
-        let is_contended =
-            self.contention.record_write(volume, write.get_data_bytes(), self.context.get_time());
         self.context.statistics.write_count += 1;
         self.context.statistics.written_bytes += write.get_data_bytes() as u64;
         self.context.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
         self.context.await_durability(DurableAction::ConfirmWrite { owner, sequence, start_time });
-        if is_contended {
-            // It then shares a packet with the write's confirmation.
-            self.context.reply_when_durable(owner, OwnerReply::Contended);
-        }
         Ok(())
     }
 

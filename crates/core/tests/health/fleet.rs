@@ -11,6 +11,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, ChecksumKey},
     continuity::Continuity,
     coordinator::{Action, Coordinator, CoordinatorConfig, Event, IoRequest, RequestId},
+    format::{ActiveFormat, Feature, Format},
     health::{Health, HealthEvent},
     id::{DiskId, Incarnation, Name, OwnerId, VolumeId},
     lineage::{Member, WriteQuorum},
@@ -18,6 +19,8 @@ use mirrorvol_core::{
     record::{Owner, OwnerKind, REPLICA_COUNT, StoredRecord, SwapOutcome, VolumeRecord},
     replica::VolumeDescriptor,
 };
+
+static DATA: [u8; 1 << 20] = [1; 1 << 20];
 
 /// Returns the latency of a request that the node with this index receives at this time.
 pub type NodeLatency = Box<dyn FnMut(usize, Duration, &mut Rng) -> Duration>;
@@ -43,6 +46,7 @@ pub struct Counts {
     pub timer_count: usize,
     pub report_count: usize,
     pub ping_count: usize,
+    pub completed_count: usize,
     /// The mean share of the volumes that had fewer than three members.
     pub degraded_share: f64,
 }
@@ -74,6 +78,9 @@ pub struct Fleet {
     pub node_latency: NodeLatency,
     /// The nodes whose latency is that of a disk. For the others it also applies to a ping.
     pub is_responsive: fn(usize) -> bool,
+    pub write_bytes: usize,
+    /// What each node answers to a write, besides its confirmation.
+    pub bulk_rate: Option<u64>,
     pub health: Health,
     pub now: Duration,
     rng: Rng,
@@ -104,6 +111,8 @@ impl Fleet {
             shape,
             node_latency,
             is_responsive: |_| false,
+            write_bytes: BLOCK_BYTES,
+            bulk_rate: None,
             health: Health::new(OwnerKind::Gateway, CoordinatorConfig::default().eject_timeout),
             now: Duration::ZERO,
             rng: Rng::with_seed(seed),
@@ -235,8 +244,10 @@ impl Fleet {
         let next_index = self.rng.usize(..self.volumes.len());
         let (_, tag) = self.schedule_input(time, next_index, Input::Write);
         self.write_times.insert(tag, self.now);
-        let request =
-            IoRequest::Write { offset_bytes: 0, data: Bytes::from_static(&[1; BLOCK_BYTES]) };
+        let request = IoRequest::Write {
+            offset_bytes: 0,
+            data: Bytes::from_static(&DATA[..self.write_bytes]),
+        };
         self.volumes[index].coordinator.submit_request(
             RequestId { client: 0, tag },
             request,
@@ -255,6 +266,7 @@ impl Fleet {
             Action::ReadRecord => self.call_metadata(index, Input::RecordRead, 3),
             Action::Complete { id, result, .. } => {
                 result.unwrap();
+                self.counts.completed_count += 1;
                 self.counts.latencies.push(self.now - self.write_times.remove(&id.tag).unwrap());
             }
             Action::Report(Event::GenerationCommitted(entry)) => {
@@ -307,10 +319,11 @@ impl Fleet {
         };
         let time = self.now + (self.node_latency)(node_index, self.now, &mut self.rng);
         self.reply_times[node_index] = self.reply_times[node_index].max(time);
-        self.schedule_input(
-            self.reply_times[node_index],
-            index,
-            Input::Reply(node_index, session, reply),
-        );
+        let format = ActiveFormat::new(Format::NEWEST);
+        let rate = self.bulk_rate.map(|rate| format.gate_value(Feature::BulkRates, rate).unwrap());
+        for reply in [reply].into_iter().chain(rate.map(OwnerReply::BulkRate)) {
+            let input = Input::Reply(node_index, session, reply);
+            self.schedule_input(self.reply_times[node_index], index, input);
+        }
     }
 }

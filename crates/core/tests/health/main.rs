@@ -351,3 +351,16 @@ fn silent_rack_is_ejected_soon_although_overload_tolerates_long_lags() {
     // The queue delays both the evidence and the generation change by 2 s.
     assert!(fleet.now - start < 6 * SECOND);
 }
+
+#[test]
+fn bulk_writer_keeps_to_the_rate_that_its_nodes_report_and_ejects_none() {
+    let shape = Shape { writes_per_second: 60.0, ..ONE_VOLUME };
+    let mut fleet = Fleet::start(shape, create_quiet_latency(), 0);
+    fleet.bulk_rate = Some(30 << 20);
+    fleet.run_for(SECOND / 4);
+    fleet.write_bytes = 1 << 20;
+    fleet.run_for(SECOND);
+    let counts = fleet.run_for(2 * SECOND);
+    assert!((58..=61).contains(&counts.completed_count), "{}", counts.completed_count);
+    assert_eq!(counts.generation_count, 0);
+}

@@ -146,6 +146,8 @@ fn rare_pauses_do_not_keep_a_node_slow_that_has_recovered() {
     let mut fleet = Fleet::new(3);
     fleet.run_writes(1000, |index, _| 20 * u64::from(index == 0));
     assert_eq!(fleet.list_slow_indexes(), [0]);
-    fleet.run_writes(60_000, |index, time| 100_u64.saturating_sub(time % 5000) * u64::from(index == 0));
+    fleet.run_writes(60_000, |index, time| {
+        100_u64.saturating_sub(time % 5000) * u64::from(index == 0)
+    });
     assert_eq!(fleet.health.take_events().len(), 2, "one verdict and one recovery");
 }

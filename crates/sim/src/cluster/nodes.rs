@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use mirrorvol_core::{
+    format::{ActiveFormat, Format},
     id::{Incarnation, VolumeId},
     lineage::Member,
     message::{
@@ -96,7 +97,8 @@ impl<S: Store> Cluster<S> {
             volume.oracle.check_recovery(node, incarnation.0, snapshot)?;
         }
         let (config, store) = (self.node_config.clone(), ObservedStore::new(store));
-        process.node = Some(Node::new(config, get_node_name(node), incarnation, store));
+        (process.node.insert(Node::new(config, get_node_name(node), incarnation, store)))
+            .set_active_format(ActiveFormat::new(Format::NEWEST));
         process.audit_mismatch_count = 0;
         self.flush_node(node)
     }

@@ -1,5 +1,7 @@
 //! Requests that queue for longer than the I/O timeout, while every replica answers.
 
+use std::{cell::RefCell, rc::Rc};
+
 use mirrorvol_core::{
     coordinator::CoordinatorConfig,
     message::{OwnerReply, OwnerRequest, Reply},
@@ -86,4 +88,34 @@ fn member_whose_confirmation_queues_behind_its_bulk_reads_is_not_ejected() {
         script.run_for(SECOND / 100);
         assert_eq!(script.get_record().get_head_id(), head_id, "answer_count={answer_count}");
     }
+}
+
+/// Submits a paced write and then one to `block`. Returns whether that is sequenced before the last part.
+fn does_small_write_pass_paced_parts(block: u64) -> bool {
+    let mut script = Script::start(1);
+    // The simulator paces the requests with odd tags.
+    if script.submit_write(BLOCKS[3]).tag % 2 == 1 {
+        script.submit_write(BLOCKS[3]);
+    }
+    script.run_for(SECOND);
+    let last_write = Rc::new(RefCell::new(None));
+    let observed = last_write.clone();
+    script.hold_messages(move |channel, message| {
+        if let Some(OwnerRequest::Write { write, .. }) = get_owner_request(channel, message, &[A]) {
+            observed.replace(Some(write.extent));
+        }
+        false
+    });
+    let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
+    let bulk_id =
+        script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors });
+    let small_id = script.submit_write(block);
+    assert!([small_id, bulk_id].into_iter().all(|id| script.wait_for_acknowledgement(id)));
+    last_write.take().unwrap().block_count > 1
+}
+
+#[test]
+fn small_write_passes_the_paced_parts_of_its_volume_unless_it_overlaps_one() {
+    assert!(does_small_write_pass_paced_parts(BLOCKS[1]));
+    assert!(!does_small_write_pass_paced_parts(LONG_RUN_BLOCKS - 1));
 }

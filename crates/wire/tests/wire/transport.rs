@@ -337,3 +337,19 @@ async fn probe_follows_a_node_to_its_new_address_and_causes_no_event() {
     wait_for_result(true).await;
     assert!(client.events.try_recv().is_err());
 }
+
+#[tokio::test]
+async fn ping_is_answered_by_a_node_that_reads_no_requests_and_not_by_a_paused_one() {
+    let (cluster, node) = (TestCluster::new(), parse_name("node"));
+    let server = cluster.start_server_with_capacity(Role::Node, "node", 1);
+    let client = cluster.start_client(Role::Gateway, server.address, LinkConfig::default());
+    (1..=64).for_each(|sequence| client.send_request(build_write(1, sequence, 64)));
+    // A loaded machine can exceed the timeout of a ping.
+    let pings = async { while !client.pool.ping_node(&node).await {} };
+    tokio::time::timeout(Duration::from_secs(60), pings).await.unwrap();
+
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = paused.local_addr().unwrap();
+    let client = cluster.start_client(Role::Gateway, address, LinkConfig::default());
+    assert!(!client.pool.ping_node(&node).await);
+}

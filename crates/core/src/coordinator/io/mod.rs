@@ -68,8 +68,8 @@ impl Io {
         self.state = state;
     }
 
-    pub fn set_contended(&mut self, is_contended: bool, now: std::time::Duration) {
-        self.writes.pacer.set_contended(is_contended, now);
+    pub fn get_bulk_pacer(&mut self) -> &mut bulk_pacer::BulkPacer {
+        &mut self.writes.pacer
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -392,7 +392,7 @@ impl Io {
         let mut refused = Vec::new();
         while self.state.is_writable()
             && !self.losses.has_unsequenced_marks()
-            && self.writes.is_next_ready(volume)
+            && self.writes.poll_next_write(volume, &self.requests)
             && !volume.poll_full_backlogs()
         {
             match self.reservations.admit_first(volume, self.writes.list_allocations()) {

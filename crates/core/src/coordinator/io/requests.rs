@@ -67,6 +67,10 @@ impl Requests {
         self.pending.get(&serial).is_some_and(|request| request.id.is_none())
     }
 
+    pub fn is_of_client(&self, serial: Serial) -> bool {
+        self.pending.get(&serial).is_some_and(|request| request.id.is_some())
+    }
+
     pub fn list_writes(&self) -> Vec<Serial> {
         let writes = self.pending.iter().filter(|(_, request)| request.reply == IoReply::Written);
         writes.map(|(&serial, _)| serial).collect()

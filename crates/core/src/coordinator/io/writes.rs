@@ -1,6 +1,9 @@
 //! Writes that wait to be sequenced, read-modify-write of partial blocks, and repair.
 //!
-//! Writes are sequenced in the order of their arrival. A block that a waiting write covers only
+//! Writes are sequenced in the order of their arrival, except that a client's write passes the paced
+//! parts of other clients' writes that it does not overlap.
+//!
+//! A block that a waiting write covers only
 //! partly is pinned: its content is fetched once, and every later write to it updates the pin. So
 //! the merge always starts from the newest content, and no write waits for a lock.
 
@@ -19,7 +22,7 @@ use super::{
 use crate::{
     block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     coordinator::{
-        interface::{BULK_WRITE_BYTES, IoRequest},
+        interface::IoRequest,
         volume_access::VolumeAccess,
         window::{Origin, Serial},
     },
@@ -276,7 +279,8 @@ impl Writes {
         offset_bytes: u64,
         data: Bytes,
     ) -> usize {
-        let is_paced = self.pacer.is_contended(volume.get_time()) && data.len() >= BULK_WRITE_BYTES;
+        let is_paced =
+            data.len() >= PACED_PART_BYTES && self.pacer.get_rate(volume.get_time()).is_some();
         let part_blocks =
             if is_paced { (PACED_PART_BYTES / BLOCK_BYTES) as u64 } else { MAX_MESSAGE_BLOCKS };
         let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, part_blocks);
@@ -382,24 +386,54 @@ impl Writes {
         self.waiting.rotate_left(self.waiting.iter().take_while(is_fetching).count());
     }
 
-    /// Returns whether the first waiting write has its blocks, and the window has room for it.
-    pub fn is_next_ready(&self, volume: &VolumeAccess) -> bool {
+    /// Returns whether the first waiting write can be sequenced. While a paced part is not due, a
+    /// write that may pass it becomes the first.
+    pub fn poll_next_write(&mut self, volume: &mut VolumeAccess, requests: &Requests) -> bool {
         let Some(next) = self.waiting.front() else { return false };
-        let must_wait = next.list_partial_blocks().any(|block| self.get_pinned_block(block).is_none())
-                || volume.get_window().is_full()
-                // A successor would mark these blocks again.
-                || volume.get_record().lost_blocks.format_4_conflicts.count_in_range(next.extent.to_range()) > 0
-                || (next.is_paced
-                    && !volume.get_window().is_empty()
-                    && !self.pacer.is_part_due(volume.get_time()));
-        !must_wait
+        let is_window_empty = volume.get_window().is_empty();
+        let part_time = self.pacer.get_part_time(!is_window_empty);
+        if !next.is_paced || part_time <= volume.get_time() {
+            return self.is_ready(next, volume);
+        }
+        let index = self.find_passing_write(requests);
+        let Some(index) = index.filter(|&it| self.is_ready(&self.waiting[it], volume)) else {
+            // Otherwise the next acknowledgement is the clock, which bounds the parts in flight.
+            if is_window_empty {
+                volume.get_context().schedule_control(part_time);
+            }
+            return false;
+        };
+        let write = self.waiting.remove(index).expect("the index is that of a waiting write");
+        self.waiting.push_front(write);
+        true
     }
 
-    /// Gives the first waiting write the next sequence. Requires `is_next_ready`.
+    /// Returns the index of the first write that is not paced, if it may precede the earlier ones.
+    /// Snapshots rely on the position of the owner's own writes among all others.
+    fn find_passing_write(&self, requests: &Requests) -> Option<usize> {
+        let index = self.waiting.iter().position(|write| !write.is_paced)?;
+        let is_of_client = |write: &WaitingWrite| matches!(write.origin, Origin::Client(serial) if requests.is_of_client(serial));
+        let (write, mut earlier) = (&self.waiting[index], self.waiting.range(..index));
+        (is_of_client(write)
+            && earlier.all(|it| is_of_client(it) && !it.extent.overlaps(write.extent)))
+        .then_some(index)
+    }
+
+    /// Returns whether `write` has its blocks, and the window has room for it.
+    fn is_ready(&self, write: &WaitingWrite, volume: &VolumeAccess) -> bool {
+        let conflicts = &volume.get_record().lost_blocks.format_4_conflicts;
+        write.list_partial_blocks().all(|block| self.get_pinned_block(block).is_some())
+            && !volume.get_window().is_full()
+            // A successor would mark these blocks again.
+            && conflicts.count_in_range(write.extent.to_range()) == 0
+    }
+
+    /// Gives the first waiting write the next sequence. Requires `poll_next_write`.
     pub fn sequence_next(&mut self, volume: &VolumeAccess, reads: &mut Reads) -> (Write, Origin) {
         let next = self.waiting.pop_front().expect("the queue has a first write");
         if next.is_paced {
-            self.pacer.record_part(volume.get_time());
+            self.pacer
+                .record_part(next.extent.block_count as usize * BLOCK_BYTES, volume.get_time());
         }
         let content = match &next.payload {
             Payload::Data { offset_bytes, data } => {

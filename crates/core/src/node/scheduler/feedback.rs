@@ -9,7 +9,7 @@ use std::time::Duration;
 
 const MIB: f64 = (1 << 20) as f64;
 /// Background work always finishes.
-const MIN_RATE: f64 = MIB;
+pub const MIN_RATE: f64 = MIB;
 const INITIAL_RATE: f64 = 8.0 * MIB;
 const MAX_RATE: f64 = 4096.0 * MIB;
 /// Work that is delayed at a lower rate counts as throttled.

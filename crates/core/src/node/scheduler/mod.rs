@@ -14,12 +14,12 @@ use std::{
     time::Duration,
 };
 
-use self::feedback::Feedback;
+use self::feedback::{Feedback, MIN_RATE};
 pub use self::queue::PriorityQueue;
 use super::{DEFAULT_LATENCY_TARGET, NodeConfig, Pacing};
 use crate::{
     block::{BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
-    message::{Priority, RegionChecksums},
+    message::{MIN_BULK_BYTES_PER_SECOND, Priority, RegionChecksums},
 };
 
 /// The cost of one more disk operation, in bytes.
@@ -52,6 +52,10 @@ const MAX_SCRUB_IN_FLIGHT_COST: u64 = 512 << 10;
 /// A scrub waits this long after the I/O of a resync, which covers the gaps between the requests
 /// of a resync.
 const SCRUB_DELAY: Duration = Duration::from_millis(500);
+/// A bulk writer's bytes for each unit of cost, which gives it a higher minimum rate than a resync.
+const BULK_BYTES_PER_COST: f64 = MIN_BULK_BYTES_PER_SECOND as f64 / MIN_RATE;
+/// Bulk writers have this share of the latency target, at which they get the same rate as a resync.
+const BULK_TARGET_SHARE: f64 = 0.9;
 
 /// Each direction has its own bound on bytes in flight. With a shared one, two nodes that resync
 /// from each other could fill it with requests that neither can then serve.
@@ -81,6 +85,8 @@ pub fn compute_cost(extents: &[Extent], is_table_read: bool) -> u64 {
 #[derive(Clone)]
 pub struct Scheduler {
     feedback: Feedback,
+    /// Chooses the rate of each volume whose bulk writes delay other volumes.
+    bulk_feedback: Feedback,
     /// Replaces the rate that `feedback` chooses.
     fixed_rate: Option<f64>,
     in_flight_seconds: f64,
@@ -113,6 +119,10 @@ impl Scheduler {
         };
         Self {
             feedback: Feedback::new(latency_target, config.unix_time_origin),
+            bulk_feedback: Feedback::new(
+                latency_target.mul_f64(BULK_TARGET_SHARE),
+                config.unix_time_origin,
+            ),
             fixed_rate,
             in_flight_seconds: match fixed_rate {
                 Some(_) => FIXED_IN_FLIGHT_SECONDS,
@@ -143,6 +153,14 @@ impl Scheduler {
     pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.last_sample = Some(now);
         self.feedback.record_latency(latency);
+        self.bulk_feedback.record_latency(latency);
+    }
+
+    /// Returns the bytes per second that each bulk writer may have.
+    pub fn record_bulk_write(&mut self, data_bytes: usize, now: Duration) -> u64 {
+        self.bulk_feedback.record_demand(false, now);
+        self.bulk_feedback.record_background_cost((data_bytes as f64 / BULK_BYTES_PER_COST) as u64);
+        (self.bulk_feedback.get_rate() * BULK_BYTES_PER_COST) as u64
     }
 
     /// An owner reports only the longest latency of the `write_count` writes that it has
@@ -177,6 +195,7 @@ impl Scheduler {
         self.credit = (self.credit + refill).min(rate * BURST_SECONDS);
         self.last_refill = now;
         self.feedback.adjust_rate(now);
+        self.bulk_feedback.adjust_rate(now);
     }
 
     pub fn get_batch_blocks(&self, now: Duration) -> u64 {

@@ -172,3 +172,30 @@ fn resync_that_empties_a_token_bucket_keeps_the_p99_near_the_target() {
         assert!(resync.p99_ms < 12.0 && resync.total_mib_per_second > 90.0, "{resync:?}");
     }
 }
+
+/// The disk has a token bucket of 100 ms, and each bulk byte that exceeds it delays the small writes.
+#[test]
+fn bulk_writer_gets_most_of_the_spare_rate_within_the_latency_target() {
+    for spare_mib_per_second in [60.0, 400.0] {
+        let (mut scheduler, step) = (Scheduler::new(&NodeConfig::default()), 0.001);
+        let (mut rate, mut queue_seconds, mut total_bytes) = (0.0, 0.0, 0.0);
+        let mut latencies = Vec::new();
+        for now in (0..60_000).map(Duration::from_millis) {
+            let service_seconds = rate * step / (spare_mib_per_second * MIB);
+            queue_seconds = f64::max(queue_seconds + service_seconds - step, -0.1);
+            let latency = Duration::from_secs_f64(0.002 + queue_seconds.max(0.0));
+            scheduler.record_latency(latency, now);
+            scheduler.update_rate(now);
+            total_bytes += rate * step;
+            rate = scheduler.record_bulk_write((rate * step) as usize, now) as f64;
+            latencies.push(latency);
+        }
+        latencies.sort();
+        let (p99, mib_per_second) =
+            (latencies[latencies.len() * 99 / 100], total_bytes / MIB / 60.0);
+        assert!(
+            p99 < DEFAULT_LATENCY_TARGET && mib_per_second > 0.6 * spare_mib_per_second,
+            "p99={p99:?}, mib_per_second={mib_per_second}"
+        );
+    }
+}
