@@ -69,11 +69,15 @@ pub struct ClientCertificate {
 #[into_params(parameter_in = Query)]
 pub struct EventQuery {
     pub limit: usize,
+    /// The `cursor` of the last event that the caller has, or empty for the start. With it, the result
+    /// is the events that were stored next, in that order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
 }
 
 impl Default for EventQuery {
     fn default() -> Self {
-        Self { limit: 100 }
+        Self { limit: 100, after: None }
     }
 }
 
@@ -92,4 +96,8 @@ pub struct ClusterEvent {
     #[schema(value_type = Option<String>)]
     pub actor: Option<Name>,
     pub message: String,
+    /// An opaque value for `after`.
+    #[serde(default)]
+    #[schema(required)]
+    pub cursor: String,
 }

@@ -58,9 +58,14 @@ define_error_codes! {
     NeedsRebuild = 409, false, "etcd was lost or restored, and needs `mirrorvol cluster rebuild`.";
     VolumeUnavailable = 409, true, "The volume waits for nodes or a gateway. Its status names them.";
     Contended = 409, true, "Concurrent changes have prevented the request.";
+    RequestInProgress = 409, true, "Another attempt with this `Idempotency-Key` is running.";
+    Interrupted = 409, false, "An earlier attempt has made changes, and cannot be completed. Check the state.";
     PreconditionFailed = 412, false, "`If-Match` does not name the volume's id. Nothing was changed.";
     TooLarge = 413, false, "The body is too large.";
-    Unavailable = 503, true, "etcd or a node did not answer. A change may have been applied.";
+    IdempotencyKeyReused = 422, false, "The key belongs to another request or caller. Nothing was changed.";
+    EtcdUnavailable = 503, true, "etcd did not answer. A change may have been applied.";
+    ControllerStopping = 503, true, "The controller is stopping. A change may have been applied.";
+    Unavailable = 503, true, "A node or an owner did not answer. A change may have been applied.";
     GatewayUnavailable = 503, true, "The gateway is not running, or did not answer.";
     Overloaded = 503, true, "The controller has too many requests.";
     EtcdFull = 503, false, "etcd has exceeded its quota. A change may have been applied.";

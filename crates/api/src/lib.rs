@@ -19,10 +19,11 @@ mod node;
 mod recovery;
 pub mod routes;
 mod snapshot;
+mod snapshot_list;
 mod upgrade;
 mod volume;
 
 pub use self::{
     access::*, attachment::*, backup::*, cluster::*, error::*, graph::*, limits::*, lineage::*,
-    load::*, node::*, recovery::*, snapshot::*, upgrade::*, volume::*,
+    load::*, node::*, recovery::*, snapshot::*, snapshot_list::*, upgrade::*, volume::*,
 };

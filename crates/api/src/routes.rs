@@ -14,10 +14,21 @@ pub const VERSION_HEADER: &str = "mirrorvol-version";
 pub const MAX_FORMAT_HEADER: &str = "mirrorvol-max-format";
 /// In a response about one volume, its id. A request with that id in `If-Match` fails on any other.
 pub const VOLUME_ID_HEADER: &str = "mirrorvol-volume-id";
+/// Every response has this header, whose value is the format that the controller writes.
+pub const ACTIVE_FORMAT_HEADER: &str = "mirrorvol-active-format";
+/// Followed by a volume's id, it can replace that volume's name in a path.
+pub const VOLUME_ID_PREFIX: &str = "id:";
+/// All changes with one value of this header have one effect and one response.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+/// `true` in a stored response, and `false` in any other after the key was accepted.
+pub const REPLAY_HEADER: &str = "idempotent-replayed";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 /// The most names in one `CreateVolumes`.
 pub const MAX_CREATE_COUNT: usize = 20_000;
+/// The most volumes in one `DeleteVolumes`.
+pub const MAX_DELETE_COUNT: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -70,6 +81,11 @@ define_routes! {
     GET_VOLUME = Get "/v1/volumes/{volume}", Empty => VolumeStatus;
     /// Refused while the volume is attached, unless it is forced.
     DELETE_VOLUME = Delete "/v1/volumes/{volume}", DeleteVolume => Empty;
+    /// Succeeds also if some volumes are not deleted, and lists those.
+    DELETE_VOLUMES = Post "/v1/volume-deletions", DeleteVolumes => DeletedVolumes;
+    /// Refused while the volume or one of its snapshots is attached.
+    RENAME_VOLUME = Post "/v1/volumes/{volume}/rename", RenameVolume => VolumeStatus;
+    CHANGE_LABELS = Post "/v1/volumes/{volume}/labels", ChangeLabels => VolumeStatus;
     /// Returns when the replicas have stored the attachment, and its gateway accepts connections.
     ATTACH_VOLUME = Post "/v1/volumes/{volume}/attachments", AttachVolume => AttachmentStatus;
     /// Returns when no request of the clients can succeed.
@@ -96,6 +112,8 @@ define_routes! {
 
     /// Oldest first.
     LIST_SNAPSHOTS = Get "/v1/volumes/{volume}/snapshots", Empty => Vec<SnapshotStatus>;
+    LIST_ALL_SNAPSHOTS = Get "/v1/snapshots", SnapshotQuery => Vec<VolumeSnapshot>;
+    GET_SNAPSHOT = Get "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => SnapshotStatus;
     CREATE_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots", CreateSnapshot => SnapshotStatus;
     DELETE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => Empty;
     ATTACH_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", AttachVolume => AttachmentStatus;

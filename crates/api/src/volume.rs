@@ -1,10 +1,10 @@
 //! Volumes: their status, and the requests that change them.
 
-use mirrorvol_core::{counter::Epoch, id::Name, lineage::WriteQuorum};
+use mirrorvol_core::{counter::Epoch, id::Name, labels::Labels, lineage::WriteQuorum};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::VolumeLimits;
+use crate::{ApiError, VolumeLimits};
 
 pub const DEFAULT_MIN_WRITE_REPLICAS: usize = 2;
 
@@ -41,6 +41,12 @@ pub struct VolumeStatus {
     #[schema(value_type = String)]
     pub name: Name,
     pub id: String,
+    /// A Unix time. Null for a volume that was created before format 6.
+    #[serde(default)]
+    pub created_millis: Option<u64>,
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, String>, required)]
+    pub labels: Labels,
     pub size_bytes: u64,
     /// The space that each replica occupies, without writes that are only in a log.
     pub used_bytes: u64,
@@ -192,6 +198,12 @@ pub struct VolumeQuery {
     #[param(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub node: Option<Name>,
+    /// Only volumes with an attachment on this gateway.
+    #[param(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateway: Option<Name>,
+    /// Only volumes with each of these labels: `KEY=VALUE`, or `KEY` for any value.
+    pub label: Vec<String>,
     /// Only volumes whose name contains this text, in any case. An equal name comes first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub search: Option<String>,
@@ -215,6 +227,10 @@ pub struct CreateVolumes {
     pub min_write_replicas: Option<usize>,
     #[serde(default)]
     pub limits: VolumeLimits,
+    /// At most 32, with 2,048 bytes in all.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub labels: Labels,
     /// The volumes are `unavailable`, and open only by id, until their import is confirmed.
     #[serde(default)]
     pub is_import: bool,
@@ -225,6 +241,47 @@ pub struct CreatedVolumes {
     pub volume_count: usize,
     /// In the order of the request's names.
     pub ids: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteVolumes {
+    /// Each is a name, or `id:` and an id.
+    pub volumes: Vec<String>,
+    /// Also deletes volumes that are attached or have snapshots.
+    #[serde(default)]
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletedVolumes {
+    pub deleted_count: usize,
+    /// The other volumes, in the request's order.
+    pub failures: Vec<DeletionFailure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletionFailure {
+    /// As in the request.
+    pub volume: String,
+    pub error: ApiError,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RenameVolume {
+    #[schema(value_type = String)]
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChangeLabels {
+    /// Adds or replaces these labels.
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub set: Labels,
+    /// Removes the labels with these keys, if they exist.
+    pub remove: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

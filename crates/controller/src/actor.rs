@@ -14,6 +14,8 @@ pub struct Effects {
     pub provisional_event: Option<Event>,
     /// A write of a volume's record was sent. Its outcome may be unknown.
     pub has_record_write: bool,
+    /// The response is a stored one, so nothing was executed.
+    pub is_replay: bool,
 }
 
 struct Actor {

@@ -14,7 +14,7 @@ use std::{
 
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::id::{Incarnation, Name};
-use mirrorvol_metadata::{Client, Entry, Error};
+use mirrorvol_metadata::{Client, Entry, Error, run_in_attempt};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::MutexGuard,
@@ -65,7 +65,7 @@ pub async fn lock_allocations(context: &Context) -> Result<AllocationGuard<'_>, 
     let guard = context.allocation_lock.lock().await;
     let deadline = Instant::now() + ACQUIRE_TIMEOUT;
     loop {
-        let failure = match attempt_lock(context).await {
+        let failure = match run_in_attempt(None, attempt_lock(context)).await {
             Ok(Some(metadata)) => match context.synchronize_view().await {
                 Ok(()) => return Ok(AllocationGuard { metadata, _guard: guard }),
                 Err(failure) => failure,

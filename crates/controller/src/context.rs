@@ -136,6 +136,14 @@ impl Context {
         Ok(stored)
     }
 
+    pub fn find_volume_name(&self, id: VolumeId) -> Option<Name> {
+        let volumes = &self.watcher.read_state().view.volumes;
+        volumes
+            .iter()
+            .find(|(_, stored)| stored.record.volume.id == id)
+            .map(|(name, _)| name.clone())
+    }
+
     pub fn describe_volume(&self, record: &VolumeRecord) -> VolumeStatus {
         let view = &self.watcher.read_state().view;
         describe_volume(view, &Assessment::new(view, record))
@@ -167,7 +175,7 @@ impl Context {
         }
     }
 
-    fn explain_missing_volume(&self, name: &Name) -> Failure {
+    pub fn explain_missing_volume(&self, name: &Name) -> Failure {
         match &self.watcher.read_state().view.outdated_reason {
             Some(reason) => Failure::new(ErrorCode::NeedsRebuild, reason),
             None => Failure::from_unknown_name("volume", name),

@@ -1,7 +1,7 @@
 //! The error of an operation, in the form in which the API reports it.
 
 use mirrorvol_api::{ApiError, ErrorCode};
-use mirrorvol_core::{coordinator::CloseReason, format::FeatureDisabled, id::Name};
+use mirrorvol_core::{coordinator::CloseReason, format::FeatureDisabled};
 use mirrorvol_metadata as metadata;
 use mirrorvol_policy::placement::PlacementError;
 use mirrorvol_wire::AdminError;
@@ -16,7 +16,7 @@ impl Failure {
     }
 
     /// `kind` is "volume" or "node".
-    pub fn from_unknown_name(kind: &str, name: &Name) -> Self {
+    pub fn from_unknown_name(kind: &str, name: &impl std::fmt::Display) -> Self {
         Self::new(
             ErrorCode::NotFound,
             format!("there is no {kind} {name}; see `mirrorvol {kind} list`"),
@@ -31,7 +31,12 @@ impl From<metadata::Error> for Failure {
                 ErrorCode::NeedsRebuild
             }
             metadata::Error::NoSpace => ErrorCode::EtcdFull,
-            metadata::Error::Overloaded(_) => ErrorCode::Overloaded,
+            metadata::Error::Unavailable(_) => ErrorCode::EtcdUnavailable,
+            metadata::Error::Overloaded(_) | metadata::Error::TooManyRequests => {
+                ErrorCode::Overloaded
+            }
+            metadata::Error::AttemptSuperseded => ErrorCode::RequestInProgress,
+            metadata::Error::Interrupted(_) => ErrorCode::Interrupted,
             _ => ErrorCode::Unavailable,
         };
         Self::new(code, error.to_string())

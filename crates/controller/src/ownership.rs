@@ -13,6 +13,7 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest},
     record::{OwnerKind, StoredRecord, VolumeRecord},
 };
+use mirrorvol_metadata::find_attempt;
 use mirrorvol_owner::{OwnedVolumeHandle, VolumeStatus};
 use tokio::time::timeout;
 
@@ -56,12 +57,16 @@ impl Ownership {
         Self { volume: context.owners.acquire(stored), claim }
     }
 
-    /// Like `acquire`, and writes the changes of `record` in the same swap.
+    /// Like `acquire`, and writes the changes of `record` in the same swap. It omits them if they may
+    /// repeat a write of the request's earlier attempt.
     pub fn acquire_with_change(
         context: &Arc<Context>,
         stored: StoredRecord,
         record: VolumeRecord,
     ) -> Self {
+        if find_attempt().is_some_and(|it| it.has_unreplayed_update::<VolumeRecord>(&record.name)) {
+            return Self::acquire(context, stored);
+        }
         let claim = Arc::new(Claim::new(context, stored.record.volume.id));
         Self { volume: context.owners.acquire_with_change(stored, record), claim }
     }

@@ -17,7 +17,11 @@ const attentionInput = getElement("needs-attention", HTMLInputElement);
 const dashboard = getElement("dashboard", HTMLElement);
 const dialog = getElement("volume-dialog", HTMLDialogElement);
 const errorNotice = getElement("error", HTMLElement);
-const searchInput = getElement("search", HTMLInputElement);
+/** Each has the id of its key in the fragment. */
+const filterInputs = /** @type {const} */ (["search", "label"]).map((key) => ({
+  key,
+  input: getElement(key, HTMLInputElement),
+}));
 const signInForm = getElement("sign-in", HTMLFormElement);
 const signOutButton = getElement("sign-out", HTMLButtonElement);
 const tokenInput = getElement("token", HTMLInputElement);
@@ -55,10 +59,18 @@ function setErrorMessage(message) {
   errorNotice.hidden = !message;
 }
 
+/**
+ * @param {"node" | "gateway"} key
+ * @param {string} relation
+ */
+function showFilter(key, relation) {
+  const name = getSelected(key);
+  const clearLink = createElement("a", { href: buildFragment(key, "") }, "show all");
+  updateContent(`${key}-filter`, name ? [`${relation} ${name}: `, clearLink] : []);
+}
+
 /** @param {[ClusterStatus, NodeStatus[], VolumePage]} responses */
 function showDashboard([cluster, nodes, volumes]) {
-  const node = getSelected("node");
-  const clearLink = createElement("a", { href: buildFragment("node", "") }, "show all");
   updateContent("controller", [
     `elected controller: ${cluster.elected_controller ?? "none"}, ${describeFormat(cluster.upgrade)}`,
   ]);
@@ -66,7 +78,8 @@ function showDashboard([cluster, nodes, volumes]) {
   updateContent("awaited", renderAwaitedMachines(cluster.awaited));
   updateContent("overview", renderOverview(cluster));
   updateContent("rack-map", renderRackMap(nodes));
-  updateContent("node-filter", node ? [`on ${node}: `, clearLink] : []);
+  showFilter("node", "on");
+  showFilter("gateway", "attached to");
   updateContent("volume-table", renderVolumeTable(volumes));
   updateContent("volume-total", [describeTotal(volumes)]);
   setDashboardTime(performance.now());
@@ -129,7 +142,7 @@ function refreshPage() {
     tokenInput.focus();
   }
   updateContent("volume-name", [volume]);
-  searchInput.value = getSelected("search");
+  for (const { key, input } of filterInputs) input.value = getSelected(key);
   attentionInput.checked = Boolean(getSelected("needs_attention"));
   if (volume && hasToken()) dialog.showModal();
   else dialog.close();
@@ -150,11 +163,13 @@ signInForm.addEventListener("submit", (event) => {
   changeToken(tokenInput.value.trim());
 });
 signOutButton.addEventListener("click", () => changeToken(null));
-searchInput.addEventListener("input", () => {
-  // A history entry for each keystroke would make the Back button useless.
-  history.replaceState(null, "", buildFragment("search", searchInput.value.trim()));
-  void refreshDashboard();
-});
+for (const { key, input } of filterInputs) {
+  input.addEventListener("input", () => {
+    // A history entry for each keystroke would make the Back button useless.
+    history.replaceState(null, "", buildFragment(key, input.value.trim()));
+    void refreshDashboard();
+  });
+}
 attentionInput.addEventListener("change", () => {
   location.hash = buildFragment("needs_attention", attentionInput.checked ? "true" : "");
 });

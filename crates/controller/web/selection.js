@@ -1,6 +1,6 @@
 // The filters and the open volume. They are in the URL's fragment, so that a view can be linked to.
 
-/** @typedef {"node" | "volume" | "limit" | "search" | "needs_attention"} SelectionKey */
+/** @typedef {"node" | "gateway" | "label" | "volume" | "limit" | "search" | "needs_attention"} SelectionKey */
 
 /** @param {SelectionKey} key */
 export function getSelected(key) {

@@ -79,6 +79,9 @@ interface ByteRange {
 
 interface VolumeStatus {
   name: string;
+  id: string;
+  created_millis: number | null;
+  labels: Record<string, string>;
   size_bytes: number;
   state: string;
   owner: string | null;

@@ -90,6 +90,15 @@ export async function loadVolumeStatus(name) {
   return [
     createVolumeBadges(volume),
     createElement("p", {}, createMutedText(details.join(", "))),
+    createElement(
+      "p",
+      { class: "muted" },
+      "Id ",
+      createElement("code", {}, volume.id),
+      ...(volume.created_millis === null
+        ? []
+        : [", created ", createTime(volume.created_millis), " UTC"]),
+    ),
     volume.reason !== null && createNotice(volume.reason),
     volume.options.length > 0 &&
       createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
@@ -105,6 +114,7 @@ export async function loadVolumeStatus(name) {
         lost_ranges.map((range) => [name, ...formatRange(range)]),
       ),
     ),
+    ...createTitledTable("Labels", ["Key", "Value"], Object.entries(volume.labels)),
     ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
     snapshotResult instanceof Error && createMessage("p", {}, snapshotResult.message),
     ...createTitledTable("Snapshots", ["Name", "Created (UTC)", "Size", "Fault"], snapshotRows),

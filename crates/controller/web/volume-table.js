@@ -31,7 +31,13 @@ async function fetchPage(query) {
  */
 export async function fetchVolumes() {
   const search = getSelected("search").toLowerCase();
-  const query = { search, node: getSelected("node"), limit: String(getRowLimit()) };
+  const query = {
+    search,
+    node: getSelected("node"),
+    gateway: getSelected("gateway"),
+    label: getSelected("label"),
+    limit: String(getRowLimit()),
+  };
   const urgentPage = fetchPage({ ...query, needs_attention: "true" });
   if (getSelected("needs_attention")) return urgentPage;
   const [urgent, all] = await Promise.all([urgentPage, fetchPage(query)]);
@@ -51,11 +57,18 @@ export function renderVolumeTable({ volumes, totalCount }) {
   if (volumes.length === 0) return [createElement("p", { class: "muted" }, "No volume matches.")];
   const limit = getRowLimit();
   const rows = volumes.map((volume) => [
-    createElement("a", { href: buildFragment("volume", volume.name) }, volume.name),
+    createElement(
+      "div",
+      {},
+      createElement("a", { href: buildFragment("volume", volume.name) }, volume.name),
+      createLabelLinks(volume),
+    ),
     createElement("div", {}, createVolumeBadges(volume), createResyncBar(volume.replicas)),
     createElement("div", { class: "badges" }, ...volume.replicas.map(createReplicaBadge)),
     `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)}`,
-    volume.owner ?? createMutedText("none"),
+    volume.owner
+      ? createElement("a", { href: buildFragment("gateway", volume.owner) }, volume.owner)
+      : createMutedText("none"),
   ]);
   const moreLink = createElement(
     "a",
@@ -66,6 +79,18 @@ export function renderVolumeTable({ volumes, totalCount }) {
     createTable(["Name", "State", "Replicas", "Used", "Owner"], rows),
     totalCount > limit && createElement("p", {}, moreLink),
   ];
+}
+
+/**
+ * Returns a link for each label, which filters the list by it.
+ * @param {VolumeStatus} volume
+ */
+function createLabelLinks({ labels }) {
+  const texts = Object.entries(labels).map(([key, value]) => `${key}=${value}`);
+  const links = texts.map((text) =>
+    createElement("a", { href: buildFragment("label", text), title: text }, text),
+  );
+  return links.length > 0 && createElement("div", { class: "labels" }, ...links);
 }
 
 /** @param {VolumeStatus} volume */

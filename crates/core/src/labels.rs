@@ -56,6 +56,18 @@ pub fn check_labels(labels: &Labels) -> Result<(), LabelError> {
     Ok(())
 }
 
+/// A selector is `KEY=VALUE`, or `KEY` for any value.
+pub fn split_selector(selector: &str) -> (&str, Option<&str>) {
+    selector.split_once('=').map_or((selector, None), |(key, value)| (key, Some(value)))
+}
+
+/// Returns whether `labels` matches each of `selectors`.
+pub fn has_labels(labels: &Labels, selectors: &[String]) -> bool {
+    selectors.iter().map(|selector| split_selector(selector)).all(|(key, expected)| {
+        labels.get(key).is_some_and(|value| expected.is_none_or(|expected| value == expected))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

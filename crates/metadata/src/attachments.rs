@@ -17,9 +17,10 @@ use tokio::sync::mpsc;
 
 use crate::{
     Client, Entry, Error, StoreUpdate, Stored, WriteOutcome,
-    client::{MAX_UPDATE_ATTEMPTS, create_contention_error},
+    client::build_deletion,
     entry::{encode_value, format_entry_key, format_key},
     etcd::messages::{Compare, RequestOp, TxnRequest},
+    requests::WriteKind,
 };
 
 /// The deleted record of `name` was refused, or had no replicas. A later volume may have had the name,
@@ -105,13 +106,23 @@ impl Client {
     ) -> Result<WriteOutcome<VolumeRecord>, Error> {
         let key = format_entry_key::<ObsoleteDeletion>(&record.name);
         let operations = [build_index_puts(record), vec![RequestOp::new_delete(&key)]].concat();
-        for _ in 0..MAX_UPDATE_ATTEMPTS {
-            match self.attempt_creation(record, Vec::new(), operations.clone()).await? {
-                WriteOutcome::Conflict(None) => {}
-                outcome => return Ok(outcome),
-            }
-        }
-        Err(create_contention_error(record.name.as_str()))
+        self.create_with_operations(record, operations).await
+    }
+
+    /// Replaces `stored` by `record`, which has another name, in one transaction. A conflict holds the
+    /// record that has this name, or `None` if `stored` has changed.
+    pub async fn rename_record(
+        &self,
+        stored: &StoredRecord,
+        mut record: VolumeRecord,
+    ) -> Result<WriteOutcome<VolumeRecord>, Error> {
+        record.version += 1;
+        let former_key = format_entry_key::<VolumeRecord>(&stored.record.name);
+        let mut operations = build_deletion(&former_key).to_vec();
+        operations.push(RequestOp::new_delete(&format_entry_key::<ObsoleteDeletion>(&record.name)));
+        let conditions = vec![Compare::new(&former_key, stored.revision)];
+        let client = self.create_tracked_client(WriteKind::Deletion, &stored.record, None);
+        client.attempt_creation(&record, conditions, operations).await
     }
 
     /// Like `swap_entry`, for a record whose attachments the replaced one may lack.
@@ -138,7 +149,8 @@ impl Client {
         if is_obsolete {
             operations.push(build_put(&ObsoleteDeletion { name: name.clone(), id }));
         }
-        self.execute_deletion(name, stored.revision, operations).await
+        let client = self.create_tracked_client(WriteKind::Deletion, &stored.record, None);
+        client.execute_deletion(name, stored.revision, operations).await
     }
 
     /// Fails if the caller has found no record of `name` only because volume `id` awaited a rebuild.

@@ -31,6 +31,7 @@ use crate::{
     },
     events::start_event_writer,
     registration::LeaseState,
+    requests::{TrackedWrite, WriteKind, find_attempt},
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
@@ -72,6 +73,8 @@ pub struct Client {
     is_idempotent: bool,
     /// Conditional writes also require it. See `start_allocation`.
     pub(crate) allocation_token: Option<u64>,
+    /// Conditional writes belong to that attempt of an API request.
+    pub(crate) tracked_write: Option<Arc<TrackedWrite>>,
 }
 
 impl Client {
@@ -97,6 +100,7 @@ impl Client {
             write_options: OperationOptions::default(),
             is_idempotent: false,
             allocation_token: None,
+            tracked_write: None,
         })
     }
 
@@ -124,6 +128,10 @@ impl Client {
 
     pub(crate) fn create_allocation_client(&self, token: u64) -> Self {
         Self { allocation_token: Some(token), ..self.clone() }
+    }
+
+    pub(crate) fn replace_tracked_write(&self, write: Option<TrackedWrite>) -> Self {
+        Self { tracked_write: write.map(Arc::new), ..self.clone() }
     }
 
     /// Returns a client for changes that may be applied twice. If the transport repeats a write, an
@@ -154,8 +162,26 @@ impl Client {
 
     /// Writes `entry` unless its name is in use.
     pub async fn create_entry<T: Entry>(&self, entry: &T) -> Result<WriteOutcome<T>, Error> {
+        self.create_with_operations(entry, Vec::new()).await
+    }
+
+    /// `operations` take effect together with the creation.
+    pub(crate) async fn create_with_operations<T: Entry>(
+        &self,
+        entry: &T,
+        operations: Vec<RequestOp>,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let name = entry.get_name();
+        if let Some(attempt) = find_attempt()
+            && let Some(Stored { revision, .. }) = attempt.replay_creation::<T>(name)?
+        {
+            let outcome =
+                self.get_entry::<T>(name).await?.map(|_| WriteOutcome::Written { revision });
+            return outcome.ok_or_else(|| Error::Interrupted(format!("{name} was deleted since")));
+        }
+        let client = self.create_tracked_client(WriteKind::Creation, entry, None);
         for _ in 0..MAX_UPDATE_ATTEMPTS {
-            match self.attempt_creation(entry, Vec::new(), Vec::new()).await? {
+            match client.attempt_creation(entry, Vec::new(), operations.clone()).await? {
                 WriteOutcome::Conflict(None) => {}
                 outcome => return Ok(outcome),
             }
@@ -223,7 +249,17 @@ impl Client {
         name: &Name,
         expected_revision: i64,
     ) -> Result<WriteOutcome<T>, Error> {
-        self.execute_deletion(name, expected_revision, Vec::new()).await
+        let Some(attempt) = find_attempt() else {
+            return self.execute_deletion(name, expected_revision, Vec::new()).await;
+        };
+        if let Some(Stored { revision, .. }) = attempt.replay_deletion::<T>(name)? {
+            return Ok(WriteOutcome::Written { revision });
+        }
+        let Some(stored) = self.get_entry::<T>(name).await? else {
+            return Ok(WriteOutcome::Conflict(None));
+        };
+        let client = self.create_tracked_client(WriteKind::Deletion, &stored.value, None);
+        client.execute_deletion(name, expected_revision, Vec::new()).await
     }
 
     pub(crate) async fn execute_deletion<T: Entry>(
@@ -233,18 +269,16 @@ impl Client {
         mut success: Vec<RequestOp>,
     ) -> Result<WriteOutcome<T>, Error> {
         let key = format_entry_key::<T>(name);
-        let write_guard = RequestOp::new_put(&format_deletion_guard_key(&key), Bytes::new(), 0);
-        success.extend([RequestOp::new_delete(&key), write_guard]);
-        let txn = TxnRequest {
-            compare: vec![Compare::new(&key, expected_revision)],
-            success,
-            failure: vec![RequestOp::new_get(&key)],
-        };
+        let mut compare = vec![Compare::new(&key, expected_revision)];
+        success.extend(build_deletion(&key));
+        self.tracked_write.as_ref().inspect(|it| it.extend_transaction(&mut compare, &mut success));
+        let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(&key)] };
         let result = self.writes.execute_operation(RequestOp::new_txn(txn)).await?;
         let mut response = result.response.txn.unwrap_or_default();
         if response.succeeded {
             return Ok(WriteOutcome::Written { revision: result.revision });
         }
+        self.check_tracked_write().await?;
         let current = response.responses.pop().and_then(|response| response.into_key_value());
         Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?))
     }
@@ -256,6 +290,13 @@ impl Client {
         name: &Name,
         mut change: impl FnMut(&mut T) -> Result<(), E>,
     ) -> Result<Option<Stored<T>>, E> {
+        let attempt = find_attempt();
+        if let Some(attempt) = &attempt
+            && let Some(stored) = attempt.replay_update(name, &mut change)?
+        {
+            return Ok(Some(stored));
+        }
+        let write_number = attempt.map(|attempt| attempt.allocate_write_number());
         let mut current = self.get_entry::<T>(name).await?;
         for _ in 0..MAX_UPDATE_ATTEMPTS {
             let Some(stored) = current else { return Ok(None) };
@@ -267,7 +308,9 @@ impl Client {
             // An entry can return to an earlier value, so the hash alone would let a delayed
             // duplicate of this write apply again.
             let is_unchanged = Some(Compare::new(&format_entry_key::<T>(name), stored.revision));
-            match self.replace_entry(stored.revision, &stored.value, &value, is_unchanged).await? {
+            let client = self.create_tracked_client(WriteKind::Update, &stored.value, write_number);
+            match client.replace_entry(stored.revision, &stored.value, &value, is_unchanged).await?
+            {
                 WriteOutcome::Written { revision } => return Ok(Some(Stored { revision, value })),
                 WriteOutcome::Conflict(latest) => current = latest,
             }
@@ -359,6 +402,7 @@ impl Client {
         mut success: Vec<RequestOp>,
     ) -> Result<WriteOutcome<T>, Error> {
         compare.extend(self.build_allocation_conditions());
+        self.tracked_write.as_ref().inspect(|it| it.extend_transaction(&mut compare, &mut success));
         let value = encode_value(value);
         success.push(RequestOp::new_put(key, value.clone(), lease));
         let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
@@ -384,6 +428,7 @@ impl Client {
                 Err(Error::Unavailable(format!("the outcome of a write to {key} is unknown")))
             }
             current => {
+                self.check_tracked_write().await?;
                 self.check_allocation_token().await?;
                 Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?))
             }
@@ -394,6 +439,14 @@ impl Client {
     pub(crate) async fn write_unconditionally(&self, operation: RequestOp) -> Result<(), Error> {
         self.writes.execute_operation(operation).await.map(drop)
     }
+}
+
+/// Deletes the entry at `key`, and keeps a delayed creation from restoring it.
+pub(crate) fn build_deletion(key: &str) -> [RequestOp; 2] {
+    [
+        RequestOp::new_delete(key),
+        RequestOp::new_put(&format_deletion_guard_key(key), Bytes::new(), 0),
+    ]
 }
 
 /// Maps `key` to one of 256 keys, so that their number is bounded. The hash is part of the format.

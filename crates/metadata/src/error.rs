@@ -47,6 +47,18 @@ pub enum Error {
     /// The write has not happened, and never will.
     #[error("a later request has checked the overcommit limit before this one ended; try again")]
     AllocationSuperseded,
+    /// The write has not happened, and never will.
+    #[error("a later attempt of this request has replaced this one; repeat it to get its result")]
+    AttemptSuperseded,
+    #[error(
+        "an earlier attempt of this request was interrupted, and may have taken effect; check the \
+         state, and use a new Idempotency-Key for what remains. This attempt has failed: {0}"
+    )]
+    Interrupted(String),
+    #[error(
+        "etcd holds too many recent requests with an Idempotency-Key; try again in some minutes"
+    )]
+    TooManyRequests,
     #[error("the etcd lease expired")]
     LeaseExpired,
     #[error("the requested etcd revision was compacted")]

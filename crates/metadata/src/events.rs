@@ -18,7 +18,10 @@ use tokio::{sync::mpsc, time::sleep};
 use crate::{
     Client, Error,
     entry::{encode_value, format_key, format_prefix},
-    etcd::{batch::Batcher, messages::RequestOp},
+    etcd::{
+        batch::Batcher,
+        messages::{KeyValue, RequestOp},
+    },
     get_unix_time_ms,
 };
 
@@ -55,6 +58,14 @@ pub struct Event {
     pub message: String,
     /// The holder of the API token whose request caused the event.
     pub actor: Option<Name>,
+}
+
+/// Orders the events as etcd has stored them, which their sources' clocks do not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EventPosition {
+    pub revision: i64,
+    /// The key within the table. One transaction can store many events.
+    pub name: String,
 }
 
 impl Event {
@@ -164,20 +175,52 @@ impl Client {
         &self,
         volume: Option<&Name>,
         limit: usize,
-    ) -> Result<Vec<Event>, Error> {
+    ) -> Result<Vec<(EventPosition, Event)>, Error> {
         let prefix = match volume {
             Some(volume) => format_key(TABLE, format_args!("volume:{volume}/")),
             None => format_prefix(TABLE),
         };
-        let mut keys = self.list_event_keys(&prefix).await?;
-        keys.retain(|(_, is_repetition)| !is_repetition);
-        keys.truncate(limit);
-        stream::iter(keys.into_iter().rev())
-            .map(|(key, _)| async move { self.read_value::<Event>(&key).await })
-            .buffered(MAX_CONCURRENT_OPERATIONS)
-            .try_filter_map(|stored| async { Ok(stored.map(|stored| stored.value)) })
-            .try_collect()
-            .await
+        let mut positions = self.list_event_positions(&prefix).await?;
+        positions.truncate(limit);
+        positions.reverse();
+        self.read_events(positions).await
+    }
+
+    /// Returns the first `limit` events that were stored after the one at `position`, in that order.
+    pub async fn list_events_after(
+        &self,
+        position: &EventPosition,
+        limit: usize,
+    ) -> Result<Vec<(EventPosition, Event)>, Error> {
+        let mut positions = self.list_event_positions(&format_prefix(TABLE)).await?;
+        positions.retain(|other| other > position);
+        positions.sort();
+        positions.truncate(limit);
+        self.read_events(positions).await
+    }
+
+    /// Returns them newest first, without repetitions.
+    async fn list_event_positions(&self, prefix: &str) -> Result<Vec<EventPosition>, Error> {
+        let keys = self.list_event_keys(prefix).await?.into_iter();
+        let prefix_length = format_prefix(TABLE).len();
+        let build_position = |(pair, _): (KeyValue, _)| EventPosition {
+            revision: pair.create_revision,
+            name: pair.key[prefix_length..].into(),
+        };
+        Ok(keys.filter(|(_, is_repetition)| !is_repetition).map(build_position).collect())
+    }
+
+    /// Omits the events that were deleted after the listing.
+    async fn read_events(
+        &self,
+        positions: Vec<EventPosition>,
+    ) -> Result<Vec<(EventPosition, Event)>, Error> {
+        let reads = stream::iter(positions).map(|position| async move {
+            let stored = self.read_value::<Event>(&format_key(TABLE, &position.name)).await?;
+            Ok(stored.map(|stored| (position, stored.value)))
+        });
+        let events = reads.buffered(MAX_CONCURRENT_OPERATIONS);
+        events.try_filter_map(|event| async { Ok(event) }).try_collect().await
     }
 
     /// Deletes repetitions, and the oldest events beyond `MAX_EVENTS_PER_SUBJECT` and `MAX_EVENT_COUNT`.
@@ -186,7 +229,7 @@ impl Client {
         let mut counts_by_subject = HashMap::new();
         let mut kept_count = 0;
         let mut deletions = Vec::new();
-        for (key, is_repetition) in &keys {
+        for (KeyValue { key, .. }, is_repetition) in &keys {
             let count = counts_by_subject.entry(split_key(key).0).or_insert(0);
             if !is_repetition && *count < MAX_EVENTS_PER_SUBJECT && kept_count < MAX_EVENT_COUNT {
                 *count += 1;
@@ -201,11 +244,11 @@ impl Client {
 
     /// Returns the keys newest first, each with whether it is a repetition. Events of one
     /// millisecond are in the order of their writes.
-    async fn list_event_keys(&self, prefix: &str) -> Result<Vec<(String, bool)>, Error> {
+    async fn list_event_keys(&self, prefix: &str) -> Result<Vec<(KeyValue, bool)>, Error> {
         let (mut pairs, _) = self.list_prefix(prefix, true).await?;
         pairs.sort_by_cached_key(|pair| Reverse((split_key(&pair.key).1, pair.create_revision)));
         let repetitions = find_repetitions(pairs.iter().map(|pair| pair.key.as_str()));
-        Ok(pairs.iter().map(|pair| (pair.key.clone(), repetitions.contains(&*pair.key))).collect())
+        Ok(pairs.iter().map(|pair| (pair.clone(), repetitions.contains(&*pair.key))).collect())
     }
 }
 

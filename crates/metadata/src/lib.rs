@@ -22,6 +22,7 @@ mod maintenance;
 mod maintenance_queue;
 mod node_names;
 mod registration;
+mod requests;
 mod revocation_parts;
 mod schema;
 mod snapshot_attachments;
@@ -40,10 +41,14 @@ pub use deletions::{DeletionUpdate, TOMBSTONE_TABLE};
 pub use election::Leadership;
 pub use entry::{Entry, Stored};
 pub use error::Error;
-pub use events::{Event, EventLevel, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
+pub use events::{Event, EventLevel, EventPosition, MAX_EVENT_COUNT, MAX_EVENTS_PER_SUBJECT};
 pub use maintenance::EtcdHealth;
 pub use maintenance_queue::MaintenanceQueue;
 pub use registration::{Registered, Registration};
+pub use requests::{
+    Attempt, RequestExpiry, RequestId, RequestRecord, RequestRetention, RequestState, find_attempt,
+    run_in_attempt,
+};
 pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,
     get_unix_time_ms,

@@ -1,4 +1,4 @@
-//! Keeps etcd's size bounded: compacts its history and trims the events.
+//! Keeps etcd's size bounded: compacts its history and trims the events and the requests' records.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -9,7 +9,7 @@ use mirrorvol_core::id::{Name, join_names};
 use tokio::time::sleep;
 
 use crate::{
-    Client, Error, Leadership,
+    Client, Error, Leadership, RequestExpiry,
     etcd::{
         messages::DeleteRangeRequest,
         probe::{MemberFault, find_member_faults},
@@ -165,11 +165,14 @@ impl Client {
     /// Never returns, and works only while this controller is elected.
     pub async fn maintain_etcd(self, leadership: Leadership) {
         let client = self.create_background_client();
-        let mut revisions = VecDeque::new();
+        let (mut revisions, mut request_expiry) = (VecDeque::new(), RequestExpiry::default());
         loop {
             leadership.wait_for_leadership(true).await;
             if let Err(error) = client.run_maintenance(&mut revisions).await {
                 tracing::warn!(%error, "cannot compact etcd");
+            }
+            if let Err(error) = request_expiry.delete_expired_requests(&client).await {
+                tracing::warn!(%error, "cannot delete the records of expired requests");
             }
             sleep(MAINTENANCE_INTERVAL).await;
         }

@@ -105,6 +105,12 @@ impl Client {
             }
             false => client.replace_entry(expected_revision, previous, record, None).await,
         };
+        // The owner repeats this swap until it sees a later version of the record.
+        if let Err(Error::AttemptSuperseded) = result {
+            let next = VolumeRecord { version: previous.version + 1, ..previous.clone() };
+            let client = client.replace_tracked_write(None);
+            client.replace_entry(expected_revision, previous, &next, None).await.ok();
+        }
         // etcd applies the transaction that exceeds its quota, and fails it nevertheless. Only a
         // commit can be cancelled, so an unanswered attempt of any other swap stays unknown.
         let is_refused = (result.as_ref().err()).is_some_and(|it| {

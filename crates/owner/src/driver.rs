@@ -16,6 +16,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    attachment::AttachmentList,
     coordinator::{Action, CloseReason, Coordinator},
     counter::Epoch,
     id::{Name, OwnerId},
@@ -26,7 +27,7 @@ use mirrorvol_core::{
     record::{OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
     saved_acked_position::SavedAckedPosition,
 };
-use mirrorvol_metadata::Error as MetadataError;
+use mirrorvol_metadata::{Client, Error as MetadataError};
 use mirrorvol_wire::{PollingPolicy, is_offload_thread, measure_load};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
@@ -51,6 +52,10 @@ const LOST_RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Keyed by ownership, not by volume: a late reply must not reach a later coordinator.
 pub type Drivers = RwLock<HashMap<OwnerId, Arc<Driver>>>;
 
+/// The list that a takeover writes with a command's change, and the client that makes this a write
+/// of the command's request.
+pub type ListChange = (AttachmentList, Client);
+
 type QueuedInput = Box<dyn FnOnce(&mut DriverState, Duration) + Send>;
 
 pub struct Driver {
@@ -62,6 +67,7 @@ pub struct Driver {
     input_queued: Notify,
     /// A second report could arrive after the rebuild, and would undo it.
     rollback_report: Once,
+    list_change: Option<Box<ListChange>>,
     pub status: watch::Sender<VolumeStatus>,
 }
 
@@ -80,7 +86,11 @@ pub struct DriverState {
 }
 
 impl Driver {
-    pub fn new(pool: Arc<PoolState>, mut coordinator: Coordinator) -> Self {
+    pub fn new(
+        pool: Arc<PoolState>,
+        mut coordinator: Coordinator,
+        list_change: Option<ListChange>,
+    ) -> Self {
         coordinator.set_continuity(pool.process.metadata.get_continuity());
         if let Some(acked_positions) = &pool.process.saved_acked_positions {
             coordinator.set_saved_acked_position(
@@ -108,6 +118,7 @@ impl Driver {
             queued_inputs: Mutex::default(),
             input_queued: Notify::new(),
             rollback_report: Once::new(),
+            list_change: list_change.map(Box::new),
         }
     }
 
@@ -314,7 +325,12 @@ impl Driver {
         };
         let mut outcome = match continuity {
             Ok(continuity) if may_send_swap(&known, &record, etcd_restart_id, continuity) => {
-                metadata.replace_record(revision, &known, &record).await
+                // A takeover omits the change if etcd has restarted before its swap.
+                let list_change = self.list_change.as_deref().filter(|(list, _)| {
+                    record.epoch > known.epoch && record.attachments.build_list() == *list
+                });
+                let client = list_change.map_or(metadata, |(_, client)| client);
+                client.replace_record(revision, &known, &record).await
             }
             Ok(_) => SwapOutcome::Unknown,
             Err(error) => {

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     OwnedVolumeHandle, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
-    driver::{Driver, Drivers},
+    driver::{Driver, Drivers, ListChange},
     metrics::RequestMeter,
     reconnection::Reconnector,
 };
@@ -66,7 +66,7 @@ impl OwnerPool {
 
     /// Starts a takeover. The caller has decided that it may displace `stored.record.owner`.
     pub fn acquire(&self, stored: StoredRecord) -> OwnedVolumeHandle {
-        self.start_driver(|config, owner, now| Coordinator::new(config, owner, stored, now))
+        self.start_driver(None, |config, owner, now| Coordinator::new(config, owner, stored, now))
     }
 
     /// Like `acquire`, and makes the changes of `record` in the same swap.
@@ -75,14 +75,15 @@ impl OwnerPool {
         stored: StoredRecord,
         record: VolumeRecord,
     ) -> OwnedVolumeHandle {
-        self.start_driver(|config, owner, now| {
+        let client = self.0.process.metadata.create_update_client(&stored.record);
+        self.start_driver(Some((record.attachments.build_list(), client)), |config, owner, now| {
             Coordinator::new(config, owner, stored, now).with_record_change(record.into())
         })
     }
 
     /// Like `acquire`, and makes the replica on `node` the head, whatever it lacks.
     pub fn promote(&self, stored: StoredRecord, node: Name) -> OwnedVolumeHandle {
-        self.start_driver(|config, owner, now| {
+        self.start_driver(None, |config, owner, now| {
             Coordinator::new_promotion(config, owner, stored, node, now)
         })
     }
@@ -93,6 +94,7 @@ impl OwnerPool {
 
     fn start_driver(
         &self,
+        list_change: Option<ListChange>,
         create_coordinator: impl FnOnce(CoordinatorConfig, Owner, Duration) -> Coordinator,
     ) -> OwnedVolumeHandle {
         let OwnerIdentity { kind, name, incarnation } = self.0.process.identity.clone();
@@ -103,7 +105,7 @@ impl OwnerPool {
             owner,
             self.0.process.start_time.elapsed(),
         );
-        let driver = Arc::new(Driver::new(self.0.clone(), coordinator));
+        let driver = Arc::new(Driver::new(self.0.clone(), coordinator, list_change));
         self.0.drivers.write().insert(id, driver.clone());
         self.0.process.metrics.owned_volumes.inc();
         driver.apply_input(|_, _| {});

@@ -19,6 +19,7 @@ pub mod planner;
 mod prediction;
 pub mod reachability;
 mod rebalance;
+pub mod rebuild_names;
 pub mod rebuild_plan;
 #[cfg(test)]
 mod rebuild_tests;

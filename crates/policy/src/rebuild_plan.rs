@@ -198,7 +198,7 @@ fn advise_deletion(
 }
 
 /// Nothing shows which of several volumes had a name last, so each gets a distinct one.
-fn append_id(name: &Name, id: VolumeId) -> Name {
+pub(crate) fn append_id(name: &Name, id: VolumeId) -> Name {
     let suffix = format!(".{id}");
     let prefix = &name.as_str()[..name.as_str().len().min(MAX_NAME_LENGTH - suffix.len())];
     format!("{prefix}{suffix}").parse().expect("a shortened name and an id form a valid name")

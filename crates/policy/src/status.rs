@@ -7,6 +7,7 @@ use mirrorvol_api::{
 use mirrorvol_core::{
     attachment::{Attachment, Principal, SocketState},
     id::Name,
+    labels::has_labels,
     record::{self, Assignment},
 };
 use mirrorvol_storage::get_image_path;
@@ -31,6 +32,8 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
     let records = view.volumes.values().map(|stored| &stored.record).filter(|record| {
         query.after.as_deref().is_none_or(|after| record.name.as_str() > after)
             && query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
+            && query.gateway.as_ref().is_none_or(|gateway| record.attachments.has_gateway(gateway))
+            && has_labels(record.get_labels(), &query.label)
             && record.name.as_str().to_ascii_lowercase().contains(&search)
     });
     let mut assessments: Vec<_> = (records.map(|record| Assessment::new(view, record)))
@@ -62,6 +65,8 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     let mut status = VolumeStatus {
         name: record.name.clone(),
         id: record.volume.id.to_string(),
+        created_millis: record.properties.as_ref().and_then(|it| it.created_millis),
+        labels: record.get_labels().clone(),
         size_bytes: record.volume.size_bytes,
         used_bytes: get_volume_bytes(view, record),
         state: assessment.state,

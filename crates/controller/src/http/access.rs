@@ -5,19 +5,15 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 use axum::{
     Extension, Json,
     body::{Body, HttpBody},
-    extract::{
-        MatchedPath, Query, RawPathParams, Request, State, rejection::RawPathParamsRejection,
-    },
+    extract::{MatchedPath, RawPathParams, Request, State, rejection::RawPathParamsRejection},
     http::header,
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use futures_util::StreamExt;
 use mirrorvol_api::{
-    ClusterEvent, Empty, ErrorCode, EventQuery, MAX_EVENT_LIMIT, Revocations, SetRevocations,
-    routes::{
-        EXPORT_BACKUP, EXPORT_REPLICA, GET_REVOCATIONS, LIST_CLUSTER_EVENTS, SET_REVOCATIONS,
-    },
+    Empty, ErrorCode, Revocations, SetRevocations,
+    routes::{EXPORT_BACKUP, EXPORT_REPLICA, GET_REVOCATIONS, SET_REVOCATIONS},
 };
 use mirrorvol_core::id::Name;
 use mirrorvol_metadata::{Event, EventLevel};
@@ -39,9 +35,7 @@ use crate::{
 };
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new()
-        .routes(routes!(get_revocations, set_revocations))
-        .routes(routes!(list_cluster_events))
+    ApiRouter::new().routes(routes!(get_revocations, set_revocations))
 }
 
 /// The tasks that execute changes. A stopping controller interrupts them, and waits for their events.
@@ -62,7 +56,7 @@ impl RunningChanges {
         self.interruption.run_until_cancelled(next.run(request)).await.unwrap_or_else(|| {
             edit_effects(|effects| effects.has_record_write = true);
             let message = "the controller is stopping, and the change may have been applied";
-            Failure::new(ErrorCode::Unavailable, message).into_response()
+            Failure::new(ErrorCode::ControllerStopping, message).into_response()
         })
     }
 }
@@ -104,7 +98,7 @@ pub async fn authorize_request(
             run_as_actor(actor.clone(), client_exit.clone(), changes.run_handler(next, request))
                 .await;
         let provisional_event = effects.provisional_event.take();
-        let is_success = response.status().is_success();
+        let is_success = response.status().is_success() && !effects.is_replay;
         if effects.events.is_empty() && (is_success || effects.has_record_write) {
             let suffix = if is_success { "" } else { " failed, but may have taken effect" };
             let publish =
@@ -155,7 +149,7 @@ pub async fn enforce_revocations(
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))))
 }
 
-fn verify_bearer_token(
+pub fn verify_bearer_token(
     verifier: &TokenVerifier,
     request: &Request,
 ) -> Result<(Role, Name, CertificateSummary), Failure> {
@@ -166,24 +160,6 @@ fn verify_bearer_token(
     verifier
         .verify_token(bearer.map_or("", |(_, token)| token), SystemTime::now())
         .map_err(|error| Failure::new(ErrorCode::Unauthorized, error.to_string()))
-}
-
-/// Returns the newest events of all volumes and nodes and of the cluster, oldest first.
-#[utoipa::path(get, path = LIST_CLUSTER_EVENTS.path, params(EventQuery), responses((status = OK, body = Vec<ClusterEvent>)))]
-async fn list_cluster_events(
-    State(context): State<Arc<Context>>,
-    Query(EventQuery { limit }): Query<EventQuery>,
-) -> Reply<Vec<ClusterEvent>> {
-    if !(1..=MAX_EVENT_LIMIT).contains(&limit) {
-        let message = format!("limit is {limit}: choose 1 to {MAX_EVENT_LIMIT}");
-        return Err(Failure::new(ErrorCode::InvalidRequest, message));
-    }
-    let describe_event = |Event { time_ms, source, volume, node, actor, message, .. }| {
-        ClusterEvent { time_millis: time_ms, source, volume, node, actor, message }
-    };
-    Ok(Json(
-        context.metadata.list_events(None, limit).await?.into_iter().map(describe_event).collect(),
-    ))
 }
 
 /// Returns the list of revoked certificates and tokens.

@@ -15,6 +15,7 @@ use mirrorvol_core::{
     message::AdminRequest,
     record::{Availability, VolumeRecord},
 };
+use mirrorvol_metadata::{find_attempt, run_in_attempt};
 use mirrorvol_policy::lineage::Answer;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -70,6 +71,14 @@ pub async fn write_command(
     name: &Name,
     command: &Command,
 ) -> Result<(), Failure> {
+    let apply_command = |record: &mut VolumeRecord| {
+        record.apply_command(command, true).map(|changed| *record = changed)
+    };
+    if let Some(attempt) = find_attempt()
+        && attempt.replay_update(name, apply_command)?.is_some()
+    {
+        return Ok(());
+    }
     let (deadline, mut probed_gateway) = (Instant::now() + CONFIRMATION_TIMEOUT, None);
     let mut attempt_count = 0;
     while attempt_count < MAX_WRITE_ATTEMPTS {
@@ -89,7 +98,7 @@ pub async fn write_command(
         if let Some(gateway) = record.needs_owner_probe(&changed)
             && probed_gateway.as_ref() != Some(gateway)
         {
-            probe_owner(context, record, gateway).await?;
+            run_in_attempt(None, probe_owner(context, record, gateway)).await?;
             probed_gateway = Some(gateway.clone());
         } else if changed.has_list_change() {
             edit_effects(|effects| effects.has_record_write = true);

@@ -20,13 +20,13 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::GatewayRegistration;
 use mirrorvol_policy::status::describe_attachment;
-use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
     attachment_commands::{execute_command, needs_list_check, wait_for_stored_list, write_command},
+    idempotency::{get_request_random_id, is_request_resumed},
     snapshot_attachments::end_gateway_attachments,
     volumes::read_status,
 };
@@ -58,6 +58,11 @@ async fn attach_volume(
     let attachment = build_attachment(&context, request).await?;
     let (id, gateway) = (attachment.id, attachment.gateway.clone());
     write_command(&context, &name, &Command::Attach { attachment, is_migration }).await?;
+    if is_request_resumed()
+        && context.read_volume(&name).await?.record.attachments.find_by_id(id).is_none()
+    {
+        return Err(Failure::new(ErrorCode::Conflict, format!("attachment {id} has ended since")));
+    }
     let find_reported = |record: &VolumeRecord| {
         record.attachments.find_by_id(id).filter(|entry| entry.socket.is_some()).cloned()
     };
@@ -81,6 +86,7 @@ async fn attach_volume(
         // No client has its URI, so the end needs no confirmation.
         Err(_) if previous.attachments.find_by_id(id).is_none() => {
             write_command(&context, &name, &Command::Detach(Some(id))).await?;
+            context.metadata.forget_writes::<VolumeRecord>(&name).await?;
         }
         Err(_) => {}
     }
@@ -108,8 +114,7 @@ pub async fn build_attachment(
             );
         }
     };
-    let generate_id = || AttachmentId(u64::from_le_bytes(generate_random_bytes()));
-    let id = parse_id(id)?.unwrap_or_else(generate_id);
+    let id = parse_id(id)?.unwrap_or_else(|| AttachmentId(get_request_random_id()));
     check_gateway(context, &gateway).await?;
     let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
     Ok(Attachment::new(id, gateway, principal, access))

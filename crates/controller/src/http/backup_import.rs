@@ -31,7 +31,8 @@ use super::{
     attachments::wait_for_record,
     backup_upload::{Upload, write_blocks},
     creation::{confirm_import, create_volumes},
-    lifecycle::{delete_volume, resize_volume},
+    deletion::delete_volume,
+    lifecycle::resize_volume,
     revert::{find_stage, start_revert},
 };
 use crate::{
@@ -204,6 +205,7 @@ impl Import<'_> {
         }
         let (state, path) = (|| State(context.clone()), || Path(volume.clone()));
         let request = CreateVolumes {
+            labels: Default::default(),
             names: vec![volume.clone()],
             size_bytes: self.header.size_bytes,
             min_write_replicas: None,

@@ -17,10 +17,11 @@ use mirrorvol_core::{
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::{Client, Error, NodeRecord, WriteOutcome};
+use mirrorvol_metadata::{Client, Error, NodeRecord, WriteOutcome, run_in_attempt};
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
     lineage::Answer,
+    rebuild_names::plan_renames,
     rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, compute_min_epoch, plan_rebuild},
     summary::summarize_cluster,
 };
@@ -75,14 +76,41 @@ async fn rebuild_cluster(
     }
     let mut rebuilt = Vec::new();
     for _ in 0..MAX_REBUILD_ATTEMPTS {
-        if let Some(report) =
-            attempt_rebuild(&context, &request, &kept_generations, &mut rebuilt).await?
-        {
+        // Each attempt derives its writes from the replicas, so none is replayed.
+        let rebuild = attempt_rebuild(&context, &request, &kept_generations, &mut rebuilt);
+        if let Some(report) = run_in_attempt(None, rebuild).await? {
             return Ok(Json(report));
         }
     }
     let message = "volume records keep changing during the rebuild; run it again";
     Err(Failure::new(ErrorCode::Contended, message))
+}
+
+/// Gives the records of `survey` the names that their replicas have. Returns false after a conflict.
+async fn repeat_renames(
+    context: &Context,
+    metadata: &Client,
+    survey: &mut FleetSurvey,
+    is_dry_run: bool,
+) -> Result<bool, Failure> {
+    for (index, name) in plan_renames(survey) {
+        let stored = &mut survey.records[index];
+        let record = VolumeRecord { name, ..stored.record.clone() };
+        if !is_dry_run {
+            match metadata.create_idempotent_client().rename_record(stored, record.clone()).await {
+                Ok(WriteOutcome::Written { revision }) => stored.revision = revision,
+                Ok(WriteOutcome::Conflict(_)) | Err(Error::AllocationSuperseded) => {
+                    return Ok(false);
+                }
+                Err(error) => return Err(error.into()),
+            }
+            let message =
+                format!("the rebuild has renamed it to {}, as its replicas show", record.name);
+            context.publish_volume_event(&stored.record.name, message);
+        }
+        stored.record = VolumeRecord { version: record.version + 1, ..record };
+    }
+    Ok(true)
 }
 
 /// Returns `None` if an owner changed a record, or etcd may have been restored, meanwhile.
@@ -105,6 +133,9 @@ async fn attempt_rebuild(
         return Ok(None);
     };
     let metadata = &metadata;
+    if !repeat_renames(context, metadata, &mut survey, request.is_dry_run).await? {
+        return Ok(None);
+    }
     if request.is_dry_run {
         assume_fences(&mut survey);
     }

@@ -19,11 +19,13 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     block::ChecksumKey,
+    format::Feature,
     id::{Name, VolumeId, join_names},
+    labels::check_labels,
     record::{REPLICA_COUNT, StoredRecord, VolumeRecord},
     replica::VolumeDescriptor,
 };
-use mirrorvol_metadata::{self as metadata, WriteOutcome, get_unix_time_ms};
+use mirrorvol_metadata::{self as metadata, WriteOutcome, find_attempt, get_unix_time_ms};
 use mirrorvol_policy::placement::Placer;
 use mirrorvol_wire::credentials::generate_random_bytes;
 use parking_lot::Mutex;
@@ -31,10 +33,8 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply,
-    attachments::wait_for_record,
-    io_limits::validate_limits,
-    lifecycle::{check_size, delete_record},
+    ApiRouter, Reply, attachments::wait_for_record, deletion::delete_record,
+    idempotency::is_request_resumed, io_limits::validate_limits, lifecycle::check_size,
 };
 use crate::{
     allocation::lock_allocations,
@@ -86,7 +86,12 @@ pub async fn create_volumes(
     State(context): State<Arc<Context>>,
     Json(request): Json<CreateVolumes>,
 ) -> Reply<CreatedVolumes> {
-    let CreateVolumes { names, size_bytes, min_write_replicas, limits, is_import } = request;
+    let CreateVolumes { names, size_bytes, min_write_replicas, limits, labels, is_import } =
+        request;
+    check_labels(&labels)?;
+    if !labels.is_empty() {
+        context.metadata.get_active_format().require_feature(Feature::VolumeSettings)?;
+    }
     let limits = validate_limits(limits)?;
     let min_write_replicas = min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
     check_size(size_bytes)?;
@@ -104,8 +109,12 @@ pub async fn create_volumes(
 
     let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };
     let build_records = |names: &[Name]| {
-        let records = place_volumes(&context, names, size_bytes, min_write_replicas)?.into_iter();
-        Ok(records.map(|it| VolumeRecord { limits, is_importing: is_import, ..it }).collect())
+        let mut records = place_volumes(&context, names, size_bytes, min_write_replicas)?;
+        for record in &mut records {
+            (record.limits, record.is_importing) = (limits, is_import);
+            record.properties.iter_mut().for_each(|it| it.labels.clone_from(&labels));
+        }
+        Ok(records)
     };
     let written = creation.write_records(&names, build_records).await?;
     let ids = written.iter().flatten().map(|(it, _)| it.record.volume.id.to_string()).collect();
@@ -204,7 +213,17 @@ impl Creation<'_> {
         build_records: impl Fn(&[Name]) -> Result<Vec<VolumeRecord>, Failure>,
     ) -> Result<Vec<Result<(StoredRecord, Claim), Failure>>, Failure> {
         let mut results = HashMap::new();
-        self.attempt_writes(names, &build_records, &mut results).await?;
+        for name in names {
+            if let Some(attempt) = find_attempt()
+                && let Some(stored) = attempt.replay_creation::<VolumeRecord>(name)?
+            {
+                let claim = Claim::new(self.context, stored.value.volume.id);
+                results.insert(name.clone(), Ok((stored.into(), claim)));
+            }
+        }
+        if results.is_empty() {
+            self.attempt_writes(names, &build_records, &mut results).await?;
+        }
         while results.len() < names.len() {
             let unwritten = names.iter().filter(|name| !results.contains_key(*name));
             let unwritten = Vec::from_iter(unwritten.cloned());
@@ -287,6 +306,20 @@ impl Creation<'_> {
         if self.is_stalled() || record.owner.is_some() {
             return Some(record);
         }
+        // An earlier attempt of the request has created it, and another request has removed it.
+        let is_present = |it: &Arc<StoredRecord>| it.record.volume.id == record.volume.id;
+        if is_request_resumed()
+            && !self
+                .context
+                .watcher
+                .read_state()
+                .view
+                .volumes
+                .get(&record.name)
+                .is_some_and(is_present)
+        {
+            return None;
+        }
         let ownership = Ownership::acquire(self.context, stored);
         let result = ownership.wait_for_step("the creation", |status| status.is_settled).await;
         ownership.release().await;
@@ -322,6 +355,7 @@ impl Creation<'_> {
         }
         // The deletion is conditional on a revision at which no write was possible yet.
         let outcome = if delete_record(self.context, &stored).await? {
+            self.context.metadata.forget_writes::<VolumeRecord>(name).await?;
             "was not created"
         } else {
             "is still being created"

@@ -20,6 +20,13 @@ use utoipa::{
 )]
 pub struct ApiDescription;
 
+const IF_MATCH: (&str, &str) =
+    ("If-Match", "The volume's id in double quotes. No other volume is read or changed.");
+const IDEMPOTENCY_KEY: (&str, &str) = (
+    "Idempotency-Key",
+    "A unique value of up to 255 characters. All requests with it have one effect and one response.",
+);
+
 /// Adds the security scheme, and each operation's error responses.
 pub fn complete_description(description: &mut openapi::OpenApi) {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -27,27 +34,42 @@ pub fn complete_description(description: &mut openapi::OpenApi) {
     // `utoipa` takes it from the crate's manifest, which names none.
     description.info.license = None;
     for (path, item) in &mut description.paths.paths {
-        let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
-        for operation in operations.into_iter().flatten() {
-            if path.contains("{volume}") {
-                operation.parameters.get_or_insert_default().push(RefOr::T(describe_if_match()));
+        let changes = [&mut item.put, &mut item.post, &mut item.delete].map(|it| (it, true));
+        for (operation, is_change) in [(&mut item.get, false)].into_iter().chain(changes) {
+            let Some(operation) = operation else { continue };
+            let is_stream = matches!(&operation.request_body, Some(RefOr::T(body))
+                if !body.content.contains_key("application/json"));
+            let has_key = is_change && !is_stream;
+            let headers = [(path.contains("{volume}"), IF_MATCH), (has_key, IDEMPOTENCY_KEY)];
+            for (_, (name, text)) in headers.into_iter().filter(|(is_accepted, _)| *is_accepted) {
+                operation
+                    .parameters
+                    .get_or_insert_default()
+                    .push(RefOr::T(describe_header(name, text)));
             }
-            add_responses(path, operation);
+            for parameter in operation.parameters.iter_mut().flatten() {
+                if let RefOr::T(parameter) = parameter
+                    && (parameter.name == "volume" && parameter.parameter_in == ParameterIn::Path)
+                {
+                    parameter.description = Some("The volume's name, or `id:` and its id.".into());
+                }
+            }
+            add_responses(path, operation, has_key);
         }
     }
 }
 
-fn describe_if_match() -> Parameter {
+fn describe_header(name: &str, text: &str) -> Parameter {
     ParameterBuilder::new()
-        .name("If-Match")
+        .name(name)
         .parameter_in(ParameterIn::Header)
         .required(Required::False)
-        .description(Some("The volume's id in double quotes. No other volume is read or changed."))
+        .description(Some(text))
         .schema(Some(String::schema()))
         .build()
 }
 
-fn add_responses(path: &str, operation: &mut Operation) {
+fn add_responses(path: &str, operation: &mut Operation, has_key: bool) {
     let responses = &mut operation.responses.responses;
     if let Some(RefOr::T(success)) = responses.get_mut("200") {
         success.description = "The request succeeded.".into();
@@ -59,6 +81,7 @@ fn add_responses(path: &str, operation: &mut Operation) {
         404 => has_input || path.contains('{'),
         412 => path.contains("{volume}"),
         413 => has_body,
+        422 => has_key,
         _ => true,
     };
     let mut texts_by_status = BTreeMap::<_, String>::new();

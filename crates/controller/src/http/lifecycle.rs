@@ -1,36 +1,25 @@
-//! The growth and deletion of volumes.
+//! The growth of volumes, and the checks that it shares with their deletion and renaming.
 
 use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::{Path, Query, State},
+    extract::{Path, State},
 };
-use mirrorvol_api::{
-    DeleteVolume, Empty, ErrorCode, ResizeVolume, VolumeStatus,
-    routes::{DELETE_VOLUME, RESIZE_VOLUME},
-};
+use mirrorvol_api::{ErrorCode, ResizeVolume, VolumeStatus, routes::RESIZE_VOLUME};
 use mirrorvol_core::{
-    attachment::{Attachment, Command},
+    attachment::Attachment,
     block::MAX_VOLUME_BYTES,
     id::Name,
     message::ReplicaDetails,
     record::{OwnerKind, StoredRecord, VolumeRecord},
 };
-use mirrorvol_metadata::WriteOutcome;
-use mirrorvol_policy::{
-    assessment::{is_marked_outdated, is_metadata_outdated},
-    placement::find_overcommitted_node,
-};
+use mirrorvol_policy::{assessment::is_metadata_outdated, placement::find_overcommitted_node};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply,
-    attachment_commands::{fence_refused_volume, wait_for_stored_list, write_command},
-    attachments::wait_for_record,
-    replica_settings::wait_for_replicas,
-    snapshot_attachments::remove_attachments,
+    ApiRouter, Reply, attachments::wait_for_record, replica_settings::wait_for_replicas,
     volumes::read_status,
 };
 use crate::{
@@ -38,7 +27,6 @@ use crate::{
     context::Context,
     failure::Failure,
     ownership::{OwnerLiveness, read_owner_liveness},
-    tombstone::build_tombstone,
 };
 
 const SECTOR_BYTES: u64 = 512;
@@ -49,7 +37,7 @@ const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RESIZE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(resize_volume)).routes(routes!(delete_volume))
+    ApiRouter::new().routes(routes!(resize_volume))
 }
 
 pub fn check_size(size_bytes: u64) -> Result<(), Failure> {
@@ -135,93 +123,6 @@ pub async fn resize_volume(
     let is_stored = |details: &ReplicaDetails| details.volume.size_bytes >= size_bytes;
     wait_for_replicas(&context, &name, "has grown", "its size", is_stored).await?;
     read_status(&context, &name).await
-}
-
-/// Deletes a volume. Its space is freed in the background.
-#[utoipa::path(delete, path = DELETE_VOLUME.path, params(("volume" = String, Path), DeleteVolume), responses((status = OK, body = Empty)))]
-pub async fn delete_volume(
-    State(context): State<Arc<Context>>,
-    Path(name): Path<Name>,
-    Query(request): Query<DeleteVolume>,
-) -> Reply<Empty> {
-    const MAX_ATTEMPTS: usize = 20;
-    context.metadata.check_cluster().await?;
-    for _ in 0..MAX_ATTEMPTS {
-        let stored = if request.force {
-            let record = context.read_volume(&name).await?.record;
-            if !is_marked_outdated(&record) && !record.attachments.is_empty() {
-                write_command(&context, &name, &Command::Detach(None)).await?;
-            }
-            context.read_volume(&name).await?
-        } else {
-            let record = context.read_volume(&name).await?.record;
-            check_record_current(&context, &record).map_err(|mut failure| {
-                failure.0.message += ". The name may belong to a live successor of a deleted volume, \
-                                      so delete it only as the rebuild's report advises";
-                failure
-            })?;
-            read_detached_volume(&context, &name).await?
-        };
-        if stored.record.snapshots.is_unconfirmed && !request.force {
-            let message = format!(
-                "volume {name} may have snapshots that are not listed since a rebuild or a \
-                 promotion; wait until it is readable, or use --force"
-            );
-            return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
-        }
-        if let Some(snapshot) = stored.record.snapshots.published.first().filter(|_| !request.force)
-        {
-            let message = format!(
-                "volume {name} has snapshot {}; delete its snapshots first, or use --force",
-                snapshot.name
-            );
-            return Err(Failure::new(ErrorCode::HasSnapshots, message));
-        }
-        let is_obsolete = is_marked_outdated(&stored.record);
-        if is_obsolete {
-            fence_refused_volume(&context, &stored.record).await?;
-        } else if stored.record.attachments.is_empty() {
-            wait_for_stored_list(&context, &name).await?;
-        } else {
-            continue;
-        }
-        if remove_record(&context, &stored, is_obsolete).await? {
-            return Ok(Json(Empty {}));
-        }
-    }
-    let message =
-        format!("volume {name} changed during each of {MAX_ATTEMPTS} attempts; try again");
-    Err(Failure::new(ErrorCode::Contended, message))
-}
-
-/// Returns false if the record has changed since it was read.
-pub async fn delete_record(context: &Context, stored: &StoredRecord) -> Result<bool, Failure> {
-    remove_record(context, stored, false).await
-}
-
-async fn remove_record(
-    context: &Context,
-    stored: &StoredRecord,
-    is_obsolete: bool,
-) -> Result<bool, Failure> {
-    let (name, tombstone) = (&stored.record.name, build_tombstone(context, &stored.record).await?);
-    let outcome = context.metadata.delete_record(stored, &tombstone, is_obsolete).await?;
-    match outcome {
-        WriteOutcome::Written { .. } => {}
-        WriteOutcome::Conflict(Some(_)) => return Ok(false),
-        // A missing key shows a deletion only if etcd has not lost its data.
-        WriteOutcome::Conflict(None) => _ = context.metadata.check_cluster().await?,
-    }
-    context.publish_volume_event(name, "deleted".into());
-    if stored.record.volume.snapshot_area.is_some() {
-        let is_own = |id| stored.record.snapshots.published.iter().any(|it| it.id == id);
-        let has_successor = context.metadata.read_record(name).await?.is_some();
-        remove_attachments(context, |entry| {
-            entry.volume == *name && (!has_successor || is_own(entry.snapshot_id))
-        })
-        .await?;
-    }
-    Ok(true)
 }
 
 /// Returns a record that has no attachment, and that no live gateway owns.

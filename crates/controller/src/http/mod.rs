@@ -10,18 +10,24 @@ mod certificates;
 mod choices;
 mod cluster;
 mod creation;
+mod deletion;
 mod description;
+mod events;
 mod export;
+mod idempotency;
 mod io_limits;
+mod labels;
 mod lifecycle;
 mod limits;
 mod load;
 mod maintenance;
 mod nodes;
 mod recovery;
+mod rename;
 mod replica_settings;
 mod revert;
 mod snapshot_attachments;
+mod snapshot_list;
 mod snapshot_requests;
 mod snapshots;
 mod upgrade;
@@ -33,19 +39,20 @@ use std::{io, net::SocketAddr, sync::Arc};
 use axum::{
     Extension, Json, Router,
     body::to_bytes,
-    extract::{DefaultBodyLimit, Request, State},
-    http::{HeaderValue, StatusCode, header},
+    extract::{DefaultBodyLimit, FromRequestParts, Request, State},
+    http::{HeaderValue, StatusCode, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
 };
 use mirrorvol_api::{
     ErrorCode,
-    routes::{MAX_BODY_BYTES, MAX_FORMAT_HEADER, VERSION_HEADER},
+    routes::{ACTIVE_FORMAT_HEADER, MAX_BODY_BYTES, MAX_FORMAT_HEADER, VERSION_HEADER},
 };
 use mirrorvol_core::format::Format;
 use mirrorvol_telemetry::serve_http;
 use mirrorvol_wire::{Credentials, credentials::TokenVerifier};
+use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
@@ -60,6 +67,21 @@ use crate::{context::Context, failure::Failure, web};
 
 type ApiRouter = OpenApiRouter<Arc<Context>>;
 type Reply<T> = Result<Json<T>, Failure>;
+
+/// Like `Query`, and a repeated parameter fills a `Vec`.
+struct RepeatedQuery<T>(T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for RepeatedQuery<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        serde_html_form::from_str(parts.uri.query().unwrap_or_default()).map(Self).map_err(
+            |error| {
+                Failure::new(ErrorCode::InvalidRequest, format!("invalid query string: {error}"))
+            },
+        )
+    }
+}
 
 pub struct Server {
     listener: TcpListener,
@@ -101,7 +123,11 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(creation::build_routes())
         .merge(io_limits::build_routes())
         .merge(lifecycle::build_routes())
+        .merge(deletion::build_routes())
+        .merge(rename::build_routes())
+        .merge(labels::build_routes())
         .merge(snapshots::build_routes())
+        .merge(snapshot_list::build_routes())
         .merge(snapshot_attachments::build_routes())
         .merge(revert::build_routes())
         .merge(backup_export::build_routes())
@@ -112,6 +138,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(maintenance::build_routes())
         .merge(nodes::build_routes())
         .merge(access::build_routes())
+        .merge(events::build_routes())
         .merge(certificates::build_routes())
         .merge(cluster::build_routes())
         .merge(recovery::build_routes())
@@ -125,31 +152,44 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
     let (api, description) = build_api();
     let access_state = (context.clone(), Arc::new(verifier));
     // A request passes the last layer first.
-    api.route_layer(middleware::from_fn_with_state(context.clone(), volume_pin::pin_volume))
+    let router = api
+        .route_layer(middleware::from_fn_with_state(context.clone(), volume_pin::pin_volume))
         .route_layer(middleware::from_fn_with_state(
             context.clone(),
             access::store_provisional_event,
         ))
+        .route_layer(middleware::from_fn_with_state(context.clone(), idempotency::execute_once))
         .route_layer(middleware::from_fn_with_state(
             access_state.clone(),
             access::enforce_revocations,
         ))
         .route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
         .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
-        .route_layer(middleware::from_fn_with_state(access_state, access::authorize_request))
+        .route_layer(middleware::from_fn_with_state(
+            access_state.clone(),
+            access::authorize_request,
+        ))
         .route("/openapi.json", get(async move || Json(description)))
         .route("/health", get(get_health))
-        .with_state(context)
-        .merge(web::build_router())
+        .with_state(context.clone())
+        .merge(web::build_router());
+    Router::new()
+        .fallback_service(router)
+        .layer(middleware::from_fn_with_state(access_state, volume_pin::resolve_target))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response(convert_rejection))
-        .layer(middleware::map_response(add_version_header))
+        .layer(middleware::map_response_with_state(context, add_version_header))
 }
 
-async fn add_version_header(mut response: Response) -> Response {
+async fn add_version_header(
+    State(context): State<Arc<Context>>,
+    mut response: Response,
+) -> Response {
     let release = HeaderValue::from_static(env!("CARGO_PKG_VERSION"));
     response.headers_mut().insert(VERSION_HEADER, release);
     response.headers_mut().insert(MAX_FORMAT_HEADER, u16::from(Format::NEWEST.0).into());
+    let active_format = context.metadata.get_active_format().get_format();
+    response.headers_mut().insert(ACTIVE_FORMAT_HEADER, u16::from(active_format.0).into());
     response
 }
 
@@ -193,7 +233,7 @@ async fn convert_rejection(response: Response) -> Response {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("codes are valid");
-        let mut response = (status, Json(self.0)).into_response();
+        let mut response = (status, Extension(self.0.clone()), Json(self.0)).into_response();
         if status == StatusCode::UNAUTHORIZED {
             response
                 .headers_mut()

@@ -21,8 +21,12 @@ use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, attachments::wait_for_record, lifecycle::read_detached_volume,
-    snapshot_requests::REQUEST_TIMEOUT, volumes::check_available,
+    ApiRouter, Reply,
+    attachments::wait_for_record,
+    idempotency::{get_request_random_id, has_earlier_writes},
+    lifecycle::read_detached_volume,
+    snapshot_requests::REQUEST_TIMEOUT,
+    volumes::check_available,
 };
 use crate::{actor::edit_effects, context::Context, failure::Failure, ownership::Ownership};
 
@@ -116,19 +120,18 @@ pub async fn start_revert(
     Err(Failure::new(ErrorCode::Contended, message))
 }
 
-/// Gives a detached volume the content of its snapshot, and keeps all snapshots. If the result's
-/// `state` is `reverting`, poll the volume's `revert` until that has ended.
-#[utoipa::path(post, path = REVERT_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path)), request_body = RevertSnapshot, responses((status = OK, body = RevertStatus)))]
-async fn revert_snapshot(
-    State(context): State<Arc<Context>>,
-    Path((volume, name)): Path<(Name, Name)>,
-    Json(request): Json<RevertSnapshot>,
-) -> Reply<RevertStatus> {
-    let id = fastrand::u64(..);
-    let snapshot_id = context.read_volume(&volume).await?.record.resolve_snapshot(&name)?.id;
+/// Returns once the revert `id` has ended or was withdrawn, or after `COMPLETION_TIMEOUT`.
+async fn submit_revert(
+    context: &Arc<Context>,
+    volume: &Name,
+    name: &Name,
+    id: u64,
+    request: RevertSnapshot,
+) -> Result<(), Failure> {
+    let snapshot_id = context.read_volume(volume).await?.record.resolve_snapshot(name)?.id;
     let expected_id = request.snapshot_id.unwrap_or_else(|| snapshot_id.to_string());
     let build_goal = |record: &VolumeRecord| {
-        let id = record.resolve_snapshot(&name)?.id;
+        let id = record.resolve_snapshot(name)?.id;
         if id.to_string() != expected_id {
             let message =
                 format!("snapshot {name} has id {id}, not {expected_id}; nothing was changed");
@@ -136,7 +139,7 @@ async fn revert_snapshot(
         }
         Ok(RevertGoal::Snapshot { id, skips_lost_blocks: request.skip_corrupt_blocks })
     };
-    let ownership = start_revert(&context, &volume, id, build_goal).await?;
+    let ownership = start_revert(context, volume, id, build_goal).await?;
     let wait_for_stage = |time_limit, is_awaited: fn(RevertStage) -> bool| {
         let handle = ownership.get_volume();
         timeout(
@@ -155,6 +158,22 @@ async fn revert_snapshot(
         // This withdraws a request that has not started.
         ownership.release().await;
     }
+    Ok(())
+}
+
+/// Gives a detached volume the content of its snapshot, and keeps all snapshots. If the result's
+/// `state` is `reverting`, poll the volume's `revert` until that has ended.
+#[utoipa::path(post, path = REVERT_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path)), request_body = RevertSnapshot, responses((status = OK, body = RevertStatus)))]
+async fn revert_snapshot(
+    State(context): State<Arc<Context>>,
+    Path((volume, name)): Path<(Name, Name)>,
+    Json(request): Json<RevertSnapshot>,
+) -> Reply<RevertStatus> {
+    let id = get_request_random_id();
+    // A second revert would erase what a guest has written since the first.
+    if !has_earlier_writes() {
+        submit_revert(&context, &volume, &name, id, request).await?;
+    }
     context.synchronize_view().await?;
     let find_decided = |record: &VolumeRecord| {
         let is_decided = !matches!(find_stage(record, id), Some(RevertStage::Requested { .. }));
@@ -167,6 +186,7 @@ async fn revert_snapshot(
         Some(None) => (ErrorCode::Conflict, "was replaced by another revert"),
         Some(Some(status)) => match status.state {
             RevertState::Cancelled => {
+                context.metadata.forget_writes::<VolumeRecord>(&volume).await?;
                 (ErrorCode::VolumeUnavailable, "did not start, and changed nothing")
             }
             RevertState::Abandoned => (ErrorCode::Conflict, "was given up by an operator"),

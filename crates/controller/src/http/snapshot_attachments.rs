@@ -23,6 +23,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     attachments::{SOCKET_TIMEOUT, build_attachment, check_socket, parse_id},
+    idempotency::has_earlier_writes,
 };
 use crate::{context::Context, failure::Failure, watcher::WatchedState};
 
@@ -82,7 +83,9 @@ async fn attach_snapshot(
             context.publish_volume_event(&volume, message);
         }
         Err(_) => {
-            remove_attachments(&context, |it| it.volume == volume && it.attachment.id == id).await?
+            remove_attachments(&context, |it| it.volume == volume && it.attachment.id == id)
+                .await?;
+            metadata.forget_writes::<SnapshotSocket>(socket.get_name()).await?;
         }
     }
     Ok(Json(describe_attachment(&volume, &result?)))
@@ -103,7 +106,7 @@ async fn detach_snapshot(
     let mut sockets = context.metadata.list_snapshot_sockets(None).await?;
     context.metadata.check_cluster().await?;
     sockets.retain(|stored| is_selected(&stored.value.target));
-    if sockets.is_empty() {
+    if sockets.is_empty() && !has_earlier_writes() {
         let message = format!(
             "{volume}@{snapshot} has no such attachment; see `mirrorvol snapshot list {volume}`"
         );

@@ -69,7 +69,7 @@ pub async fn execute_request(
             Ok(())
         };
         context.update_volume(&volume, withdraw).await?;
-        Err(describe_timeout(&volume))
+        Err(abandon_request(&context, &volume).await)
     }));
     task.await.map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))?
 }
@@ -102,6 +102,13 @@ fn is_answered(list: &SnapshotList, request: &SnapshotRequest) -> bool {
     };
     !list.requests.contains(request)
         && !matches!(*request, SnapshotRequest::Delete(id) if is_unproven(id))
+}
+
+/// Follows the refusal or withdrawal of a request. A repetition with the same `Idempotency-Key` then
+/// submits it again.
+pub async fn abandon_request(context: &Context, volume: &Name) -> Failure {
+    let result = context.metadata.forget_writes::<VolumeRecord>(volume).await;
+    result.map_or_else(Failure::from, |()| describe_timeout(volume))
 }
 
 pub fn describe_timeout(volume: &Name) -> Failure {

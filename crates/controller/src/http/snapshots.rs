@@ -20,7 +20,7 @@ use mirrorvol_core::{
         SnapshotRequest, SnapshotScan, request_deletion,
     },
 };
-use mirrorvol_metadata::{SnapshotAttachment, get_unix_time_ms};
+use mirrorvol_metadata::SnapshotAttachment;
 use mirrorvol_owner::SnapshotReader;
 use mirrorvol_policy::{
     placement::check_file_size_limits, space::is_node_full, status::describe_attachment,
@@ -31,9 +31,10 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     attachments::wait_for_record,
+    idempotency::get_request_time_millis,
     lifecycle::check_record_current,
     snapshot_attachments::{list_attachments, remove_attachments},
-    snapshot_requests::{REQUEST_TIMEOUT, describe_timeout, execute_request},
+    snapshot_requests::{REQUEST_TIMEOUT, abandon_request, describe_timeout, execute_request},
 };
 use crate::{
     actor::{edit_effects, run_until_client_exit},
@@ -125,7 +126,7 @@ fn describe_pending((name, &created_millis): (&Name, &u64)) -> SnapshotStatus {
 
 /// Lists a volume's snapshots, oldest first.
 #[utoipa::path(get, path = LIST_SNAPSHOTS.path, params(("volume" = String, Path)), responses((status = OK, body = Vec<SnapshotStatus>)))]
-async fn list_snapshots(
+pub async fn list_snapshots(
     State(context): State<Arc<Context>>,
     Path(volume): Path<Name>,
 ) -> Reply<Vec<SnapshotStatus>> {
@@ -134,17 +135,25 @@ async fn list_snapshots(
         context.metadata.read_snapshot_record(&volume).await?;
         record = context.read_volume(&volume).await?.record;
     }
-    check_record_current(&context, &record)?;
-    let list = record.snapshots;
+    Ok(Json(describe_snapshots(&context, &record, &list_attachments(&context).await?)?))
+}
+
+/// Fails if the volume's snapshots are unknown.
+pub fn describe_snapshots(
+    context: &Context,
+    record: &VolumeRecord,
+    attachments: &[SnapshotAttachment],
+) -> Result<Vec<SnapshotStatus>, Failure> {
+    check_record_current(context, record)?;
+    let list = &record.snapshots;
     if list.is_unconfirmed {
         let names = join_names(list.published.iter().map(|snapshot| &snapshot.name));
         let message =
             format!("{}. The unconfirmed list has [{names}]", SnapshotError::UnconfirmedList);
         return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
     }
-    let attachments = list_attachments(&context).await?;
-    let published = list.published.iter().map(|it| describe_snapshot(&list, it, &attachments));
-    Ok(Json(published.chain(list.iterate_pending().map(describe_pending)).collect()))
+    let published = list.published.iter().map(|it| describe_snapshot(list, it, attachments));
+    Ok(published.chain(list.iterate_pending().map(describe_pending)).collect())
 }
 
 /// Takes a snapshot. It holds every write that was acknowledged before this request.
@@ -154,7 +163,7 @@ async fn create_snapshot(
     Path(volume): Path<Name>,
     Json(CreateSnapshot { name }): Json<CreateSnapshot>,
 ) -> Reply<SnapshotStatus> {
-    let creation = Arc::new(Creation { name, created_millis: get_unix_time_ms() });
+    let creation = Arc::new(Creation { name, created_millis: get_request_time_millis() });
     // The client may thaw its file system when it exits, so a later snapshot must not count as its own.
     let execution = run_until_client_exit(execute_creation(&context, &volume, &creation)).await;
     execution.ok_or_else(|| {
@@ -221,7 +230,7 @@ async fn execute_creation(
         // The owner cannot write, or has found a conflict that the next attempt reports.
         sleep(RETRY_DELAY).await;
         if Instant::now() >= deadline {
-            return Err(describe_timeout(volume));
+            return Err(abandon_request(context, volume).await);
         }
     }
 }
@@ -246,7 +255,7 @@ async fn delete_snapshot(
     while is_listed(execute_request(&context, &volume, deadline, add_request.clone()).await?) {
         sleep(RETRY_DELAY).await;
         if Instant::now() >= deadline {
-            return Err(describe_timeout(&volume));
+            return Err(abandon_request(&context, &volume).await);
         }
     }
     context.publish_volume_event(&volume, format!("snapshot {name} deleted"));

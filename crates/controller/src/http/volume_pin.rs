@@ -1,22 +1,29 @@
-//! Resolves the volume name in a request's path to an id once, and evaluates `If-Match`.
+//! Resolves the volume in a request's path to an id once, and evaluates `If-Match`.
 //!
-//! The id is that of the first record that the request reads. `Context` refuses every read or change
-//! of a record with another id, or with one that `If-Match` does not list.
+//! The id is the one in the path, that of the request's first attempt, or that of the first record that
+//! the request reads. `Context` refuses every read or change of a record with another id, or with one
+//! that `If-Match` does not list.
 
 use std::sync::{Arc, OnceLock};
 
 use axum::{
     extract::{RawPathParams, Request, State},
-    http::{HeaderMap, header},
+    http::{Extensions, HeaderMap, Uri, header},
     middleware::Next,
     response::Response,
 };
-use mirrorvol_api::{ErrorCode, routes::VOLUME_ID_HEADER};
+use mirrorvol_api::{
+    ErrorCode,
+    routes::{LIST_VOLUMES, VOLUME_ID_HEADER, VOLUME_ID_PREFIX},
+};
 use mirrorvol_core::{
     id::{Name, VolumeId},
     record::VolumeRecord,
 };
+use mirrorvol_metadata::{Attempt, Error, find_attempt, run_in_attempt};
+use mirrorvol_wire::credentials::TokenVerifier;
 
+use super::access::verify_bearer_token;
 use crate::{context::Context, failure::Failure};
 
 struct VolumePin {
@@ -32,6 +39,63 @@ tokio::task_local! {
 
 fn get_pin() -> Option<Arc<VolumePin>> {
     PIN.try_with(Clone::clone).ok().flatten()
+}
+
+/// The request's target as the client has sent it.
+#[derive(Clone)]
+pub struct RequestedTarget {
+    pub uri: Uri,
+    volume_id: Option<VolumeId>,
+}
+
+pub fn parse_volume_id(text: &str) -> Option<VolumeId> {
+    let is_valid = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    u64::from_str_radix(text, 16).ok().filter(|_| is_valid).map(VolumeId)
+}
+
+/// Returns the id in `/v1/volumes/id:ID...`, and the rest of the target. Clients may escape the colon.
+fn split_volume_id(uri: &Uri) -> Option<(VolumeId, &str)> {
+    let tail = uri.path_and_query()?.as_str().strip_prefix(LIST_VOLUMES.path)?.strip_prefix('/')?;
+    let tail = [VOLUME_ID_PREFIX, "id%3A", "id%3a"].iter().find_map(|it| tail.strip_prefix(it))?;
+    let (id, rest) = tail.split_at(tail.find(['/', '?']).unwrap_or(tail.len()));
+    Some((parse_volume_id(id)?, rest))
+}
+
+/// Replaces a volume id in the path by that volume's name, before the routing. An unknown id stands in
+/// for a name, so that a repeated deletion still finds its response.
+pub async fn resolve_target(
+    State((context, verifier)): State<(Arc<Context>, Arc<TokenVerifier>)>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let uri = request.uri().clone();
+    let volume = split_volume_id(&uri);
+    if let Some((id, rest)) = volume {
+        verify_bearer_token(&verifier, &request)?;
+        context.synchronize_view().await?;
+        let name = context.find_volume_name(id).map_or(id.to_string(), |name| name.to_string());
+        let target = format!("{}/{name}{rest}", LIST_VOLUMES.path);
+        *request.uri_mut() = target.parse().expect("a name is a valid segment of a path");
+    }
+    let volume_id = volume.map(|(id, _)| id);
+    request.extensions_mut().insert(RequestedTarget { uri, volume_id });
+    Ok(next.run(request).await)
+}
+
+fn find_volume_parameter(parameters: &RawPathParams) -> Option<&str> {
+    parameters.iter().find(|(key, _)| *key == "volume").map(|(_, value)| value)
+}
+
+/// Returns the id of the volume that the request's path names now.
+pub fn find_requested_volume(
+    context: &Context,
+    parameters: &RawPathParams,
+    extensions: &Extensions,
+) -> Option<VolumeId> {
+    extensions.get::<RequestedTarget>()?.volume_id.or_else(|| {
+        let name = find_volume_parameter(parameters)?.parse::<Name>().ok()?;
+        Some(context.watcher.read_state().view.volumes.get(&name)?.record.volume.id)
+    })
 }
 
 /// Returns `None` without the header, and for `*`.
@@ -52,19 +116,30 @@ pub async fn pin_volume(
     next: Next,
 ) -> Result<Response, Failure> {
     let expected_tags = parse_if_match(request.headers());
-    let Some((_, name)) = parameters.iter().find(|(key, _)| *key == "volume") else {
+    let Some(name) = find_volume_parameter(&parameters) else {
         if expected_tags.is_none() {
             return Ok(next.run(request).await);
         }
         let message = "If-Match names a volume, and this route's path has none; omit the header";
         return Err(Failure::new(ErrorCode::PreconditionFailed, message));
     };
-    let pin = Arc::new(VolumePin { expected_tags, id: OnceLock::new() });
+    let path_id = request.extensions().get::<RequestedTarget>().and_then(|it| it.volume_id);
+    let id = path_id.or(find_attempt().and_then(|attempt| attempt.get_record().volume_id));
+    let pin = Arc::new(VolumePin { expected_tags, id: id.map(OnceLock::from).unwrap_or_default() });
     // A handler may answer, or change another table, before it reads the record.
-    if let Ok(name) = name.parse::<Name>()
-        && let Some(stored) = context.watcher.read_state().view.volumes.get(&name)
-    {
-        pin.check_record(&stored.record)?;
+    if let (Ok(name), None) = (name.parse::<Name>(), find_removed_record(id)?) {
+        let stored = context.watcher.read_state().view.volumes.get(&name).cloned();
+        match stored {
+            Some(stored) => pin.check_record(&stored.record)?,
+            None if path_id.is_some() => return Err(context.explain_missing_volume(&name)),
+            None => {}
+        }
+        // An attempt's writes are stored under the volume's name.
+        let is_renamed =
+            |attempt: Arc<Attempt>| attempt.has_write_to_other_entry::<VolumeRecord>(&name);
+        if path_id.is_some() && find_attempt().is_some_and(is_renamed) {
+            return Err(Error::Interrupted(format!("the volume was renamed to {name}")).into());
+        }
     }
     let mut response = PIN.scope(Some(pin.clone()), next.run(request)).await;
     if let Some(id) = pin.id.get() {
@@ -74,9 +149,25 @@ pub async fn pin_volume(
     Ok(response)
 }
 
-/// Shares the present request's pin with `future`, which will run in another task.
+/// Returns the record of volume `id` that an earlier attempt has deleted or renamed.
+pub fn find_removed_record(id: Option<VolumeId>) -> Result<Option<VolumeRecord>, Failure> {
+    let Some(attempt) = find_attempt() else { return Ok(None) };
+    let records = attempt.list_deleted_entries::<VolumeRecord>()?;
+    Ok(records.into_iter().find(|record| Some(record.volume.id) == id))
+}
+
+pub fn find_pinned_id() -> Option<VolumeId> {
+    get_pin()?.id.get().copied()
+}
+
+/// Shares the present request's pin and attempt with `future`, which will run in another task.
 pub fn inherit_pin<F: Future>(future: F) -> impl Future<Output = F::Output> {
-    PIN.scope(get_pin(), future)
+    PIN.scope(get_pin(), run_in_attempt(find_attempt(), future))
+}
+
+/// Limits `future` to volume `id`, in a request that concerns several.
+pub fn run_with_pin<F: Future>(id: VolumeId, future: F) -> impl Future<Output = F::Output> {
+    PIN.scope(Some(Arc::new(VolumePin { expected_tags: None, id: id.into() })), future)
 }
 
 pub fn check_pinned_id(record: &VolumeRecord) -> Result<(), Failure> {
@@ -96,8 +187,8 @@ impl VolumePin {
             },
         };
         let message = format!(
-            "volume {name} with id {expected_id} no longer exists. The present volume of that name \
-             has id {id}, and was not changed"
+            "volume {name} with id {expected_id} no longer exists or was renamed. The present volume \
+             of that name has id {id}, and was not changed"
         );
         Err(Failure::new(code, message))
     }

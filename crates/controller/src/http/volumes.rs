@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::{Path, Query, State},
+    extract::{Path, State},
     response::{IntoResponse, Response},
 };
 use mirrorvol_api::{
@@ -31,7 +31,9 @@ use mirrorvol_policy::{
 use tokio::{sync::Semaphore, task::block_in_place};
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, attachments::wait_for_record};
+use super::{
+    ApiRouter, RepeatedQuery, Reply, attachments::wait_for_record, labels::check_selectors,
+};
 use crate::{
     context::Context, failure::Failure, member_lag::survey_members, replicas::survey_volume,
 };
@@ -58,8 +60,9 @@ pub fn build_routes() -> ApiRouter {
 #[utoipa::path(get, path = LIST_VOLUMES.path, params(VolumeQuery), responses((status = OK, body = Vec<VolumeStatus>)))]
 async fn list_volumes(
     State(context): State<Arc<Context>>,
-    Query(query): Query<VolumeQuery>,
+    RepeatedQuery(query): RepeatedQuery<VolumeQuery>,
 ) -> Result<Response, Failure> {
+    check_selectors(&query.label)?;
     survey_members(&context, |_| true).await;
     let _permit = LIST_PERMITS.acquire().await;
     block_in_place(|| build_volume_list(&context, &query))
@@ -127,7 +130,7 @@ async fn list_events(
     if events.is_empty() {
         context.read_volume(&name).await?;
     }
-    let events = events.into_iter().map(|event| VolumeEvent {
+    let events = events.into_iter().map(|(_, event)| VolumeEvent {
         time_millis: event.time_ms,
         actor: event.actor,
         message: format!("{}: {}", event.source, event.message),

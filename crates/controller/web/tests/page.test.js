@@ -94,6 +94,33 @@ test("a volume's snapshots are listed", async () => {
   await waitForText("#volume-status", /Snapshots.*daily\d{4}-.*64 MiB/);
 });
 
+test("labels and the creation time are shown as text, and filter the list", async () => {
+  await runCommand("volume", "create", "--size=1MiB", "--label=tenant=acme", "labeled");
+  await runCommand("volume", "label", "vm-1", "tenant=other", `note=${MARKUP}`);
+  await waitForCount("#volume-table .labels a", 3);
+  const labels = await page.locator("#volume-table .labels a").allTextContents();
+  assert.deepEqual(labels.sort(), [`note=${MARKUP}`, "tenant=acme", "tenant=other"]);
+  await page.getByLabel("Filter by label").fill("tenant");
+  await waitForText("#volume-total", "2 of 2");
+  await page.getByRole("link", { name: "tenant=acme" }).click();
+  await waitForText("#volume-total", "1 of 1");
+  assert.equal(await page.getByLabel("Filter by label").inputValue(), "tenant=acme");
+
+  const status = JSON.parse((await runCommand("volume", "status", "labeled", "--json")).stdout);
+  const time = new Date(status.created_millis).toISOString().replace("T", " ").slice(0, -1);
+  await page.getByRole("link", { name: "labeled" }).click();
+  await waitForText("#volume-status", `Id ${status.id}, created ${time} UTC`);
+  await waitForText("#volume-status", "LabelsKeyValuetenantacme");
+  assert.equal(await page.locator("#injected").count(), 0);
+
+  await runCommand("volume", "attach", "labeled", "--gateway=gateway-0");
+  await page.goto(`${cluster.url}#gateway=gateway-0`);
+  await waitForText("#gateway-filter", "attached to gateway-0");
+  await waitForText("#volume-total", "1 of 1");
+  await waitForText("#volume-table", "labeled");
+  await runCommand("volume", "delete", "labeled", "--yes", "--force");
+});
+
 test("a stopped controller is reported until it returns", async () => {
   await runLocalCommand("kill", "controller-0");
   await waitForText("#error", "does not answer");

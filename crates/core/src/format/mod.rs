@@ -84,6 +84,8 @@ define_features! {
     SnapshotIndexReads = 6, "indexed snapshot reads";
     /// An attachment has the protocol vhost-user-blk.
     VhostUser = 6, "vhost-user attachments";
+    /// etcd stores a record for each API request that has one.
+    IdempotencyKeys = 6, "Idempotency-Key";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,7 +1,8 @@
 //! The client of the controllers' HTTP API.
 //!
-//! A query is repeated at further controllers until one answers. A change is sent once, to a
-//! controller that has just answered a query, because a change without a response may have applied.
+//! A query is repeated at further controllers until one answers. A change goes to a controller that has
+//! just answered a query. It has an `Idempotency-Key`, and is repeated while its outcome is unknown.
+//! Format 5 has no such keys, so there it is sent once.
 //!
 //! The first response about a volume pins its name to its id. All later requests carry that id, so
 //! no step of a command applies to a later volume of the same name.
@@ -17,11 +18,20 @@ use std::{
 use anyhow::{Context as _, Result, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
-    ApiError, Empty,
-    routes::{self, MAX_FORMAT_HEADER, Method, Route, VERSION_HEADER, VOLUME_ID_HEADER},
+    ApiError, Empty, ErrorCode,
+    routes::{
+        self, ACTIVE_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_FORMAT_HEADER, Method,
+        REPLAY_HEADER, Route, VERSION_HEADER, VOLUME_ID_HEADER,
+    },
 };
-use mirrorvol_core::{format::Format, id::Name};
-use mirrorvol_wire::{Credentials, credentials::ApiToken};
+use mirrorvol_core::{
+    format::{Feature, Format},
+    id::Name,
+};
+use mirrorvol_wire::{
+    Credentials,
+    credentials::{ApiToken, generate_random_bytes},
+};
 use reqwest::{RequestBuilder, Response, Url, header::IF_MATCH, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -32,6 +42,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The longest silence within any response. Bulk creation and rebuilds respond only when finished.
 const READ_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a change with an unknown outcome is repeated. It covers the restart of a controller.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A query goes to each further controller after this much more time.
 const FAILOVER_DELAY: Duration = Duration::from_millis(300);
 
@@ -45,6 +57,15 @@ const OWN_RELEASE: &str = env!("CARGO_PKG_VERSION");
 struct VersionMismatch {
     origin: String,
     controller: String,
+}
+
+/// What one attempt shows about a change.
+enum Outcome<T> {
+    Answered(Result<T>),
+    /// This attempt has failed before the controller accepted its key, so it shows nothing about others.
+    NotStarted(anyhow::Error),
+    Running,
+    Unknown(anyhow::Error),
 }
 
 pub struct ApiClient {
@@ -89,21 +110,25 @@ impl ApiClient {
         self.volume_ids.lock().expect("no holder of the lock panics")
     }
 
+    fn format_if_match(&self, volume: &Name) -> Option<String> {
+        self.lock_volume_ids().get(volume).map(|id| format!("\"{id}\""))
+    }
+
+    fn pin_from_response(&self, volume: Option<&Name>, response: &Response) {
+        let id = response.headers().get(VOLUME_ID_HEADER).and_then(|id| id.to_str().ok());
+        volume.zip(id).inspect(|(volume, id)| self.pin_volume(volume, id));
+    }
+
     /// `volume` is the volume in the request's path.
     async fn send_request(
         &self,
         mut request: RequestBuilder,
         volume: Option<&Name>,
     ) -> reqwest::Result<Response> {
-        let Some(volume) = volume else { return request.send().await };
-        if let Some(id) = self.lock_volume_ids().get(volume) {
-            request = request.header(IF_MATCH, format!("\"{id}\""));
+        if let Some(if_match) = volume.and_then(|volume| self.format_if_match(volume)) {
+            request = request.header(IF_MATCH, if_match);
         }
-        let response = request.send().await?;
-        if let Some(Ok(id)) = response.headers().get(VOLUME_ID_HEADER).map(|id| id.to_str()) {
-            self.pin_volume(volume, id);
-        }
-        Ok(response)
+        request.send().await.inspect(|response| self.pin_from_response(volume, response))
     }
 
     pub async fn fetch_value<T: DeserializeOwned>(
@@ -154,23 +179,81 @@ impl ApiClient {
         if route.method == Method::Get {
             return Ok(self.query_controllers(&route, names, request).await?.1);
         }
-        let url = self.select_controller().await?;
-        let request = self.build_request(url, &route, names, request);
-        let response = self.send_request(request, route.find_volume(names)).await;
-        decode_response(response).await.map_err(|error| {
-            let is_unsent = error.downcast_ref().is_some_and(reqwest::Error::is_connect);
-            if error.is::<ApiError>() {
-                error
-            } else if is_unsent {
-                describe_outage(&[(url, error)])
-            } else {
-                anyhow!(
-                    "the controller at {url} did not complete its response ({}). The change may \
-                     have been applied: check the status before repeating the command",
-                    error.root_cause()
-                )
+        let key = format!("{:032x}", u128::from_le_bytes(generate_random_bytes()));
+        // It is part of the key's fingerprint, so no response to this change may alter it.
+        let volume = route.find_volume(names);
+        let if_match = volume.and_then(|volume| self.format_if_match(volume));
+        let mut unknown_outcome: Option<(Instant, anyhow::Error)> = None;
+        loop {
+            let attempt = async {
+                let (url, has_keys) = self.select_controller().await?;
+                let mut request = self.build_request(url, &route, names, request);
+                if has_keys || unknown_outcome.is_some() {
+                    request = request.header(IDEMPOTENCY_KEY_HEADER, &key);
+                }
+                anyhow::Ok((
+                    self.send_change(url, request, volume, if_match.as_deref()).await,
+                    has_keys,
+                ))
+            };
+            match (attempt.await, &unknown_outcome) {
+                (Ok((Outcome::Answered(result), _)), _) => return result,
+                (Ok((Outcome::Unknown(error), true)), None) => {
+                    eprintln!(
+                        "The outcome is unknown ({}). Repeating the request.",
+                        error.root_cause()
+                    );
+                    unknown_outcome = Some((Instant::now() + RESOLUTION_TIMEOUT, error));
+                }
+                (Ok((Outcome::Unknown(error), false)), None) => {
+                    return Err(explain_unknown_outcome(error));
+                }
+                (Ok((Outcome::NotStarted(error), _)) | Err(error), None) => return Err(error),
+                (Ok((Outcome::Running, _)), _) => {
+                    let error = anyhow!("an earlier attempt has not ended");
+                    unknown_outcome = Some((Instant::now() + RESOLUTION_TIMEOUT, error));
+                }
+                (_, Some(_)) => {}
             }
-        })
+            if let Some((_, error)) =
+                unknown_outcome.take_if(|(deadline, _)| Instant::now() >= *deadline)
+            {
+                return Err(explain_unknown_outcome(error));
+            }
+            tokio::time::sleep(FAILOVER_DELAY).await;
+        }
+    }
+
+    async fn send_change<T: DeserializeOwned>(
+        &self,
+        url: &Url,
+        mut request: RequestBuilder,
+        volume: Option<&Name>,
+        if_match: Option<&str>,
+    ) -> Outcome<T> {
+        if let Some(if_match) = if_match {
+            request = request.header(IF_MATCH, if_match);
+        }
+        let response = request.send().await.inspect(|it| self.pin_from_response(volume, it));
+        let is_started = response.as_ref().is_ok_and(|it| it.headers().contains_key(REPLAY_HEADER));
+        let error = match decode_response(response).await {
+            Ok(value) => return Outcome::Answered(Ok(value)),
+            Err(error) => error,
+        };
+        match error.downcast_ref::<ApiError>().map(|error| error.code) {
+            Some(ErrorCode::RequestInProgress) => Outcome::Running,
+            Some(ErrorCode::ControllerStopping) => Outcome::Unknown(error),
+            Some(ErrorCode::EtcdUnavailable) if is_started => Outcome::Unknown(error),
+            Some(_) if is_started => Outcome::Answered(Err(error)),
+            Some(_) => Outcome::NotStarted(error),
+            None if error.downcast_ref().is_some_and(reqwest::Error::is_connect) => {
+                Outcome::NotStarted(describe_outage(&[(url, error)]))
+            }
+            None => Outcome::Unknown(anyhow!(
+                "the controller at {url} did not complete its response ({})",
+                error.root_cause()
+            )),
+        }
     }
 
     /// Returns a successful response whose body has not been read.
@@ -180,24 +263,26 @@ impl ApiClient {
         names: &[&Name],
         request: &Request,
     ) -> Result<Response> {
-        let url = self.select_controller().await?;
+        let (url, _) = self.select_controller().await?;
         let request = self.build_request(url, &route, names, request);
         let response = self.send_request(request, route.find_volume(names)).await;
         check_status(response.map_err(|error| describe_outage(&[(url, error.into())]))?).await
     }
 
-    async fn select_controller(&self) -> Result<&Url> {
-        match self.controller_urls.as_slice() {
-            [url] => {
-                // A controller of another version must not get the change.
-                let mut health_url = url.clone();
-                health_url.set_path("/health");
-                let response = self.http.get(health_url).timeout(QUERY_TIMEOUT).send().await;
-                check_version(&response.map_err(|error| describe_outage(&[(url, error.into())]))?)?;
-                Ok(url)
-            }
-            _ => Ok(self.query_controllers(&routes::GET_CLUSTER, &[], &Empty {}).await?.0),
-        }
+    /// Also returns whether the controller supports `Idempotency-Key`.
+    async fn select_controller(&self) -> Result<(&Url, bool)> {
+        let url = match self.controller_urls.as_slice() {
+            [url] => url,
+            _ => self.query_controllers(&routes::GET_CLUSTER, &[], &Empty {}).await?.0,
+        };
+        let mut health_url = url.clone();
+        health_url.set_path("/health");
+        let response = self.http.get(health_url).timeout(QUERY_TIMEOUT).send().await;
+        let response = response.map_err(|error| describe_outage(&[(url, error.into())]))?;
+        // A controller of another version must not get the change.
+        check_version(&response)?;
+        let format = parse_format(&response, ACTIVE_FORMAT_HEADER);
+        Ok((url, format >= Some(Feature::IdempotencyKeys.get_format())))
     }
 
     async fn query_controllers<Request: Serialize, T: DeserializeOwned>(
@@ -239,9 +324,13 @@ impl ApiClient {
     ) -> RequestBuilder {
         let mut url = controller_url.clone();
         url.set_path(&route.format_path(names));
+        if let Method::Get | Method::Delete = route.method {
+            let query = serde_html_form::to_string(request).expect("a query has no nested value");
+            url.set_query(Some(query.as_str()).filter(|query| !query.is_empty()));
+        }
         let builder = match route.method {
-            Method::Get => self.http.get(url).query(request),
-            Method::Delete => self.http.delete(url).query(request),
+            Method::Get => self.http.get(url),
+            Method::Delete => self.http.delete(url),
             Method::Post => self.http.post(url).json(request),
             Method::Put => self.http.put(url).json(request),
         };
@@ -255,14 +344,26 @@ pub fn is_transient(error: &anyhow::Error) -> bool {
         && error.downcast_ref::<ApiError>().is_none_or(|error| error.code.get_http_status() == 503)
 }
 
+fn explain_unknown_outcome(error: anyhow::Error) -> anyhow::Error {
+    match error.is::<ApiError>() {
+        true => error,
+        false => anyhow!(
+            "{error}. The change may have been applied: check the status before repeating the command"
+        ),
+    }
+}
+
+fn parse_format(response: &Response, header: &str) -> Option<Format> {
+    response.headers().get(header)?.to_str().ok()?.parse().ok().map(Format)
+}
+
 /// Releases with the same major and minor version have the same API.
 fn check_version(response: &Response) -> Result<(), VersionMismatch> {
     let release = response.headers().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
     // During a rolling upgrade, the command and the controller may be of adjacent releases.
-    let max_format = response.headers().get(MAX_FORMAT_HEADER);
-    let max_format = max_format.and_then(|value| value.to_str().ok()?.parse::<u8>().ok());
+    let max_format = parse_format(response, MAX_FORMAT_HEADER);
     let controller = match release {
-        _ if max_format.is_some_and(|it| it.abs_diff(Format::NEWEST.0) <= 1) => return Ok(()),
+        _ if max_format.is_some_and(|it| it.0.abs_diff(Format::NEWEST.0) <= 1) => return Ok(()),
         Some(release) if release.split('.').take(2).eq(OWN_RELEASE.split('.').take(2)) => {
             return Ok(());
         }

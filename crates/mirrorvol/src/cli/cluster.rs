@@ -38,6 +38,9 @@ pub enum ClusterCommand {
         /// How many events to show
         #[arg(long, default_value_t = EventQuery::default().limit)]
         limit: usize,
+        /// Show the events that follow the one with this cursor, which --json prints. "" is the start
+        #[arg(long, value_name = "CURSOR")]
+        after: Option<String>,
     },
     /// Show what the unavailable volumes wait for, or proceed without those machines
     Recover(RecoverOptions),
@@ -68,10 +71,10 @@ pub async fn run_command(context: &Context, command: ClusterCommand) -> Result<(
             let status = context.api.fetch_value(routes::GET_CLUSTER, &[]).await?;
             context.print_result(&status, render_status)
         }
-        ClusterCommand::Events { limit } => {
+        ClusterCommand::Events { limit, after } => {
             let events = context
                 .api
-                .call_route(routes::LIST_CLUSTER_EVENTS, &[], &EventQuery { limit })
+                .call_route(routes::LIST_CLUSTER_EVENTS, &[], &EventQuery { limit, after })
                 .await?;
             context.print_result(&events, |events| render_events(events))
         }

@@ -16,6 +16,7 @@ use mirrorvol_core::{
 use super::{
     Context,
     format::{build_row, format_bytes, format_list, format_time, render_table},
+    snapshot_list::print_all_snapshots,
 };
 
 /// An argument that accepts `VOLUME` or `VOLUME@SNAPSHOT`.
@@ -53,8 +54,13 @@ pub enum SnapshotCommand {
         #[arg(value_name = "NAME@SNAPSHOT")]
         name: SnapshotName,
     },
-    /// List a volume's snapshots, oldest first
-    List { name: Name },
+    /// List a volume's snapshots, oldest first, or those of all volumes
+    List {
+        name: Option<Name>,
+        /// Only the snapshots of volumes with this label. Repeat it to require several
+        #[arg(long, value_name = "KEY[=VALUE]", conflicts_with = "name")]
+        label: Vec<String>,
+    },
     /// List the ranges that changed between two snapshots of a volume
     Diff {
         #[arg(value_name = "NAME@OLD")]
@@ -82,7 +88,8 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
             let status = api.call_route(routes::CREATE_SNAPSHOT, &[&name.volume], &request).await?;
             context.print_result(&status, |_| format!("Created {name}."))
         }
-        SnapshotCommand::List { name } => {
+        SnapshotCommand::List { name: None, label } => print_all_snapshots(context, label).await,
+        SnapshotCommand::List { name: Some(name), .. } => {
             let snapshots = api.fetch_value(routes::LIST_SNAPSHOTS, &[&name]).await?;
             context.print_result(&snapshots, |snapshots| render_snapshots(snapshots))
         }
@@ -105,16 +112,20 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
     }
 }
 
+pub fn describe_state(snapshot: &SnapshotStatus) -> &'static str {
+    match snapshot.creation {
+        _ if snapshot.is_damaged => "damaged",
+        _ if !snapshot.lost_ranges.is_empty() => "incomplete",
+        CreationState::Complete => "ready",
+        CreationState::Pending => "pending",
+        CreationState::Unconfirmed => "unconfirmed",
+    }
+}
+
 fn render_snapshots(snapshots: &[SnapshotStatus]) -> String {
     let rows = snapshots.iter().map(|it| {
         let attachments = it.attachments.iter().map(|it| format!("{} on {}", it.id, it.gateway));
-        let state = match it.creation {
-            _ if it.is_damaged => "damaged",
-            _ if !it.lost_ranges.is_empty() => "incomplete",
-            CreationState::Complete => "ready",
-            CreationState::Pending => "pending",
-            CreationState::Unconfirmed => "unconfirmed",
-        };
+        let state = describe_state(it);
         let prefix = if it.creation == CreationState::Complete { "" } else { "after " };
         let (size, time) =
             (format_bytes(it.size_bytes), format!("{prefix}{}", format_time(it.created_millis)));

@@ -96,6 +96,7 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     let connection = gateway.prepare_connection(context, VolumeOrSnapshot::Volume(name.clone()))?;
 
     let request = CreateVolumes {
+        labels: Default::default(),
         names: vec![name.clone()],
         size_bytes,
         min_write_replicas,

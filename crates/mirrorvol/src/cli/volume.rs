@@ -8,9 +8,9 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use mirrorvol_api::{
-    AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, DeleteVolume,
-    Empty, ResizeVolume, SetLimits, SetWriteQuorum, TakeOverVolume, VolumeLimits, VolumeQuery,
-    VolumeStatus, routes,
+    AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, Empty,
+    RenameVolume, ResizeVolume, SetLimits, SetWriteQuorum, TakeOverVolume, VolumeLimits,
+    VolumeQuery, VolumeStatus, routes,
 };
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
@@ -18,10 +18,9 @@ use super::{
     Context, POLL_INTERVAL,
     attachment::{self, AttachmentCommand},
     choice::{self, ForcePromoteOptions, ResolveOptions},
-    format::{
-        build_row, format_bytes, format_count, format_list, format_optional, format_time,
-        render_table,
-    },
+    deletion::{DeleteOptions, delete_volumes},
+    format::{build_row, format_bytes, format_count, format_optional, format_time, render_table},
+    labels::{LabelOptions, change_labels, collect_labels, parse_label},
     lineage, parse_size,
     scrub::scrub_volume,
     top::{TopOptions, print_top},
@@ -46,20 +45,19 @@ pub enum VolumeCommand {
         min_write_replicas: Option<usize>,
         #[command(flatten)]
         limits: LimitOptions,
+        /// A label, such as tenant=acme. Repeat it for more
+        #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+        labels: Vec<(String, String)>,
         /// Accept volumes that exist with the same settings, to finish an interrupted creation
         #[arg(long)]
         skip_existing: bool,
     },
-    /// Delete a volume and all its data
-    Delete {
-        name: Name,
-        /// Confirm the deletion
-        #[arg(long)]
-        yes: bool,
-        /// Delete it even while it is attached or has snapshots, and end its attachments
-        #[arg(long)]
-        force: bool,
-    },
+    /// Delete volumes and all their data
+    Delete(DeleteOptions),
+    /// Rename a detached volume
+    Rename { name: Name, new_name: Name },
+    /// Show or change a volume's labels
+    Label(LabelOptions),
     #[command(flatten)]
     Attachment(AttachmentCommand),
     /// Grow a volume. Clients see the new size when they reconnect
@@ -81,6 +79,12 @@ pub enum VolumeCommand {
         /// Only volumes with a replica on this node
         #[arg(long)]
         node: Option<Name>,
+        /// Only volumes with an attachment on this gateway
+        #[arg(long)]
+        gateway: Option<Name>,
+        /// Only volumes with this label, or with any value of KEY. Repeat it to require several
+        #[arg(long, value_name = "KEY[=VALUE]")]
+        label: Vec<String>,
         /// Only volumes whose name contains this text
         #[arg(long, value_name = "TEXT")]
         search: Option<String>,
@@ -174,20 +178,32 @@ fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Lim
 pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()> {
     let api = &context.api;
     match command {
-        VolumeCommand::Create { names, size, min_write_replicas, limits, skip_existing } => {
+        VolumeCommand::Create {
+            names,
+            size,
+            min_write_replicas,
+            limits,
+            labels,
+            skip_existing,
+        } => {
             let limits = limits.override_limits(VolumeLimits::default());
             let request = CreateVolumes {
                 names,
                 size_bytes: size,
                 min_write_replicas,
                 limits,
+                labels: collect_labels(labels)?,
                 is_import: false,
             };
             create_volumes(context, request, skip_existing).await
         }
-        VolumeCommand::Delete { name, yes, force } => {
-            delete_volume(context, &name, yes, DeleteVolume { force }).await
+        VolumeCommand::Delete(options) => delete_volumes(context, options).await,
+        VolumeCommand::Rename { name, new_name } => {
+            let request = RenameVolume { name: new_name.clone() };
+            let status = api.call_route(routes::RENAME_VOLUME, &[&name], &request).await?;
+            context.print_result(&status, |_| format!("Renamed {name} to {new_name}."))
         }
+        VolumeCommand::Label(options) => change_labels(context, options).await,
         VolumeCommand::Attachment(command) => attachment::run_command(context, command).await,
         VolumeCommand::Resize { name, size, reconnect } => {
             let request = ResizeVolume { size_bytes: size, reconnect };
@@ -199,8 +215,15 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
                 format!("Resized {name} to {size}. Clients see the size {condition}.")
             })
         }
-        VolumeCommand::List { needs_attention, node, search } => {
-            let query = VolumeQuery { needs_attention, node, search, ..VolumeQuery::default() };
+        VolumeCommand::List { needs_attention, node, gateway, label, search } => {
+            let query = VolumeQuery {
+                needs_attention,
+                node,
+                gateway,
+                label,
+                search,
+                ..VolumeQuery::default()
+            };
             let volumes = list_volumes(context, query).await?;
             context.print_result(&volumes, |volumes| render_list(volumes))
         }
@@ -253,7 +276,7 @@ async fn acknowledge_writes(context: &Context, name: &Name) -> Result<()> {
     })
 }
 
-async fn list_volumes(context: &Context, mut query: VolumeQuery) -> Result<Vec<VolumeStatus>> {
+pub async fn list_volumes(context: &Context, mut query: VolumeQuery) -> Result<Vec<VolumeStatus>> {
     // The order by urgency has no pages.
     query.limit = (!query.needs_attention).then_some(PAGE_VOLUME_COUNT);
     // Without `after`, an exact match of `search` would precede the order by name.
@@ -307,6 +330,7 @@ async fn wait_for_existing_volumes(
                     (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum)
                 })
                 .filter(|volume| volume.limits == request.limits && !volume.is_importing)
+                .filter(|volume| volume.labels == request.labels)
                 .partition(|volume| volume.generation == 0);
         let Some(VolumeStatus { name, .. }) = unfinished.first() else {
             return Ok(finished.into_iter().map(|volume| volume.name).collect());
@@ -327,24 +351,6 @@ async fn wait_for_existing_volumes(
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-async fn delete_volume(
-    context: &Context,
-    name: &Name,
-    is_confirmed: bool,
-    request: DeleteVolume,
-) -> Result<()> {
-    let status = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?;
-    let size = format_bytes(status.size_bytes);
-    ensure!(
-        is_confirmed,
-        "this would permanently delete {name} ({size}) from {}. Nothing was changed: add --yes to \
-         confirm",
-        format_list(status.replicas.iter().map(|replica| &replica.node))
-    );
-    let response = context.api.call_route(routes::DELETE_VOLUME, &[name], &request).await?;
-    context.print_result(&response, |_| format!("Deleted {name} ({size})."))
 }
 
 async fn print_events(context: &Context, name: &Name) -> Result<()> {

@@ -5,8 +5,9 @@ use mirrorvol_api::{ReplicaState, ReplicaStatus, ScrubStatus, VolumeLimits, Volu
 use super::attachment::render_attachments;
 use super::format::{
     build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
-    format_percent, format_state, render_table,
+    format_percent, format_state, format_time, render_table,
 };
+use super::labels::render_labels;
 use super::losses::{render_snapshot_losses, render_volume_losses};
 
 pub fn render_list(volumes: &[VolumeStatus]) -> String {
@@ -23,9 +24,13 @@ pub fn render_list(volumes: &[VolumeStatus]) -> String {
             format_optional(volume.owner.as_ref()),
             volume.generation,
             format_list(replicas),
+            render_labels(&volume.labels),
         ]
     });
-    render_table(&["NAME", "SIZE", "USED", "STATE", "OWNER", "GENERATION", "REPLICAS"], rows)
+    render_table(
+        &["NAME", "SIZE", "USED", "STATE", "OWNER", "GENERATION", "REPLICAS", "LABELS"],
+        rows,
+    )
 }
 
 pub fn render_status(volume: &VolumeStatus) -> String {
@@ -40,6 +45,9 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         ("Waiting for:", Some(format_list(&volume.waiting_for))),
         ("Lost blocks:", render_volume_losses(volume)),
         ("Lost in snapshots:", render_snapshot_losses(volume)),
+        ("Id:", Some(volume.id.clone())),
+        ("Created:", volume.created_millis.map(format_time)),
+        ("Labels:", Some(render_labels(&volume.labels))),
         ("Size:", Some(size)),
         ("Used:", Some(format_bytes(volume.used_bytes))),
         ("Owner:", Some(format_optional(volume.owner.as_ref()))),

@@ -325,7 +325,7 @@ fn clone_of_any_daemon_is_refused_and_reported() {
         }
     });
     let events = Disk::block_on(nodes.list_events(None, 100)).unwrap();
-    let reports = events.iter().filter(|event| event.message.contains("refused a second process"));
+    let reports = events.iter().filter(|(_, it)| it.message.contains("refused a second process"));
     assert_eq!((reports.count(), resolve_node()), (clones.len(), node_address));
     assert_undisturbed(&cluster, &disk, epoch);
 }

@@ -121,7 +121,7 @@ fn elected_controller_compacts_the_history_and_trims_the_events() {
     }
     wait_until("only the newest events remain", || {
         let events = Disk::block_on(client.list_events(Some(&volume), usize::MAX)).unwrap();
-        let actual = (events.len(), events[0].message.clone());
+        let actual = (events.len(), events[0].1.message.clone());
         if actual == (MAX_EVENTS_PER_SUBJECT, "20".into()) { Ok(()) } else { Err(actual) }
     });
     wait_until("etcd is compacted", || {

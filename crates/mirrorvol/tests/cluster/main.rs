@@ -3,6 +3,7 @@
 mod access;
 mod advice;
 mod advice_data;
+mod api;
 mod attachments;
 mod attachments_detach;
 mod attachments_explicit;
@@ -53,7 +54,6 @@ mod monitoring;
 mod moves;
 mod old_disks;
 mod planned_stop;
-mod preconditions;
 mod raw_nbd;
 mod readiness;
 mod rebuild;

@@ -22,7 +22,7 @@ impl ApiClient {
         volume: &Name,
         chunks: impl Stream<Item = Bytes> + Send + Sync + 'static,
     ) -> Result<T> {
-        let url = self.select_controller().await?;
+        let (url, _) = self.select_controller().await?;
         // A read timeout would limit the whole upload. TCP keepalive detects a lost controller.
         let http = configure_http_client(cluster_file)?.build()?;
         let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(chunk)));

@@ -1,26 +1,15 @@
 //! `If-Match` keeps a delayed or repeated request from a later volume of the same name.
 
-use std::fs;
-
 use serde_json::Value;
 
+use super::{Api, Request, Response};
 use crate::harness::{MIB, NODES, TestCluster, Topology};
 
 /// Returns the response's status and body.
 fn call_route(cluster: &TestCluster, method: &str, path: &str, if_match: &str) -> (u16, Value) {
-    let token_path = cluster.get_directory().join("credentials/operator/admin/api-token");
-    let request = ureq::http::Request::builder()
-        .method(method)
-        .uri(cluster.read_manifest_field("controller-0", "url") + path)
-        .header(
-            "Authorization",
-            format!("Bearer {}", fs::read_to_string(token_path).unwrap().trim()),
-        )
-        .header("If-Match", if_match);
-    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-    let mut response = config.build().new_agent().run(request.body("").unwrap()).unwrap();
-    let body = response.body_mut().read_to_string().unwrap();
-    (response.status().as_u16(), serde_json::from_str(&body).unwrap())
+    let request = Request::new(method, path, Value::Null).add_header("If-Match", if_match);
+    let Response { status, body } = Api::new(cluster, "controller-0").send(&request);
+    (status, body)
 }
 
 #[test]

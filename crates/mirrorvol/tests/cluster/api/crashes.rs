@@ -1,0 +1,331 @@
+//! A request with an `Idempotency-Key` has one effect, whichever write its controller's crash follows.
+//!
+//! If the effect is visible after the crash, another client reverts it. The repetition must leave that.
+
+use std::sync::Arc;
+
+use mirrorvol_metadata::Client;
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use super::{Api, Request, list_fields};
+use crate::harness::{Disk, TestCluster, Topology, run_program, wait_until};
+
+const CONTROLLER: &str = "controller-0";
+
+/// Signals the controller before it reads any answer from an etcd that has reached a revision.
+struct Trigger {
+    etcd: Client,
+    pending: Arc<Mutex<Option<(i64, Pid, Signal)>>>,
+}
+
+impl Trigger {
+    fn install(cluster: &TestCluster) -> Self {
+        let trigger = Self { etcd: cluster.connect_etcd(), pending: Arc::default() };
+        let (etcd, pending) = (trigger.etcd.clone(), trigger.pending.clone());
+        let endpoint = cluster.start_etcd_proxy(move || {
+            let get_revision = || Disk::block_on(etcd.get_revision()).unwrap();
+            let mut pending = pending.lock();
+            if let Some((_, pid, signal)) = pending.take_if(|it| get_revision() >= it.0) {
+                kill_process(pid, signal).unwrap();
+            }
+            true
+        });
+        cluster.redirect_etcd_endpoint(CONTROLLER, &endpoint);
+        trigger
+    }
+
+    fn arm(&self, cluster: &TestCluster, write_count: i64, signal: Signal) {
+        let revision = Disk::block_on(self.etcd.get_revision()).unwrap() + write_count;
+        let pid = cluster.get_process(CONTROLLER).read_pid().unwrap();
+        *self.pending.lock() = Some((revision, pid, signal));
+    }
+
+    /// Returns whether it has sent its signal.
+    fn disarm(&self) -> bool {
+        self.pending.lock().take().is_none()
+    }
+}
+
+/// Each function gets the name of a new volume, which exists unless the request creates it.
+struct Scenario {
+    prepare: fn(&Api, &str),
+    build_request: fn(&str) -> Request,
+    /// Returns the state that the request changes.
+    read_state: fn(&Api, &str) -> Value,
+    /// Returns false if it leaves the effect.
+    revert_effect: fn(&Api, &str) -> bool,
+    /// The status of a repetition after `revert_effect`.
+    statuses: &'static [u16],
+}
+
+fn check_every_crash(scenarios: &[Scenario]) {
+    let cluster = TestCluster::start(Topology::default());
+    let (trigger, api) = (Trigger::install(&cluster), Api::new(&cluster, CONTROLLER));
+    for (index, scenario) in scenarios.iter().enumerate() {
+        let mut interrupted_effect_count = 0;
+        for write_count in 1.. {
+            let volume = &format!("vm-{index}-{write_count}");
+            (scenario.prepare)(&api, volume);
+            let initial_state = (scenario.read_state)(&api, volume);
+            let request = (scenario.build_request)(volume).add_random_key();
+            trigger.arm(&cluster, write_count, Signal::KILL);
+            let first_response = api.try_send(&request).ok();
+            if trigger.disarm() {
+                cluster.kill(&[CONTROLLER]);
+                cluster.start_processes(&[CONTROLLER]);
+            }
+            let has_effect = (scenario.read_state)(&api, volume) != initial_state;
+            let is_reverted = has_effect && (scenario.revert_effect)(&api, volume);
+            let previous_state = (scenario.read_state)(&api, volume);
+
+            let response = api.send_until_final(&request);
+            let state = (scenario.read_state)(&api, volume);
+            let context = format!("{} {}: {response:?}", request.method, request.path);
+            assert_eq!(
+                state == previous_state,
+                has_effect,
+                "{context}: {previous_state} became {state}"
+            );
+            let statuses = if is_reverted { scenario.statuses } else { &[200] };
+            assert!(statuses.contains(&response.status), "{context}");
+            assert_eq!(api.send_until_final(&request), response, "{context}");
+            if let Some(first_response) = first_response {
+                assert_eq!(first_response, response, "{context}");
+                break;
+            }
+            interrupted_effect_count += usize::from(has_effect);
+        }
+        assert!(
+            interrupted_effect_count > 0,
+            "no crash has followed the effect of scenario {index}"
+        );
+    }
+}
+
+fn create_volume(api: &Api, volume: &str) {
+    api.execute(Request::new_creation(volume));
+}
+
+fn build_deletion(volume: &str) -> Request {
+    Request::for_volume("DELETE", volume, "", Value::Null)
+}
+
+fn build_attachment(volume: &str) -> Request {
+    Request::for_volume("POST", volume, "/attachments", json!({"gateway": "gateway-0"}))
+}
+
+fn build_detachment(volume: &str) -> Request {
+    Request::for_volume("DELETE", volume, "/attachments", Value::Null)
+}
+
+fn build_snapshot(volume: &str) -> Request {
+    Request::for_volume("POST", volume, "/snapshots", json!({"name": "daily"}))
+}
+
+fn build_limits(volume: &str, requests_per_second: u64) -> Request {
+    Request::for_volume(
+        "PUT",
+        volume,
+        "/limits",
+        json!({"requests_per_second": requests_per_second}),
+    )
+}
+
+fn read_id(api: &Api, volume: &str) -> Value {
+    api.query(&format!("/v1/volumes/{volume}"))["id"].clone()
+}
+
+fn read_limit(api: &Api, volume: &str) -> Value {
+    api.query(&format!("/v1/volumes/{volume}"))["limits"]["requests_per_second"].clone()
+}
+
+fn read_attachment_ids(api: &Api, volume: &str) -> Value {
+    list_fields(&api.query(&format!("/v1/volumes/{volume}"))["attachments"], "/id").into()
+}
+
+/// Waits until the owner has executed any request of the crashed controller.
+fn read_snapshot_ids(api: &Api, volume: &str) -> Value {
+    api.execute(Request::for_volume("POST", volume, "/snapshots", json!({"name": "barrier"})));
+    api.execute(Request::for_volume("DELETE", volume, "/snapshots/barrier", Value::Null));
+    list_fields(&api.query(&format!("/v1/volumes/{volume}/snapshots")), "/id").into()
+}
+
+fn execute_reversion(api: &Api, request: Request) -> bool {
+    api.execute(request);
+    true
+}
+
+const CREATION: Scenario = Scenario {
+    prepare: |_, _| {},
+    build_request: Request::new_creation,
+    read_state: read_id,
+    revert_effect: |api, volume| execute_reversion(api, build_deletion(volume)),
+    statuses: &[200],
+};
+
+const DELETION: Scenario = Scenario {
+    prepare: create_volume,
+    build_request: build_deletion,
+    read_state: read_id,
+    revert_effect: |api, volume| execute_reversion(api, Request::new_creation(volume)),
+    statuses: &[200],
+};
+
+const ATTACHMENT: Scenario = Scenario {
+    prepare: create_volume,
+    build_request: build_attachment,
+    read_state: read_attachment_ids,
+    revert_effect: |api, volume| execute_reversion(api, build_detachment(volume)),
+    statuses: &[200, 409],
+};
+
+#[test]
+fn interrupted_creation_and_deletions_have_one_effect() {
+    let build_request =
+        |volume: &str| Request::new("POST", "/v1/volume-deletions", json!({"volumes": [volume]}));
+    check_every_crash(&[CREATION, DELETION, Scenario { build_request, ..DELETION }]);
+}
+
+#[test]
+fn interrupted_attachment_has_one_effect() {
+    check_every_crash(&[ATTACHMENT, Scenario { revert_effect: |_, _| false, ..ATTACHMENT }]);
+}
+
+#[test]
+fn interrupted_detachment_spares_a_later_attachment() {
+    check_every_crash(&[Scenario {
+        prepare: |api, volume| {
+            create_volume(api, volume);
+            api.execute(build_attachment(volume));
+        },
+        build_request: build_detachment,
+        read_state: read_attachment_ids,
+        revert_effect: |api, volume| execute_reversion(api, build_attachment(volume)),
+        statuses: &[200],
+    }]);
+}
+
+#[test]
+fn interrupted_change_of_settings_spares_a_later_one() {
+    let limits = Scenario {
+        prepare: create_volume,
+        build_request: |volume| build_limits(volume, 100),
+        read_state: read_limit,
+        revert_effect: |api, volume| execute_reversion(api, build_limits(volume, 200)),
+        statuses: &[200],
+    };
+    let build_request = |volume: &str| {
+        Request::for_volume("POST", volume, "/rename", json!({"name": format!("{volume}-renamed")}))
+    };
+    check_every_crash(&[limits, Scenario { build_request, ..DELETION }]);
+}
+
+#[test]
+fn interrupted_snapshot_is_taken_once() {
+    check_every_crash(&[Scenario {
+        prepare: create_volume,
+        build_request: build_snapshot,
+        read_state: read_snapshot_ids,
+        revert_effect: |_, _| false,
+        statuses: &[],
+    }]);
+}
+
+#[test]
+fn interrupted_deletion_of_a_snapshot_spares_a_later_one() {
+    check_every_crash(&[Scenario {
+        prepare: |api, volume| {
+            create_volume(api, volume);
+            api.execute(build_snapshot(volume));
+        },
+        build_request: |volume| {
+            Request::for_volume("DELETE", volume, "/snapshots/daily", Value::Null)
+        },
+        read_state: read_snapshot_ids,
+        revert_effect: |api, volume| execute_reversion(api, build_snapshot(volume)),
+        statuses: &[200],
+    }]);
+}
+
+/// Returns the output of the `qemu-io` command, once no revert excludes clients.
+fn access_volume(api: &Api, volume: &str, command: &str) -> String {
+    let path = format!("/v1/volumes/{volume}");
+    wait_until("no revert is running", || match api.query(&path)["revert"]["state"].as_str() {
+        None | Some("completed" | "cancelled") => Ok(()),
+        Some(state) => Err(state.to_owned()),
+    });
+    let uri = format!("nbd+unix:///{volume}?socket={}", api.nbd_socket);
+    run_program("qemu-io", &["-f", "raw", "-c", command, &uri])
+}
+
+#[test]
+fn interrupted_revert_spares_later_writes() {
+    check_every_crash(&[Scenario {
+        prepare: |api, volume| {
+            create_volume(api, volume);
+            api.execute(build_snapshot(volume));
+            access_volume(api, volume, "write -P 1 0 4k");
+        },
+        build_request: |volume| {
+            Request::for_volume("POST", volume, "/snapshots/daily/revert", json!({}))
+        },
+        read_state: |api, volume| access_volume(api, volume, "read -v 0 16").lines().next().into(),
+        revert_effect: |api, volume| !access_volume(api, volume, "write -P 2 0 4k").is_empty(),
+        statuses: &[200],
+    }]);
+}
+
+#[test]
+fn paused_controller_writes_nothing_after_another_has_finished_its_request() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--controllers=2"]);
+    let trigger = Trigger::install(&cluster);
+    let [first, second] = [CONTROLLER, "controller-1"].map(|name| Api::new(&cluster, name));
+    create_volume(&second, "vm");
+    second.execute(build_attachment("vm"));
+    // The update and the takeover take different paths to etcd.
+    let requests = [build_limits("vm", 100), build_detachment("vm")].map(Request::add_random_key);
+    std::thread::scope(|scope| {
+        // The first attempts stop at their claims, since the controller reads no answer from then on.
+        trigger.arm(&cluster, 1, Signal::STOP);
+        let attempts = requests.each_ref().map(|request| scope.spawn(|| first.send(request)));
+        wait_until("the controller is paused", || {
+            trigger.pending.lock().is_none().then_some(()).ok_or(())
+        });
+        let responses = requests.each_ref().map(|request| second.send_until_final(request));
+        assert_eq!(responses.each_ref().map(|response| response.status), [200; 2], "{responses:?}");
+        second.execute(build_limits("vm", 200));
+        let attachment = second.execute(build_attachment("vm"));
+
+        cluster.resume(&[CONTROLLER]);
+        for (attempt, expected) in attempts.into_iter().zip(responses) {
+            let response = attempt.join().unwrap();
+            assert!(response == expected || response.body["is_retryable"] == true, "{response:?}");
+        }
+        assert_eq!(read_limit(&first, "vm"), 200);
+        assert_eq!(read_attachment_ids(&first, "vm"), json!([attachment["id"]]));
+    });
+}
+
+#[test]
+fn command_repeats_a_change_whose_controller_has_crashed() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--controllers=2"]);
+    let (trigger, api) = (Trigger::install(&cluster), Api::new(&cluster, "controller-1"));
+    create_volume(&api, "vm");
+    // The command prefers the first controller, but a loaded one loses to the second.
+    for attempt_count in 1.. {
+        trigger.arm(&cluster, 4, Signal::KILL);
+        let arguments = ["volume", "attach", "vm", "--gateway=gateway-0", "--read-only"];
+        let output = cluster.build_command(&arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{stderr}");
+        assert_eq!(read_attachment_ids(&api, "vm").as_array().unwrap().len(), attempt_count);
+        if stderr.contains("The outcome is unknown") {
+            break;
+        }
+        trigger.disarm();
+        cluster.kill(&[CONTROLLER]);
+        cluster.start_processes(&[CONTROLLER]);
+    }
+}
