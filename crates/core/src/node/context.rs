@@ -36,11 +36,12 @@ impl OwnerAddress {
 /// What to do once the records appended so far are durable.
 #[derive(Clone, Hash)]
 pub enum DurableAction {
-    /// `start_time` is `None` if the write carried its owner's latency, which includes this node's.
     ConfirmWrite {
         owner: OwnerAddress,
         sequence: Sequence,
-        start_time: Option<Duration>,
+        start_time: Duration,
+        /// The write carried no latency of its owner that includes this node's.
+        is_timed: bool,
     },
     SendReply(ConnectionId, Box<Reply>),
 }

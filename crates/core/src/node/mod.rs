@@ -263,20 +263,24 @@ impl<S: Store> Node<S> {
 
     fn run_durable_actions(&mut self) {
         let mut durable_sequences = BTreeMap::new();
-        let mut oldest_start_time = None;
+        let (mut oldest_start_time, mut oldest_timed_start) = (None, None);
         while let Some(action) = self.context.poll_durable_action() {
             match action {
-                DurableAction::ConfirmWrite { owner, sequence, start_time } => {
+                DurableAction::ConfirmWrite { owner, sequence, start_time, is_timed } => {
                     durable_sequences.insert(owner.volume, (owner, sequence));
-                    oldest_start_time = oldest_start_time.or(start_time);
+                    oldest_start_time = oldest_start_time.or(Some(start_time));
+                    oldest_timed_start = oldest_timed_start.or(is_timed.then_some(start_time));
                 }
                 DurableAction::SendReply(connection, reply) => {
                     self.context.send_delayed_reply(connection, *reply)
                 }
             }
         }
+        let now = self.context.get_time();
         if let Some(start_time) = oldest_start_time {
-            let now = self.context.get_time();
+            self.context.scheduler.record_local_latency(now - start_time);
+        }
+        if let Some(start_time) = oldest_timed_start {
             self.context.scheduler.record_latency(now - start_time, now);
         }
         for (owner, sequence) in durable_sequences.into_values() {

@@ -155,10 +155,10 @@ impl<S: Store> Node<S> {
                 let is_contended = self.contention.record_write(volume, data_bytes, now);
                 // The owner's latency omits a resync target.
                 let is_timed = latency_micros == 0 || replica.summary.resync_epoch.is_some();
-                let start_time = (is_timed && !is_contended).then_some(now);
+                let is_timed = is_timed && !is_contended;
                 let known_sequence =
                     replica.summary.acked_sequence.max(replica.summary.stream_acked_sequence);
-                self.store_write(owner, write, acked_sequence, start_time, verified_key)?;
+                self.store_write(owner, write, acked_sequence, is_timed, verified_key)?;
                 if is_contended {
                     let rate = self.context.scheduler.record_bulk_write(data_bytes, now);
                     if let Some(report) = self.contention.poll_report(volume, rate, now) {
@@ -294,7 +294,7 @@ impl<S: Store> Node<S> {
         owner: OwnerAddress,
         write: Arc<Write>,
         acked_sequence: Sequence,
-        start_time: Option<Duration>,
+        is_timed: bool,
         verified_key: Option<ChecksumKey>,
     ) -> Result<(), NodeError> {
         let (volume, sequence) = (owner.volume, write.sequence);
@@ -322,7 +322,9 @@ impl<S: Store> Node<S> {
         self.context.statistics.write_count += 1;
         self.context.statistics.written_bytes += write.get_data_bytes() as u64;
         self.context.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
-        self.context.await_durability(DurableAction::ConfirmWrite { owner, sequence, start_time });
+        let start_time = self.context.get_time();
+        let action = DurableAction::ConfirmWrite { owner, sequence, start_time, is_timed };
+        self.context.await_durability(action);
         Ok(())
     }
 

@@ -300,7 +300,10 @@ impl Reads {
         let now = context.get_time();
         match read.permit {
             Some(permit) => context.scheduler.return_permit(permit),
-            None => context.scheduler.record_latency(now - read.start_time, now),
+            None => {
+                context.scheduler.record_latency(now - read.start_time, now);
+                context.scheduler.record_local_latency(now - read.start_time);
+            }
         }
         answer_job(context, sessions, read.job, read.position, result);
     }

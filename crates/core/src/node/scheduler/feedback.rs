@@ -3,9 +3,12 @@
 //! One integrator keeps the estimated p99 below the latency target. If that takes the rate too low, a
 //! probe holds `MIN_RATE` to find the cause. If the p99 is still near the target or above it,
 //! background I/O is not the cause, and the integrator instead keeps the mean latency near the lowest
-//! recent one, and stalls near their share of the probes. Rates are costs per second.
+//! recent one, and stalls near their share of the probes. The rate is never below the `Allowance`.
+//! Rates are costs per second.
 
 use std::time::Duration;
+
+use super::allowance::{Allowance, Observation};
 
 const MIB: f64 = (1 << 20) as f64;
 /// Background work always finishes.
@@ -16,6 +19,8 @@ const MAX_RATE: f64 = 4096.0 * MIB;
 const THROTTLED_RATE: f64 = 8.0 * MIB;
 /// A rate that delays no work rises to this multiple of the work that starts.
 const MAX_HEADROOM: f64 = 2.0;
+/// A pull waits for its source, for the stream of writes, and for the disk.
+const WINDOW_LATENCY_MULTIPLE: f64 = 2.0;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// An interval without a request ends after this long, and does not change the integrator.
@@ -120,6 +125,9 @@ fn compute_tail_load(threshold_multiple: f64) -> f64 {
 struct Interval {
     start: Duration,
     latencies: LatencySums,
+    local_latencies: LatencySums,
+    /// The sum of the logarithms of the latencies that owners have reported, and their count.
+    owner_latencies: (f64, u32),
     background_cost: u64,
     /// Whether the rate delayed any work.
     was_limiting: bool,
@@ -157,10 +165,11 @@ pub struct Feedback {
     baseline: Option<Baseline>,
     last_demand: Option<Duration>,
     interval: Interval,
+    allowance: Allowance,
 }
 
 impl Feedback {
-    pub fn new(latency_target: Duration, unix_time_origin: Duration) -> Self {
+    pub fn new(latency_target: Duration, unix_time_origin: Duration, max_allowance: f64) -> Self {
         let mut feedback = Self {
             target_seconds: latency_target.as_secs_f64(),
             threshold_seconds: 0.0,
@@ -176,12 +185,22 @@ impl Feedback {
             baseline: None,
             last_demand: None,
             interval: Interval::default(),
+            allowance: Allowance::new(MIN_RATE, max_allowance),
         };
         feedback.set_rate(INITIAL_RATE);
         feedback
     }
 
     pub fn get_rate(&self) -> f64 {
+        self.get_own_rate().max(self.allowance.get_rate())
+    }
+
+    /// Returns the cost in flight with which the allowance is reached whatever the round trip.
+    pub fn get_min_window(&self) -> f64 {
+        self.allowance.get_rate() * self.allowance.get_typical_seconds() * WINDOW_LATENCY_MULTIPLE
+    }
+
+    fn get_own_rate(&self) -> f64 {
         if self.probe.is_some() || self.is_overloaded { MIN_RATE } else { self.rate }
     }
 
@@ -193,13 +212,26 @@ impl Feedback {
 
     /// Returns whether the foreground latency holds the rate near `MIN_RATE`.
     pub fn is_throttled(&self) -> bool {
-        self.rate < THROTTLED_RATE
+        self.rate.max(self.allowance.get_rate()) < THROTTLED_RATE
+    }
+
+    fn weigh_latency(&self, latency: Duration) -> LatencySums {
+        let seconds = latency.as_secs_f64();
+        let tail_load = compute_tail_load(seconds / self.threshold_seconds);
+        LatencySums { count: 1.0, seconds, tail_load }
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
-        let seconds = latency.as_secs_f64();
-        let tail_load = compute_tail_load(seconds / self.threshold_seconds);
-        self.interval.latencies.add_sums(LatencySums { count: 1.0, seconds, tail_load });
+        self.interval.latencies.add_sums(self.weigh_latency(latency));
+    }
+
+    pub fn record_owner_latency(&mut self, latency: Duration) {
+        let (log_sum, count) = self.interval.owner_latencies;
+        self.interval.owner_latencies = (log_sum + latency.as_secs_f64().ln(), count + 1);
+    }
+
+    pub fn record_local_latency(&mut self, latency: Duration) {
+        self.interval.local_latencies.add_sums(self.weigh_latency(latency));
     }
 
     pub fn record_background_cost(&mut self, cost: u64) {
@@ -235,6 +267,7 @@ impl Feedback {
         let load_change = interval.latencies.get_mean_tail_load() - self.recent_tail_load;
         self.recent_tail_load =
             (self.recent_tail_load + load_change * seconds / RECENT_SECONDS).min(MAX_RECENT_LOAD);
+        self.adjust_allowance(&interval, seconds);
         self.update_lowest_mean(interval.latencies, seconds);
         self.update_baseline(now);
         self.is_overloaded = match self.baseline {
@@ -245,9 +278,28 @@ impl Feedback {
             self.continue_probe(&interval, seconds, now);
         } else if self.is_periodic_probe_due(interval.start, now) {
             self.start_probe(now);
-        } else if self.last_demand.is_some_and(|time| interval.start < time + MAX_INTERVAL) {
+        } else if self.has_demand(&interval) {
             self.apply_step(&interval, seconds, now);
         }
+    }
+
+    fn has_demand(&self, interval: &Interval) -> bool {
+        self.last_demand.is_some_and(|time| interval.start < time + MAX_INTERVAL)
+    }
+
+    fn adjust_allowance(&mut self, interval: &Interval, seconds: f64) {
+        let (Interval { latencies, local_latencies, .. }, has_demand) =
+            (interval, self.has_demand(interval));
+        let (log_sum, count) = interval.owner_latencies;
+        self.allowance.adjust_rate(Observation {
+            seconds,
+            log_latency: (count > 0).then(|| log_sum / f64::from(count)),
+            tail_load: latencies.get_mean_tail_load(),
+            local_tail_load: (local_latencies.count > 0.0)
+                .then(|| local_latencies.get_mean_tail_load()),
+            has_demand,
+            is_unloaded: !has_demand || self.get_rate() <= PROBE_RATE,
+        });
     }
 
     fn is_periodic_probe_due(&self, interval_start: Duration, now: Duration) -> bool {

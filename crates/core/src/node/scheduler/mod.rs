@@ -4,6 +4,7 @@
 //! can find ahead of it. That bound is small, so a disk that slows down also slows the background I/O
 //! before any feedback arrives. Without foreground load only a large bound on the bytes in flight applies.
 
+mod allowance;
 mod feedback;
 mod queue;
 #[cfg(test)]
@@ -52,6 +53,9 @@ const MAX_SCRUB_IN_FLIGHT_COST: u64 = 512 << 10;
 /// A scrub waits this long after the I/O of a resync, which covers the gaps between the requests
 /// of a resync.
 const SCRUB_DELAY: Duration = Duration::from_millis(500);
+/// The most rate while the p99 is too high for another cause: 11,000 scattered blocks per second.
+const MAX_ALLOWANCE: f64 = 128.0 * MIN_RATE;
+const MAX_BULK_ALLOWANCE: f64 = (140 << 20) as f64 / BULK_BYTES_PER_COST;
 /// A bulk writer's bytes for each unit of cost, which gives it a higher minimum rate than a resync.
 const BULK_BYTES_PER_COST: f64 = MIN_BULK_BYTES_PER_SECOND as f64 / MIN_RATE;
 /// Bulk writers have this share of the latency target, at which they get the same rate as a resync.
@@ -118,10 +122,11 @@ impl Scheduler {
             }
         };
         Self {
-            feedback: Feedback::new(latency_target, config.unix_time_origin),
+            feedback: Feedback::new(latency_target, config.unix_time_origin, MAX_ALLOWANCE),
             bulk_feedback: Feedback::new(
                 latency_target.mul_f64(BULK_TARGET_SHARE),
                 config.unix_time_origin,
+                MAX_BULK_ALLOWANCE,
             ),
             fixed_rate,
             in_flight_seconds: match fixed_rate {
@@ -156,6 +161,12 @@ impl Scheduler {
         self.bulk_feedback.record_latency(latency);
     }
 
+    /// Notes the time that a foreground request has spent in this node.
+    pub fn record_local_latency(&mut self, latency: Duration) {
+        self.feedback.record_local_latency(latency);
+        self.bulk_feedback.record_local_latency(latency);
+    }
+
     /// Returns the bytes per second that each bulk writer may have.
     pub fn record_bulk_write(&mut self, data_bytes: usize, now: Duration) -> u64 {
         self.bulk_feedback.record_demand(false, now);
@@ -170,6 +181,8 @@ impl Scheduler {
         for index in 1..=write_count {
             self.record_latency(longest * index / write_count, now);
         }
+        self.feedback.record_owner_latency(longest);
+        self.bulk_feedback.record_owner_latency(longest);
     }
 
     /// Returns whether the foreground latency holds a resync or an export near the minimum rate.
@@ -250,7 +263,8 @@ impl Scheduler {
             Direction::Incoming => in_flight + self.unfinished_install_bytes,
             Direction::Outgoing => in_flight,
         };
-        let can_start = self.credit >= 0.0 && in_flight as f64 <= rate * self.in_flight_seconds;
+        let window = (rate * self.in_flight_seconds).max(self.feedback.get_min_window());
+        let can_start = self.credit >= 0.0 && in_flight as f64 <= window;
         self.feedback.record_demand(!can_start, now);
         if !can_start && priority == Priority::Normal {
             self.last_delay_time = Some(now);

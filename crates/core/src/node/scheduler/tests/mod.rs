@@ -185,6 +185,7 @@ fn bulk_writer_gets_most_of_the_spare_rate_within_the_latency_target() {
             queue_seconds = f64::max(queue_seconds + service_seconds - step, -0.1);
             let latency = Duration::from_secs_f64(0.002 + queue_seconds.max(0.0));
             scheduler.record_latency(latency, now);
+            scheduler.record_local_latency(latency);
             scheduler.update_rate(now);
             total_bytes += rate * step;
             rate = scheduler.record_bulk_write((rate * step) as usize, now) as f64;
@@ -197,5 +198,43 @@ fn bulk_writer_gets_most_of_the_spare_rate_within_the_latency_target() {
             p99 < DEFAULT_LATENCY_TARGET && mib_per_second > 0.6 * spare_mib_per_second,
             "p99={p99:?}, mib_per_second={mib_per_second}"
         );
+    }
+}
+
+const NOISY_NETWORK: Conditions = Conditions {
+    foreground_rate: 50.0 * MIB,
+    base_p99_ms: 2.0,
+    network_median_ms: 24.0,
+    ..Conditions::FAST_DISK
+};
+
+#[test]
+fn noisy_network_does_not_slow_the_resync_down() {
+    for (seed, network_median_ms) in [(0, 2.0), (1, 3.0), (2, 24.0)] {
+        let (healthy_p99_ms, resync) =
+            measure_resync(Conditions { network_median_ms, ..NOISY_NETWORK }, seed);
+        assert!(
+            resync.min_mib_per_second > 8.0 && resync.total_mib_per_second > 350.0,
+            "{resync:?}"
+        );
+        assert!(
+            resync.p99_ms < 1.3 * healthy_p99_ms.max(10.0),
+            "{resync:?} after {healthy_p99_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn resync_beside_a_noisy_network_yields_to_a_link_or_a_disk_that_it_saturates() {
+    for network_median_ms in [3.0, 24.0] {
+        let noisy = Conditions { network_median_ms, ..NOISY_NETWORK };
+        for conditions in [
+            Conditions { spare_link_rate: 200.0 * MIB, ..noisy },
+            Conditions { disk_rate: 250.0 * MIB, ..noisy },
+            Conditions { disk_rate: 250.0 * MIB, slice_seconds: Some(0.1), ..noisy },
+        ] {
+            let (healthy_p99_ms, resync) = measure_resync(conditions, 0);
+            assert!(resync.p99_ms < 1.6 * healthy_p99_ms, "{resync:?} after {healthy_p99_ms} ms");
+        }
     }
 }

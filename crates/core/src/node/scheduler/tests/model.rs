@@ -38,6 +38,10 @@ pub struct Conditions {
     pub stalls_per_second: f64,
     /// The same, for each GiB that the resyncs write.
     pub stalls_per_gib: f64,
+    /// The median of a log-normal latency outside the nodes, which changes by up to 40% each second.
+    pub network_median_ms: f64,
+    /// Of a link that the writes and the resyncs share. Its queue is outside the nodes too.
+    pub spare_link_rate: f64,
 }
 
 impl Conditions {
@@ -52,6 +56,8 @@ impl Conditions {
         base_p99_ms: 3.0,
         stalls_per_second: 0.0,
         stalls_per_gib: 0.0,
+        network_median_ms: 0.0,
+        spare_link_rate: f64::INFINITY,
     };
     pub const THROTTLED_DISK: Self = Self { disk_rate: 410.0 * MIB, ..Self::FAST_DISK };
 }
@@ -67,7 +73,7 @@ pub struct Measurement {
 }
 
 enum Completion {
-    Write { latency: Duration },
+    Write { latency: Duration, local_latency: Duration },
     Install { target: usize, cost: u64, permit: Permit },
 }
 
@@ -83,6 +89,7 @@ pub struct Model {
     request_count: u64,
     /// When the disk will have served all its requests, in seconds.
     queue_end: f64,
+    link_queue_end: f64,
     now: Duration,
     random: fastrand::Rng,
 }
@@ -99,6 +106,7 @@ impl Model {
             completions: BTreeMap::new(),
             request_count: 0,
             queue_end: 0.0,
+            link_queue_end: 0.0,
             now: Duration::ZERO,
             random: fastrand::Rng::with_seed(seed),
         }
@@ -114,6 +122,19 @@ impl Model {
         self.queue_end = self.queue_end.max(earliest_start) + bytes / conditions.disk_rate;
         let base_ms = conditions.base_p99_ms * (1.0 - (1.0 - self.random.f64()).ln()) / 5.6;
         Duration::from_secs_f64((round_down(self.queue_end) - now).max(0.0) + base_ms / 1000.0)
+    }
+
+    /// Sends `bytes`, and returns the round trip.
+    fn cross_network(&mut self, conditions: Conditions, bytes: f64) -> Duration {
+        if conditions.network_median_ms == 0.0 {
+            return Duration::ZERO;
+        }
+        let now = self.now.as_secs_f64();
+        self.link_queue_end = self.link_queue_end.max(now) + bytes / conditions.spare_link_rate;
+        let drift = 0.6 + 0.8 * fastrand::Rng::with_seed(self.now.as_secs()).f64();
+        let normal = (0..12).map(|_| self.random.f64()).sum::<f64>() - 6.0;
+        let millis = conditions.network_median_ms * drift * (0.6 * normal).exp();
+        Duration::from_secs_f64(self.link_queue_end - now + millis / 1000.0)
     }
 
     fn schedule_completion(&mut self, latency: Duration, completion: Completion) {
@@ -157,7 +178,8 @@ impl Model {
                 let read_permit = self.schedulers[source].take_read_permit(cost, true);
                 self.schedulers[source].return_permit(read_permit);
                 self.stall_disk(conditions.stalls_per_gib * cost as f64 / (1024.0 * MIB));
-                let latency = self.submit_request(conditions, cost as f64);
+                let latency = self.submit_request(conditions, cost as f64)
+                    + self.cross_network(conditions, cost as f64);
                 self.schedule_completion(latency, Completion::Install { target, cost, permit });
             }
         }
@@ -178,12 +200,13 @@ impl Model {
                 self.completions.first_entry().filter(|it| it.key().0 <= self.now)
             {
                 match entry.remove() {
-                    Completion::Write { latency } => {
+                    Completion::Write { latency, local_latency } => {
                         latencies.push(latency);
                         for rack in 0..3 {
                             let node =
                                 rack * self.target_count + self.random.usize(..self.target_count);
-                            self.schedulers[node].record_latency(latency, self.now);
+                            self.schedulers[node].record_write_latencies(latency, 1, self.now);
+                            self.schedulers[node].record_local_latency(local_latency);
                         }
                     }
                     Completion::Install { target, cost, permit } => {
@@ -200,8 +223,9 @@ impl Model {
                     let deviation = 2.0 * fastrand::Rng::with_seed(period).f64() - 1.0;
                     let bytes = conditions.foreground_rate / conditions.writes_per_second
                         * (1.0 + conditions.burst_share * deviation);
-                    let latency = self.submit_request(conditions, bytes);
-                    self.schedule_completion(latency, Completion::Write { latency });
+                    let local_latency = self.submit_request(conditions, bytes);
+                    let latency = local_latency + self.cross_network(conditions, 0.0);
+                    self.schedule_completion(latency, Completion::Write { latency, local_latency });
                 }
             }
             if is_resyncing {
