@@ -28,6 +28,9 @@ pub struct VolumeLoad {
     pub read: OperationLoad,
     /// Includes trim and write-zeroes, as requests without bytes.
     pub write: OperationLoad,
+    /// The share of the interval in which a request waited for the volume's limits. Null until the
+    /// cluster has format 6.
+    pub throttled_percent: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -37,16 +40,18 @@ pub enum LoadOrder {
     Requests,
     Bytes,
     Latency,
+    Throttled,
 }
 
 impl LoadOrder {
     /// Puts the highest values first.
     pub fn sort_volumes(self, volumes: &mut [VolumeLoad]) {
-        volumes.sort_by_key(|VolumeLoad { name, read, write, .. }| {
+        volumes.sort_by_key(|VolumeLoad { name, read, write, throttled_percent, .. }| {
             let value = match self {
                 Self::Requests => read.requests_per_second + write.requests_per_second,
                 Self::Bytes => read.bytes_per_second + write.bytes_per_second,
                 Self::Latency => read.p99_latency_micros.max(write.p99_latency_micros),
+                Self::Throttled => throttled_percent.unwrap_or(0).into(),
             };
             (Reverse(value), name.clone())
         });

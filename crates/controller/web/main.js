@@ -6,12 +6,19 @@ import { createElement, createNotice, getElement, updateContent } from "./dom.js
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
-import { loadVolumeEvents, loadVolumeLineage, loadVolumeStatus } from "./volume-detail.js";
+import {
+  loadVolumeEvents,
+  loadVolumeLineage,
+  loadVolumeStatus,
+  loadVolumeTraffic,
+} from "./volume-detail.js";
 import { describeTotal, fetchVolumes, renderVolumeTable } from "./volume-table.js";
 
 const STATUS_INTERVAL_MILLIS = 1000;
 /** Longer, because the controller asks the volume's nodes for their lineages. */
 const HISTORY_INTERVAL_MILLIS = 2000;
+/** Longer still, because each gateway then writes a report to etcd. */
+const LOAD_INTERVAL_MILLIS = 4000;
 
 const attentionInput = getElement("needs-attention", HTMLInputElement);
 const dashboard = getElement("dashboard", HTMLElement);
@@ -126,6 +133,7 @@ function createVolumeSection(id, intervalMillis, load, ageLabelId) {
 
 const volumeSections = [
   createVolumeSection("volume-status", STATUS_INTERVAL_MILLIS, loadVolumeStatus, "volume-age"),
+  createVolumeSection("volume-load", LOAD_INTERVAL_MILLIS, loadVolumeTraffic),
   createVolumeSection("volume-lineage", HISTORY_INTERVAL_MILLIS, loadVolumeLineage, "lineage-age"),
   createVolumeSection("volume-events", HISTORY_INTERVAL_MILLIS, loadVolumeEvents),
 ];

@@ -95,6 +95,29 @@ interface VolumeStatus {
   lost_ranges: ByteRange[];
   unreadable_snapshots: { name: string; lost_ranges: ByteRange[] }[];
   attachments: AttachmentStatus[];
+  limits: VolumeLimits;
+}
+
+interface VolumeLimits {
+  requests_per_second: number | null;
+  bytes_per_second: number | null;
+  burst?: { requests_per_second: number; duration_seconds: number };
+}
+
+interface OperationLoad {
+  requests_per_second: number;
+  bytes_per_second: number;
+  p99_latency_micros: number;
+}
+
+interface ClusterLoad {
+  volumes: {
+    name: string;
+    read: OperationLoad;
+    write: OperationLoad;
+    throttled_percent: number | null;
+  }[];
+  silent_gateways: string[];
 }
 
 interface AttachmentStatus {
@@ -102,6 +125,7 @@ interface AttachmentStatus {
   gateway: string;
   client: string;
   is_read_only: boolean;
+  uri: string | null;
 }
 
 interface SnapshotStatus {

@@ -9,7 +9,7 @@ import {
   createNotice,
   createTable,
 } from "./dom.js";
-import { formatBytes } from "./format.js";
+import { formatBytes, formatLatency, formatNumber, formatSeconds } from "./format.js";
 import { createLineageGraph } from "./lineage-graph.js";
 import { createResyncBar, createVolumeBadges } from "./volume-table.js";
 
@@ -39,12 +39,24 @@ function createTitledTable(title, header, rows) {
 
 /** @param {AttachmentStatus[]} attachments */
 function listAttachmentRows(attachments) {
-  return attachments.map(({ id, gateway, client, is_read_only }) => [
+  return attachments.map(({ id, gateway, client, is_read_only, uri }) => [
     createElement("code", {}, id),
     gateway,
     client,
     is_read_only ? "read-only" : "read-write",
+    uri !== null && createElement("code", {}, uri),
   ]);
+}
+
+/** @param {VolumeLimits} limits */
+function describeLimits({ requests_per_second, bytes_per_second, burst }) {
+  const parts = [
+    requests_per_second !== null && `${formatNumber(requests_per_second)} IOPS`,
+    burst &&
+      `bursts of ${formatNumber(burst.requests_per_second)} IOPS for ${formatSeconds(burst.duration_seconds)}`,
+    bytes_per_second !== null && `${formatBytes(bytes_per_second)}/s`,
+  ].filter(Boolean);
+  return parts.length > 0 && createElement("p", {}, `Limits: ${parts.join(", ")}`);
 }
 
 /** @param {ByteRange} range */
@@ -86,7 +98,7 @@ export async function loadVolumeStatus(name) {
     `generation ${volume.generation}`,
     volume.owner ? `served by ${volume.owner}` : "no client is connected to the live volume",
   ];
-  const attachmentHeader = ["Id", "Gateway", "Client", "Access"];
+  const attachmentHeader = ["Id", "Gateway", "Client", "Access", "URI"];
   return [
     createVolumeBadges(volume),
     createElement("p", {}, createMutedText(details.join(", "))),
@@ -99,6 +111,7 @@ export async function loadVolumeStatus(name) {
         ? []
         : [", created ", createTime(volume.created_millis), " UTC"]),
     ),
+    describeLimits(volume.limits),
     volume.reason !== null && createNotice(volume.reason),
     volume.options.length > 0 &&
       createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
@@ -127,6 +140,27 @@ export async function loadVolumeStatus(name) {
       ),
     ),
   ];
+}
+
+/** @param {OperationLoad} load */
+function formatOperationLoad({ requests_per_second, bytes_per_second, p99_latency_micros }) {
+  const latency = p99_latency_micros === 0 ? "-" : formatLatency(p99_latency_micros);
+  return [formatNumber(requests_per_second), formatBytes(bytes_per_second), latency];
+}
+
+/** @param {string} name */
+export async function loadVolumeTraffic(name) {
+  /** @type {ClusterLoad} */
+  const { volumes, silent_gateways } = await fetchJson(`load?search=${encodeURIComponent(name)}`);
+  const load = volumes.find((volume) => volume.name === name);
+  if (!load) {
+    const silence = `No load is known; these gateways did not answer: ${silent_gateways.join(", ")}.`;
+    return [createMutedText(silent_gateways.length > 0 ? silence : "No request in the last 2 s.")];
+  }
+  const header = ["Reads/s", "Read/s", "Read p99", "Writes/s", "Written/s", "Write p99"];
+  const throttled = load.throttled_percent === null ? "-" : `${load.throttled_percent}%`;
+  const row = [...formatOperationLoad(load.read), ...formatOperationLoad(load.write), throttled];
+  return [createTable([...header, "Throttled"], [row])];
 }
 
 /** @param {string} name */

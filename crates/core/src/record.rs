@@ -63,6 +63,15 @@ impl Assignment {
 pub struct IoLimits {
     pub requests_per_second: Option<u64>,
     pub bytes_per_second: Option<u64>,
+    /// Requires a lower `requests_per_second`.
+    pub burst: Option<Gated<RequestBurst>>,
+}
+
+/// A volume that has been idle for long enough may have this rate for this long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RequestBurst {
+    pub requests_per_second: u64,
+    pub duration_seconds: u64,
 }
 
 /// Identifies one replica's history, so that an operator's choice applies to nothing else.

@@ -135,6 +135,8 @@ impl VolumeExport {
                 return limiter.admit_prefix(limits, batch, now).unwrap_or(0);
             };
             sleep_until(ready_time.min(now + MAX_THROTTLE_SLEEP).into()).await;
+            // Only the holder of the limiter sleeps, so no time counts twice.
+            volume.clients.record_throttled_time(now.elapsed());
             self.check_connection();
         }
         0

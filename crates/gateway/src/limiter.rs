@@ -1,7 +1,9 @@
 //! Per-volume limits on requests and bytes per second.
 //!
 //! Each limit is a token bucket, stored as the time at which its balance returns to zero. A request
-//! passes while both balances are not negative, so one that exceeds the burst size passes too.
+//! passes while no balance is negative, so one that exceeds a bucket's capacity passes too.
+//!
+//! Burst credits are further capacity of the requests' bucket. A third bucket limits their use.
 //!
 //! An allocating zero write can be gigabytes long, so it is paid for in steps before it passes.
 
@@ -11,14 +13,16 @@ use mirrorvol_core::{coordinator::IoRequest, record::IoLimits};
 use mirrorvol_session::Submission;
 
 /// An idle volume saves up this much of its rate.
-const BURST_DURATION: Duration = Duration::from_millis(100);
+const BASE_CAPACITY: Duration = Duration::from_millis(100);
+/// About 30 years, which keeps any burst limit within the range of an `Instant`.
+const MAX_CREDIT_SECONDS: f64 = 1e9;
 const PREPAYMENT_STEP_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct RateLimiter {
     limits: IoLimits,
-    /// For requests and for bytes. `None` is a full bucket.
-    ready_times: [Option<Instant>; 2],
+    /// For bytes, for requests, and for requests in a burst. `None` is a full bucket.
+    ready_times: [Option<Instant>; 3],
     /// The bytes that are charged for allocating zero writes that have not passed yet.
     prepaid_bytes: u64,
 }
@@ -56,8 +60,8 @@ impl RateLimiter {
         now: Instant,
     ) -> Option<Instant> {
         // The rest of a long command has been charged as a request already.
-        let skipped_count = usize::from(submission.is_continuation);
-        let ready_time = self.ready_times[skipped_count..].iter().flatten().max().copied();
+        let bucket_count = if submission.is_continuation { 1 } else { self.ready_times.len() };
+        let ready_time = self.ready_times[..bucket_count].iter().flatten().max().copied();
         ready_time.filter(|&time| time > now && limits == self.limits)
     }
 
@@ -85,21 +89,38 @@ impl RateLimiter {
     }
 
     fn charge_buckets(&mut self, request_count: u64, transferred_bytes: u64, now: Instant) {
+        let IoLimits { requests_per_second, bytes_per_second, burst } = self.limits;
         let charges = [
-            (self.limits.requests_per_second, request_count),
-            (self.limits.bytes_per_second, transferred_bytes),
+            (bytes_per_second, transferred_bytes, Duration::ZERO),
+            (requests_per_second, request_count, compute_credit_time(self.limits)),
+            (burst.map(|burst| burst.requests_per_second), request_count, Duration::ZERO),
         ];
-        let full_time = now.checked_sub(BURST_DURATION).unwrap_or(now);
-        for (ready_time, (rate, amount)) in self.ready_times.iter_mut().zip(charges) {
+        for (ready_time, (rate, amount, credit_time)) in self.ready_times.iter_mut().zip(charges) {
             let Some(rate) = rate else { continue };
+            let full_time = now.checked_sub(BASE_CAPACITY + credit_time).unwrap_or(now);
             let cost = Duration::from_secs_f64(amount as f64 / rate.max(1) as f64);
             *ready_time = Some(ready_time.map_or(full_time, |time| time.max(full_time)) + cost);
         }
     }
 }
 
+/// Returns the idle time in which a volume earns its full burst credits.
+fn compute_credit_time(limits: IoLimits) -> Duration {
+    let Some((rate, burst)) = limits.requests_per_second.zip(limits.burst) else {
+        return Duration::ZERO;
+    };
+    let credit_count =
+        burst.requests_per_second.saturating_sub(rate) as f64 * burst.duration_seconds as f64;
+    Duration::from_secs_f64((credit_count / rate.max(1) as f64).min(MAX_CREDIT_SECONDS))
+}
+
 #[cfg(test)]
 mod tests {
+    use mirrorvol_core::{
+        format::{ActiveFormat, Feature, Format},
+        record::RequestBurst,
+    };
+
     use super::*;
 
     fn build_reads(length_bytes: u64, segment_count: u64) -> Vec<Submission> {
@@ -128,7 +149,11 @@ mod tests {
 
     #[test]
     fn the_lower_limit_sets_the_rate() {
-        let limits = IoLimits { requests_per_second: Some(100), bytes_per_second: Some(1_000_000) };
+        let limits = IoLimits {
+            requests_per_second: Some(100),
+            bytes_per_second: Some(1_000_000),
+            burst: None,
+        };
         assert_eq!(count_admitted(limits, &build_reads(1000, 1)), 1011);
         assert_eq!(count_admitted(limits, &build_reads(100_000, 1)), 102);
         assert_eq!(count_admitted(limits, &build_reads(1000, 2)), 2 * 1011);
@@ -151,6 +176,50 @@ mod tests {
             let batch: Vec<_> = (0..9).map(build_write).collect();
             assert_eq!(count_admitted(limits, &batch), expected_count, "{request:?}");
         }
+    }
+
+    fn build_burst_limits(sustained_rate: u64, burst: RequestBurst) -> IoLimits {
+        let burst = ActiveFormat::new(Format::NEWEST).gate_value(Feature::BurstCredits, burst).ok();
+        IoLimits { requests_per_second: Some(sustained_rate), bytes_per_second: None, burst }
+    }
+
+    #[test]
+    fn burst_lasts_for_its_duration_and_idle_time_earns_it_again() {
+        let limits = build_burst_limits(
+            100,
+            RequestBurst { requests_per_second: 1000, duration_seconds: 3 },
+        );
+        let (mut limiter, start, batch) =
+            (RateLimiter::default(), Instant::now(), build_reads(512, 1));
+        // The first 100 ms of the burst rate pass at once. Nine idle seconds earn one of the burst.
+        let expected_counts = [
+            (0, 1100),
+            (1, 1000),
+            (2, 910),
+            (3, 100),
+            (13, 1000),
+            (14, 100),
+            (999, 1100),
+            (1000, 1000),
+            (1001, 910),
+            (1002, 100),
+        ];
+        for (second, expected) in expected_counts {
+            let (mut now, mut count) = (start + Duration::from_secs(second), 0);
+            while now < start + Duration::from_secs(second + 1) {
+                match limiter.admit_prefix(limits, &batch, now) {
+                    Ok(admitted_count) => count += admitted_count,
+                    Err(ready_time) => now = ready_time,
+                }
+            }
+            assert!(count.abs_diff(expected) <= 1, "{count} requests passed in second {second}");
+        }
+    }
+
+    #[test]
+    fn highest_burst_limit_admits_every_request() {
+        let burst = RequestBurst { requests_per_second: u64::MAX, duration_seconds: u64::MAX };
+        assert_eq!(count_admitted(build_burst_limits(1, burst), &build_reads(512, 1)), 4000);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_api::VolumeLoad;
-use mirrorvol_core::{format::conversion::StoredForm, id::Name};
+use mirrorvol_core::id::Name;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -40,10 +40,9 @@ impl Client {
                 continue;
             }
             answered_request = request;
-            let (key, value) = (
-                format_key(REPORT_TABLE, gateway),
-                encode_value(&Vec::<StoredVolumeLoad>::from_domain(&build_report())),
-            );
+            let encode_load = |load| StoredVolumeLoad::from_load(load, self.get_active_format());
+            let report: Vec<_> = build_report().into_iter().map(encode_load).collect();
+            let (key, value) = (format_key(REPORT_TABLE, gateway), encode_value(&report));
             if let Err(error) =
                 client.write_unconditionally(RequestOp::new_put(&key, value, 0)).await
             {
@@ -76,7 +75,8 @@ impl Client {
         for pair in &self.list_prefix(&prefix, false).await?.0 {
             if is_new(&pair) {
                 gateways.retain(|gateway| *gateway.as_str() != pair.key[prefix.len()..]);
-                reports.push(decode_value::<Vec<StoredVolumeLoad>>(pair)?.value.into_domain());
+                let report = decode_value::<Vec<StoredVolumeLoad>>(pair)?.value;
+                reports.push(report.into_iter().map(StoredVolumeLoad::into_load).collect());
             } else {
                 self.write_unconditionally(RequestOp::new_delete(&pair.key)).await?;
             }

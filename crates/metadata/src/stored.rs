@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use mirrorvol_api::{OperationLoad, VolumeLoad};
 use mirrorvol_core::{
     format::{
+        ActiveFormat, Feature, Gated,
         conversion::{
             StoredForm, Verbatim, build_default, define_stored_enum, define_stored_struct,
             serialize_as,
@@ -199,12 +200,38 @@ define_stored_struct!(StoredSnapshotAttachment for SnapshotAttachment {
     attachment: StoredAttachment,
 });
 
-define_stored_struct!(StoredVolumeLoad for VolumeLoad {
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct StoredVolumeLoad {
     name: Name,
     gateway: Name,
     read: StoredOperationLoad,
     write: StoredOperationLoad,
-});
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    throttled_percent: Option<Gated<u8>>,
+}
+
+impl StoredVolumeLoad {
+    /// Omits what `format` lacks.
+    pub fn from_load(load: VolumeLoad, format: &ActiveFormat) -> Self {
+        let VolumeLoad { name, gateway, read, write, throttled_percent } = load;
+        let [read, write] = [&read, &write].map(StoredForm::from_domain);
+        let throttled_percent =
+            throttled_percent.and_then(|it| format.gate_value(Feature::BurstCredits, it).ok());
+        Self { name, gateway, read, write, throttled_percent }
+    }
+
+    pub fn into_load(self) -> VolumeLoad {
+        let Self { name, gateway, read, write, throttled_percent } = self;
+        let [read, write] = [read, write].map(StoredForm::into_domain);
+        VolumeLoad {
+            name,
+            gateway,
+            read,
+            write,
+            throttled_percent: throttled_percent.map(|it| *it),
+        }
+    }
+}
 
 define_stored_struct!(StoredOperationLoad for OperationLoad {
     requests_per_second: u64,

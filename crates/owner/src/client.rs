@@ -62,6 +62,13 @@ impl VolumeClients {
         })
     }
 
+    /// Counts a wait for the volume's limits in the present ownership's load.
+    pub fn record_throttled_time(&self, duration: std::time::Duration) {
+        if let Location::Owned(driver) = &*self.location.lock() {
+            driver.record_throttled_time(duration);
+        }
+    }
+
     /// Gives the unanswered and all further requests to `volume`.
     pub fn start_forwarding(&self, volume: &OwnedVolumeHandle) {
         let mut location = self.location.lock();

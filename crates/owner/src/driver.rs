@@ -285,6 +285,10 @@ impl Driver {
         self.state.lock().requests.has_request_from_before(time)
     }
 
+    pub fn record_throttled_time(&self, duration: Duration) {
+        self.state.lock().meter.record_throttled_time(duration);
+    }
+
     pub fn take_load_sample(&self, gateway: &Name, interval: Duration) -> Option<VolumeSample> {
         self.state.lock().meter.take_sample(&self.name, gateway, interval)
     }

@@ -58,15 +58,25 @@ impl OperationMeter {
     }
 }
 
-/// For reads and for writes.
 #[derive(Default)]
-pub struct VolumeMeter([OperationMeter; 2]);
+pub struct VolumeMeter {
+    /// For reads and for writes.
+    operations: [OperationMeter; 2],
+    throttled_time: Duration,
+    /// `throttled_time` at the last sample.
+    sampled_throttled_time: Duration,
+}
 
 impl VolumeMeter {
+    pub fn record_throttled_time(&mut self, duration: Duration) {
+        self.throttled_time += duration;
+    }
+
     pub fn record_requests(&mut self, samples: &[RequestSample]) {
         for RequestSample { operation, length_bytes, latency, error, .. } in samples {
             let is_write = matches!(operation, Operation::Write | Operation::WriteZeros);
-            let OperationMeter { totals, latency_micros, .. } = &mut self.0[usize::from(is_write)];
+            let OperationMeter { totals, latency_micros, .. } =
+                &mut self.operations[usize::from(is_write)];
             let micros = latency.as_micros() as u64;
             latency_micros.record(micros).expect("the histogram grows");
             totals.latency_micros += micros;
@@ -88,19 +98,37 @@ impl VolumeMeter {
         gateway: &Name,
         interval: Duration,
     ) -> Option<VolumeSample> {
-        if self.0.iter().all(|meter| meter.latency_micros.is_empty()) {
+        let throttled_time = self.throttled_time;
+        let recent_time =
+            throttled_time - std::mem::replace(&mut self.sampled_throttled_time, throttled_time);
+        if recent_time.is_zero()
+            && self.operations.iter().all(|meter| meter.latency_micros.is_empty())
+        {
             return None;
         }
-        let [read, write] = self.0.each_mut().map(|meter| meter.take_load(interval));
-        let load = VolumeLoad { name: name.clone(), gateway: gateway.clone(), read, write };
-        Some(VolumeSample { load, totals: self.0.each_ref().map(|meter| meter.totals) })
+        let [read, write] = self.operations.each_mut().map(|meter| meter.take_load(interval));
+        let throttled_percent =
+            Some((recent_time.div_duration_f64(interval).min(1.0) * 100.0).ceil() as u8);
+        let load = VolumeLoad {
+            name: name.clone(),
+            gateway: gateway.clone(),
+            read,
+            write,
+            throttled_percent,
+        };
+        Some(VolumeSample {
+            load,
+            totals: self.operations.each_ref().map(|meter| meter.totals),
+            throttled_time,
+        })
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct VolumeSample {
     load: VolumeLoad,
     totals: [Totals; 2],
+    throttled_time: Duration,
 }
 
 /// The last interval's samples.
@@ -112,15 +140,17 @@ impl RecentSamples {
         self.0.lock().iter().map(|sample| sample.load.clone()).collect()
     }
 
-    fn select_busiest_volumes(&self) -> Vec<(Name, [Totals; 2])> {
+    fn select_busiest_volumes(&self) -> Vec<VolumeSample> {
         let (mut loads, mut names) = (self.list_loads(), Vec::new());
-        for order in [LoadOrder::Requests, LoadOrder::Bytes, LoadOrder::Latency] {
+        for order in
+            [LoadOrder::Requests, LoadOrder::Bytes, LoadOrder::Latency, LoadOrder::Throttled]
+        {
             order.sort_volumes(&mut loads);
             names.extend(loads.iter().take(METRIC_VOLUMES_PER_ORDER).map(|load| load.name.clone()));
         }
         let samples = self.0.lock();
         let selected = samples.iter().filter(|sample| names.contains(&sample.load.name));
-        selected.map(|sample| (sample.load.name.clone(), sample.totals)).collect()
+        selected.cloned().collect()
     }
 }
 
@@ -129,9 +159,9 @@ impl Collector for RecentSamples {
         let volumes = self.select_busiest_volumes();
         let mut encode_family = |name, help, get_value: fn(&Totals) -> f64| -> fmt::Result {
             let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
-            for (volume, totals) in &volumes {
+            for VolumeSample { load, totals, .. } in &volumes {
                 for (operation, totals) in ["read", "write"].into_iter().zip(totals) {
-                    let labels = [("volume", volume.as_str()), ("operation", operation)];
+                    let labels = [("volume", load.name.as_str()), ("operation", operation)];
                     let mut series = family.encode_family(&labels)?;
                     series.encode_counter::<[(&str, &str); 0], _, f64>(&get_value(totals), None)?;
                 }
@@ -143,6 +173,18 @@ impl Collector for RecentSamples {
         encode_family("volume_errors", "Failed requests", |it| it.error_count as f64)?;
         encode_family("volume_latency_seconds", "The sum of all requests' latencies", |it| {
             it.latency_micros as f64 / 1e6
+        })?;
+        let help = "The time during which a request waited for the volume's limits";
+        let mut family = encoder.encode_descriptor(
+            "volume_throttled_seconds",
+            help,
+            None,
+            MetricType::Counter,
+        )?;
+        volumes.iter().try_for_each(|VolumeSample { load, throttled_time, .. }| {
+            let labels = [("volume", load.name.as_str())];
+            let mut series = family.encode_family(&labels)?;
+            series.encode_counter::<[(&str, &str); 0], _, f64>(&throttled_time.as_secs_f64(), None)
         })
     }
 }
@@ -203,7 +245,8 @@ mod tests {
         });
         let volumes =
             RecentSamples(Arc::new(Mutex::new(samples.collect()))).select_busiest_volumes();
-        let indexes = volumes.iter().map(|(name, _)| name.as_str().parse::<u64>().unwrap());
+        let indexes =
+            volumes.iter().map(|sample| sample.load.name.as_str().parse::<u64>().unwrap());
         assert!(indexes.eq((0..10).chain(3000..3010).chain(5990..6000)));
     }
 }

@@ -1,14 +1,14 @@
 //! A volume's status as the API reports it, with the reason for each replica's state.
 
 use mirrorvol_api::{
-    AttachmentStatus, DiscardedWrites, Protocol, ReplicaState, ReplicaStatus, ResyncProgress,
-    ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
+    AttachmentStatus, BurstLimit, DiscardedWrites, Protocol, ReplicaState, ReplicaStatus,
+    ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
 };
 use mirrorvol_core::{
     attachment::{Attachment, Principal, SocketState},
     id::Name,
     labels::has_labels,
-    record::{self, Assignment},
+    record::{self, Assignment, IoLimits},
 };
 use mirrorvol_storage::get_image_path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -80,10 +80,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         reason: None,
         waiting_for: Vec::new(),
         options: Vec::new(),
-        limits: VolumeLimits {
-            requests_per_second: record.limits.requests_per_second,
-            bytes_per_second: record.limits.bytes_per_second,
-        },
+        limits: describe_limits(record.limits),
         reserved_gateway: record.reserved_gateway.clone(),
         attachments: record
             .attachments
@@ -139,6 +136,15 @@ fn explain_import(status: &mut VolumeStatus) {
             "If it was interrupted, run `mirrorvol volume delete {name} --force`, and repeat it."
         ),
     ]);
+}
+
+pub fn describe_limits(limits: IoLimits) -> VolumeLimits {
+    let IoLimits { requests_per_second, bytes_per_second, burst } = limits;
+    let burst = burst.map(|burst| BurstLimit {
+        requests_per_second: burst.requests_per_second,
+        duration_seconds: burst.duration_seconds,
+    });
+    VolumeLimits { requests_per_second, bytes_per_second, burst }
 }
 
 pub fn describe_attachment(volume: &Name, attachment: &Attachment) -> AttachmentStatus {

@@ -92,7 +92,7 @@ pub async fn create_volumes(
     if !labels.is_empty() {
         context.metadata.get_active_format().require_feature(Feature::VolumeSettings)?;
     }
-    let limits = validate_limits(limits)?;
+    let limits = validate_limits(&context, limits)?;
     let min_write_replicas = min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
     check_size(size_bytes)?;
     if !(1..=REPLICA_COUNT).contains(&min_write_replicas) {

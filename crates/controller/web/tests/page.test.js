@@ -121,6 +121,23 @@ test("labels and the creation time are shown as text, and filter the list", asyn
   await runCommand("volume", "delete", "labeled", "--yes", "--force");
 });
 
+test("a volume shows its limits, its throttled time and its vhost-user socket", async () => {
+  await runCommand("volume", "limits", "vm-2", "--iops=5", "--burst-iops=6", "--burst-duration=1s");
+  const writer = new AbortController();
+  const options = { repeatCount: 1000, signal: writer.signal };
+  const writes = accessVolume("vm-2", "write 0 4k", options).catch(() => {});
+  await page.getByRole("link", { name: "vm-2" }).click();
+  await waitForText("#volume-status", "Limits: 5 IOPS, bursts of 6 IOPS for 1 s");
+  await waitForText("#volume-load td:last-child", /^([5-9]\d|100)%$/);
+  writer.abort();
+  await writes;
+  await runCommand("volume", "limits", "vm-2", "--iops=unlimited");
+  const attachOptions = ["--gateway=gateway-0", "--protocol=vhost-user", "--read-only"];
+  await runCommand("volume", "attach", "vm-2", ...attachOptions);
+  await waitForText("#volume-status tr", /a vhost-user socket.*vhost-user:\/\/\/.*\.sock/);
+  await runCommand("volume", "detach", "vm-2");
+});
+
 test("a stopped controller is reported until it returns", async () => {
   await runLocalCommand("kill", "controller-0");
   await waitForText("#error", "does not answer");

@@ -86,6 +86,8 @@ define_features! {
     VhostUser = 6, "vhost-user attachments";
     /// etcd stores a record for each API request that has one.
     IdempotencyKeys = 6, "Idempotency-Key";
+    /// Burst limits, and the throttled time in load reports.
+    BurstCredits = 6, "burst credits";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

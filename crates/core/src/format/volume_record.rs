@@ -30,8 +30,8 @@ use crate::{
     proof::{HeadState, ReplicaEvidence, ReportedEvidence, StoredPositions},
     record::{
         AckedPosition, Assignment, Availability, Branch, IoLimits, Owner, OwnerKind, OwnerReport,
-        ReplicaReport, ReplicaState, ResyncProgress, ScrubProgress, ScrubResult, Slowness,
-        SurplusScrub, VolumeRecord,
+        ReplicaReport, ReplicaState, RequestBurst, ResyncProgress, ScrubProgress, ScrubResult,
+        Slowness, SurplusScrub, VolumeRecord,
     },
     replica::VolumeDescriptor,
     saved_acked_position::SavedAckedPosition,
@@ -160,6 +160,13 @@ define_stored_struct!(StoredWaiver for Waiver {
 define_stored_struct!(StoredIoLimits for IoLimits {
     requests_per_second: Option<u64>,
     bytes_per_second: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    burst: Option<Gated<StoredRequestBurst>>,
+});
+
+define_stored_struct!(StoredRequestBurst for RequestBurst {
+    requests_per_second: u64,
+    duration_seconds: u64,
 });
 
 define_stored_struct!(#[serde(from = "DecodedAttachments")] StoredAttachments for Attachments {

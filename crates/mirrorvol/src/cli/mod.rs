@@ -18,6 +18,7 @@ mod image_file;
 mod image_format;
 mod interruption;
 mod labels;
+mod limits;
 mod lineage;
 mod losses;
 mod node;

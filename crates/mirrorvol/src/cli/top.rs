@@ -9,7 +9,7 @@ use mirrorvol_api::{LoadOrder, LoadQuery, OperationLoad, VolumeLoad, routes};
 
 use super::{
     Context,
-    format::{build_row, format_bytes, format_list, render_table},
+    format::{build_row, format_bytes, format_list, format_optional, render_table},
 };
 
 #[derive(Args)]
@@ -26,7 +26,7 @@ pub struct TopOptions {
 }
 
 fn build_order_parser() -> impl TypedValueParser<Value = LoadOrder> {
-    PossibleValuesParser::new(["requests", "bytes", "latency"])
+    PossibleValuesParser::new(["requests", "bytes", "latency", "throttled"])
         .try_map(|name| serde_json::from_value(name.into()))
 }
 
@@ -52,10 +52,12 @@ fn render_loads(volumes: &[VolumeLoad]) -> String {
         };
         build_row![load.requests_per_second, format_bytes(load.bytes_per_second), latency]
     };
-    let rows = volumes.iter().map(|VolumeLoad { name, gateway, read, write }| {
-        let errors = build_row![read.errors_per_second + write.errors_per_second];
-        [build_row![name, gateway], build_cells(read), build_cells(write), errors].concat()
-    });
+    let rows =
+        volumes.iter().map(|VolumeLoad { name, gateway, read, write, throttled_percent }| {
+            let throttled = format_optional(throttled_percent.map(|percent| format!("{percent}%")));
+            let totals = build_row![read.errors_per_second + write.errors_per_second, throttled];
+            [build_row![name, gateway], build_cells(read), build_cells(write), totals].concat()
+        });
     let header = [
         "NAME",
         "GATEWAY",
@@ -66,6 +68,7 @@ fn render_loads(volumes: &[VolumeLoad]) -> String {
         "WRITTEN/S",
         "WRITE P99",
         "ERRORS/S",
+        "THROTTLED",
     ];
     render_table(&header, rows)
 }

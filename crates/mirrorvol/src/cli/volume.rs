@@ -6,11 +6,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use clap::{Args, Subcommand};
+use clap::Subcommand;
 use mirrorvol_api::{
     AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, Empty,
-    RenameVolume, ResizeVolume, SetLimits, SetWriteQuorum, TakeOverVolume, VolumeLimits,
-    VolumeQuery, VolumeStatus, routes,
+    RenameVolume, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeQuery, VolumeStatus, routes,
 };
 use mirrorvol_core::{id::Name, lineage::WriteQuorum};
 
@@ -21,11 +20,12 @@ use super::{
     deletion::{DeleteOptions, delete_volumes},
     format::{build_row, format_bytes, format_count, format_optional, format_time, render_table},
     labels::{LabelOptions, change_labels, collect_labels, parse_label},
+    limits::{LimitOptions, set_limits},
     lineage, parse_size,
     scrub::scrub_volume,
     top::{TopOptions, print_top},
     transfer::{self, ExportOptions, ImportOptions},
-    volume_view::{render_limits, render_list, render_status},
+    volume_view::{render_list, render_status},
 };
 
 const PAGE_VOLUME_COUNT: usize = 250;
@@ -143,38 +143,6 @@ pub enum VolumeCommand {
     Export(ExportOptions),
 }
 
-#[derive(Args)]
-pub struct LimitOptions {
-    /// Requests per second, or "unlimited"
-    #[arg(long, value_name = "COUNT", value_parser = |text: &str| parse_limit(text, parse_count))]
-    iops: Option<Limit>,
-    /// Bytes per second, such as 100MiB, or "unlimited"
-    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, parse_size))]
-    bandwidth: Option<Limit>,
-}
-
-impl LimitOptions {
-    /// Keeps each of `limits` for which no option is given.
-    fn override_limits(&self, limits: VolumeLimits) -> VolumeLimits {
-        VolumeLimits {
-            requests_per_second: self.iops.map_or(limits.requests_per_second, |limit| limit.0),
-            bytes_per_second: self.bandwidth.map_or(limits.bytes_per_second, |limit| limit.0),
-        }
-    }
-}
-
-/// `None` is unlimited.
-#[derive(Clone, Copy)]
-pub struct Limit(Option<u64>);
-
-fn parse_count(text: &str) -> Result<u64, String> {
-    text.parse().map_err(|cause| format!("{cause}; use a whole number"))
-}
-
-fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Limit, String> {
-    Ok(Limit(if text == "unlimited" { None } else { Some(parse(text)?) }))
-}
-
 pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()> {
     let api = &context.api;
     match command {
@@ -186,7 +154,7 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             labels,
             skip_existing,
         } => {
-            let limits = limits.override_limits(VolumeLimits::default());
+            let limits = limits.build_limits();
             let request = CreateVolumes {
                 names,
                 size_bytes: size,
@@ -383,18 +351,4 @@ async fn set_quorum(context: &Context, name: &Name, choice: QuorumChoice) -> Res
     let request = SetWriteQuorum { write_quorum };
     let volume = context.api.call_route(routes::SET_WRITE_QUORUM, &[name], &request).await?;
     context.print_result(&volume, |_| format!("The write quorum of {name} is {write_quorum}."))
-}
-
-async fn set_limits(context: &Context, name: &Name, options: LimitOptions) -> Result<()> {
-    let mut limits = context.api.fetch_value(routes::GET_VOLUME, &[name]).await?.limits;
-    if options.iops.is_some() || options.bandwidth.is_some() {
-        let request = SetLimits {
-            requests_per_second: options.iops.and_then(|limit| limit.0),
-            bytes_per_second: options.bandwidth.and_then(|limit| limit.0),
-            keeps_request_limit: options.iops.is_none(),
-            keeps_byte_limit: options.bandwidth.is_none(),
-        };
-        limits = context.api.call_route(routes::SET_LIMITS, &[name], &request).await?.limits;
-    }
-    context.print_result(&limits, render_limits)
 }

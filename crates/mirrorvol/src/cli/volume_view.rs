@@ -1,14 +1,17 @@
 //! Volumes as text.
 
-use mirrorvol_api::{ReplicaState, ReplicaStatus, ScrubStatus, VolumeLimits, VolumeStatus};
+use mirrorvol_api::{ReplicaState, ReplicaStatus, ScrubStatus, VolumeStatus};
 
 use super::attachment::render_attachments;
-use super::format::{
-    build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
-    format_percent, format_state, format_time, render_table,
-};
-use super::labels::render_labels;
 use super::losses::{render_snapshot_losses, render_volume_losses};
+use super::{
+    format::{
+        build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
+        format_percent, format_state, format_time, render_table,
+    },
+    labels::render_labels,
+    limits::render_limits,
+};
 
 pub fn render_list(volumes: &[VolumeStatus]) -> String {
     let rows = volumes.iter().map(|volume| {
@@ -97,15 +100,6 @@ fn describe_replica(replica: &ReplicaStatus) -> String {
     let retiring = replica.is_retiring.then(|| "being replaced".to_owned());
     let details = [progress, replica.reason.clone(), retiring];
     details.into_iter().flatten().collect::<Vec<_>>().join("; ")
-}
-
-pub fn render_limits(limits: &VolumeLimits) -> String {
-    let requests = limits.requests_per_second.map(|count| format!("{count} IOPS"));
-    let bandwidth = limits.bytes_per_second.map(|bytes| format!("{}/s", format_bytes(bytes)));
-    match (requests, bandwidth) {
-        (None, None) => "unlimited".into(),
-        (requests, bandwidth) => format_list(requests.into_iter().chain(bandwidth)),
-    }
 }
 
 pub fn render_scrub(scrub: &ScrubStatus) -> String {

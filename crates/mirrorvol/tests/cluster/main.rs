@@ -44,6 +44,7 @@ pub mod harness;
 mod inspection;
 mod interface;
 mod isolation;
+mod limits;
 mod local_ports;
 mod lost_blocks;
 mod majority_maintenance;

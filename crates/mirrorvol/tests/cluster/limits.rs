@@ -1,0 +1,50 @@
+//! Burst credits, and the reports of throttled time.
+
+use mirrorvol_api::VolumeLoad;
+
+use crate::harness::{MIB, TestCluster, Topology, scenario::assert_contains, wait_until};
+
+#[test]
+fn burst_exceeds_the_sustained_limit_and_throttled_time_is_reported() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--cluster-format=5"]);
+    cluster.run(&["volume", "create", "vm", "--size=16M", "--iops=1"]);
+    let set_limits = |options: &'static str| {
+        Vec::from_iter("volume limits vm".split(' ').chain(options.split(' ')))
+    };
+    cluster.assert_refused(&set_limits("--burst-iops=9000"), "cluster upgrade finalize");
+    cluster.run(&["cluster", "upgrade", "finalize", "--yes"]);
+    let output = cluster.run(&set_limits("--burst-iops=9000 --burst-duration=90s"));
+    assert_contains(&output, "1 IOPS, bursts of 9000 IOPS for 1m 30s");
+    for (options, expected) in [
+        ("--iops=9000", "above the sustained limit"),
+        ("--iops=unlimited --burst-iops=5", "above the sustained limit"),
+        ("--burst-iops=5 --burst-duration=0s", "between 1 s and 1 day"),
+        ("--burst-iops=5 --burst-duration=1500ms", "whole seconds"),
+        ("--burst-duration=1s", "--burst-iops"),
+    ] {
+        cluster.assert_refused(&set_limits(options), expected);
+    }
+    assert_contains(&cluster.run(&set_limits("--bandwidth=1G")), "bursts of 9000 IOPS");
+
+    // Without credits these would take longer than the test's timeout.
+    let disk = cluster.attach("vm");
+    (0..200).for_each(|index| disk.write_blocks([index]));
+
+    assert_contains(&cluster.run(&set_limits("--iops=20 --burst-iops=none")), "20 IOPS, 1");
+    let _writes = Vec::from_iter((0..2000).map(|_| disk.spawn_write(MIB..MIB + 4096)));
+    wait_until("the volume is throttled most of the time", || {
+        let loads: Vec<VolumeLoad> =
+            cluster.query_json(&["volume", "top", "--sort=throttled"]).unwrap();
+        loads.first().filter(|load| load.throttled_percent > Some(50)).map(drop).ok_or(loads)
+    });
+    assert_contains(&cluster.run(&["volume", "top"]), "THROTTLED");
+    cluster.wait_for_metric(
+        "gateway-0",
+        "mirrorvol_volume_throttled_seconds_total{volume=\"vm\"}",
+        1,
+    );
+
+    cluster.run(&set_limits("--burst-iops=100"));
+    cluster.run(&set_limits("--iops=unlimited"));
+    assert_eq!(cluster.get_status("vm").limits.burst, None);
+}
