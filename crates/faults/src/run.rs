@@ -58,6 +58,9 @@ pub struct Options {
     /// Start at this former format, and finalize the upgrade during a fault in the middle of the run
     #[arg(long, value_name = "N")]
     pub cluster_format: Option<u32>,
+    /// How the clients reach their gateways. vhost-user needs the newest format
+    #[arg(long, default_value = "nbd-unix", value_parser = ["nbd-unix", "vhost-user"])]
+    pub protocol: String,
     /// The site power losses need at least four racks, and the other scenarios three
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
     pub racks: u8,
@@ -228,7 +231,8 @@ impl Run {
         let attach = |gateway_index| {
             let gateway = format!("--gateway=gateway-{gateway_index}");
             let id = format!("--id={}", format_attachment_id(volume_index, gateway_index));
-            let command = ["volume", "attach", name, &gateway, &id, "--migrate"];
+            let protocol = format!("--protocol={}", self.options.protocol);
+            let command = ["volume", "attach", name, &gateway, &id, &protocol, "--migrate"];
             let status: AttachmentStatus =
                 self.retry_operation(|| Ok(self.cluster.query_json(&command)?))?;
             Ok(status.uri.context("the attachment has no URI")?.parse()?)

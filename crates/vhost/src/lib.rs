@@ -14,6 +14,8 @@ mod channel;
 mod device;
 mod error;
 mod executor;
+#[cfg(test)]
+mod fuzz;
 mod mapping;
 mod memory;
 mod notifier;

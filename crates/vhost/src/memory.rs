@@ -93,7 +93,13 @@ impl GuestMemory {
             let message = format!("its dirty page log has {length} bytes, above {MAX_LOG_BYTES}");
             return Err(DeviceError::InvalidMemory(message));
         }
-        self.log = Some(SharedMapping::map_file(file, offset, length)?);
+        let previous = self.log.replace(SharedMapping::map_file(file, offset, length)?);
+        // This connection began during a migration. QEMU has discarded the last one's log unread.
+        if self.is_logging && previous.is_none() {
+            for region in &self.regions {
+                self.log_pages(region.get_start(), region.mapping.get_length() as usize)?;
+            }
+        }
         Ok(())
     }
 
@@ -197,14 +203,19 @@ impl GuestMemory {
         if !self.is_logging || length == 0 {
             return Ok(());
         }
-        for page in address / LOG_PAGE_BYTES..=(address + length as u64 - 1) / LOG_PAGE_BYTES {
-            let log = self.log.as_ref().filter(|log| page / 8 < log.get_length());
-            log.ok_or(GuestError::LogTooShort(address))?.access_range(page / 8, 1, |byte| {
-                let byte: &AtomicU8 = byte.get_atomic_ref(0).expect("a byte is aligned");
-                byte.fetch_or(1 << (page % 8), Ordering::SeqCst);
-            })?;
-        }
-        Ok(())
+        let pages = address / LOG_PAGE_BYTES..=(address + length as u64 - 1) / LOG_PAGE_BYTES;
+        let (first_byte, last_byte) = (pages.start() / 8, pages.end() / 8);
+        let log = self.log.as_ref().filter(|log| last_byte < log.get_length());
+        let log = log.ok_or(GuestError::LogTooShort(address))?;
+        log.access_range(first_byte, (last_byte - first_byte) as usize + 1, |bytes| {
+            for index in 0..bytes.len() {
+                let first_page = (first_byte + index as u64) * 8;
+                let mask = u8::MAX << pages.start().saturating_sub(first_page)
+                    & u8::MAX >> (first_page + 7).saturating_sub(*pages.end());
+                let byte: &AtomicU8 = bytes.get_atomic_ref(index).expect("a byte is aligned");
+                byte.fetch_or(mask, Ordering::SeqCst);
+            }
+        })
     }
 }
 

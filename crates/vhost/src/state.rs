@@ -48,9 +48,12 @@ impl Device {
             payload: [&[0; 8], region.as_slice()].concat(),
             files: vec![file.clone()],
         });
+        let mut settings =
+            Vec::from_iter(self.settings.values().chain(&self.deferred_message).cloned());
+        // The log is complete, which `GuestMemory::set_log` assumes if it precedes the features.
+        settings.sort_by_key(|message| message.request != FrontendReq::SET_LOG_BASE);
         let (mut messages, mut files) = (Vec::new(), Vec::new());
-        for message in regions.chain(self.settings.values().chain(&self.deferred_message).cloned())
-        {
+        for message in regions.chain(settings) {
             let file = message.files.into_iter().next();
             let (request, has_descriptor) = (message.request.into(), file.is_some());
             messages.push(StoredMessage {

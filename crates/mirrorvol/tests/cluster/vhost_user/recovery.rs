@@ -11,9 +11,9 @@ use vhost::{VhostBackend, VhostUserDirtyLogRegion, vhost_user::VhostUserVirtioFe
 
 use super::{
     attach_guest,
-    scripted_guest::{MEMORY_BYTES, ScriptedGuest, locate_data, locate_status},
+    scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel, locate_data, locate_status},
 };
-use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState, wait_until};
+use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState};
 
 /// Runs a guest in another process, which writes to the whole volume.
 fn run_other_guest(cluster: &TestCluster, uri: &NbdUri) -> Output {
@@ -124,11 +124,13 @@ fn resent_write_never_follows_another_writer() {
 }
 
 #[test]
-fn dirty_log_has_exactly_the_changed_pages_also_after_a_restart() {
+fn dirty_log_has_the_changed_pages_after_a_restart_and_all_pages_after_a_crash() {
+    const FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
     const LOG_BYTES: u64 = MEMORY_BYTES / 4096 / 8;
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", MIB);
-    let mut guest = ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[]));
+    let uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
+    let mut guest = ScriptedGuest::start(&uri);
     guest.write_block(0, 1);
     let log = create_shared_file(LOG_BYTES).unwrap();
     let region = VhostUserDirtyLogRegion {
@@ -138,7 +140,7 @@ fn dirty_log_has_exactly_the_changed_pages_also_after_a_restart() {
     };
     guest.call_backend(move |frontend| {
         frontend.set_log_base(0, Some(region))?;
-        frontend.set_features(DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits())
+        frontend.set_features(FEATURES)
     });
     let list_dirty_addresses = |log: &File| {
         let mut bits = [0; LOG_BYTES as usize];
@@ -150,11 +152,18 @@ fn dirty_log_has_exactly_the_changed_pages_also_after_a_restart() {
     for _ in 0..2 {
         guest.verify_block(0, 1);
         let expected = [guest.driver.get_layout(0).used, locate_status(0), locate_data(0)];
-        wait_until("the pages are logged", || {
-            let actual = list_dirty_addresses(&log);
-            (actual == expected).then_some(()).ok_or(actual)
-        });
-        cluster.control_processes("restart", &["gateway-0"]).unwrap();
+        // The reply follows the device's last store to the ring.
+        guest.call_backend(|frontend| frontend.get_features().map(drop));
+        assert_eq!(list_dirty_addresses(&log), expected);
         log.write_all_at(&[0; LOG_BYTES as usize], 0).unwrap();
+        cluster.control_processes("restart", &["gateway-0"]).unwrap();
     }
+
+    cluster.kill(&["gateway-0"]);
+    cluster.start_processes(&["gateway-0"]);
+    guest.channel = connect_channel(&uri);
+    Disk::block_on(guest.driver.start_queues(&guest.channel, FEATURES)).unwrap();
+    guest.call_backend(move |frontend| frontend.set_log_base(0, Some(region)));
+    assert_eq!(list_dirty_addresses(&log).len() as u64, MEMORY_BYTES / 4096);
+    guest.verify_block(0, 1);
 }

@@ -36,7 +36,7 @@ pub struct ScriptedGuest {
     pub channel: ControlChannel,
 }
 
-fn connect_channel(uri: &NbdUri) -> ControlChannel {
+pub fn connect_channel(uri: &NbdUri) -> ControlChannel {
     let Address::VhostUser(path) = &uri.address else { panic!("{uri} has another protocol") };
     wait_until("the socket accepts", || Disk::block_on(ControlChannel::connect(path))).0
 }
