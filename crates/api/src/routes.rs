@@ -115,6 +115,7 @@ define_routes! {
     LIST_ALL_SNAPSHOTS = Get "/v1/snapshots", SnapshotQuery => Vec<VolumeSnapshot>;
     GET_SNAPSHOT = Get "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => SnapshotStatus;
     CREATE_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots", CreateSnapshot => SnapshotStatus;
+    CREATE_SNAPSHOT_GROUP = Post "/v1/snapshot-groups", CreateSnapshotGroup => SnapshotGroup;
     DELETE_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}", Empty => Empty;
     ATTACH_SNAPSHOT = Post "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", AttachVolume => AttachmentStatus;
     DETACH_SNAPSHOT = Delete "/v1/volumes/{volume}/snapshots/{snapshot}/attachments", DetachVolume => Empty;

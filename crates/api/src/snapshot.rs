@@ -4,7 +4,7 @@ use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{AttachmentStatus, ByteRange};
+use crate::{AttachmentStatus, ByteRange, VolumeSnapshot};
 
 /// The most ranges in one response of `DIFF_SNAPSHOTS`.
 pub const MAX_DIFF_RANGE_COUNT: usize = 100_000;
@@ -31,6 +31,16 @@ pub struct SnapshotStatus {
     pub content_id: String,
     /// The volume's size when the snapshot was taken.
     pub size_bytes: u64,
+    /// The space on each replica of the old blocks that were saved for it and for no later snapshot.
+    /// It is null if no replica has supplied that within 2 s, and in the answer to a creation.
+    #[serde(default)]
+    pub used_bytes: Option<u64>,
+    /// The snapshots of one group share it.
+    #[serde(default)]
+    pub group_id: Option<String>,
+    /// The other snapshots of its group that still exist, as `VOLUME@SNAPSHOT`.
+    #[serde(default)]
+    pub group_snapshots: Vec<String>,
     /// The Unix time of the request.
     pub created_millis: u64,
     pub creation: CreationState,
@@ -48,6 +58,30 @@ pub struct SnapshotStatus {
 pub struct CreateSnapshot {
     #[schema(value_type = String)]
     pub name: Name,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateSnapshotGroup {
+    /// 1 to 32, each of another volume.
+    pub snapshots: Vec<CreateGroupMember>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateGroupMember {
+    #[schema(value_type = String)]
+    pub volume: Name,
+    /// Like `If-Match`: the request fails with 412 if the volume has another id.
+    pub volume_id: Option<String>,
+    #[schema(value_type = String)]
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotGroup {
+    /// In the order of the request.
+    pub snapshots: Vec<VolumeSnapshot>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]

@@ -24,6 +24,7 @@ use crate::{
     failure::Failure,
     http::volume_pin::check_pinned_id,
     metrics::Counters,
+    snapshot_space::SnapshotSpace,
     watcher::Watcher,
 };
 
@@ -41,6 +42,7 @@ pub struct Context {
     /// This controller's part of `allocation::lock_allocations`.
     pub allocation_lock: tokio::sync::Mutex<()>,
     pub releases: TaskTracker,
+    pub snapshot_space: SnapshotSpace,
 }
 
 impl Context {

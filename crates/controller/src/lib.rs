@@ -18,6 +18,7 @@ mod ownership;
 mod reconciler;
 mod replicas;
 mod saved_files;
+mod snapshot_space;
 mod tombstone;
 mod watcher;
 mod web;
@@ -104,6 +105,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         watcher: Watcher::new(),
         counters: Counters::new(own_registry),
         claims: Default::default(),
+        snapshot_space: Default::default(),
         allocation_lock: Default::default(),
         releases: TaskTracker::new(),
     });

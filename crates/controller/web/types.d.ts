@@ -131,6 +131,8 @@ interface AttachmentStatus {
 interface SnapshotStatus {
   name: string;
   size_bytes: number;
+  used_bytes: number | null;
+  group_snapshots: string[];
   created_millis: number;
   creation: "complete" | "pending" | "unconfirmed";
   is_damaged: boolean;

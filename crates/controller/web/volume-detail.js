@@ -77,6 +77,8 @@ export async function loadVolumeStatus(name) {
     snapshot.name,
     createTime(snapshot.created_millis),
     formatBytes(snapshot.size_bytes),
+    snapshot.used_bytes === null ? createMutedText("unknown") : formatBytes(snapshot.used_bytes),
+    snapshot.group_snapshots.join(", "),
     snapshot.lost_ranges.length > 0
       ? createBadge("failing", snapshot.is_damaged ? "damaged" : "incomplete")
       : snapshot.creation !== "complete" && createBadge("failing", snapshot.creation),
@@ -130,7 +132,11 @@ export async function loadVolumeStatus(name) {
     ...createTitledTable("Labels", ["Key", "Value"], Object.entries(volume.labels)),
     ...createTitledTable("Replicas", ["Node", "Rack", "State", "Reason"], replicaRows),
     snapshotResult instanceof Error && createMessage("p", {}, snapshotResult.message),
-    ...createTitledTable("Snapshots", ["Name", "Created (UTC)", "Size", "Fault"], snapshotRows),
+    ...createTitledTable(
+      "Snapshots",
+      ["Name", "Created (UTC)", "Size", "Used", "In a group with", "Fault"],
+      snapshotRows,
+    ),
     ...createTitledTable("Attachments", attachmentHeader, listAttachmentRows(volume.attachments)),
     ...createTitledTable(
       "Snapshot attachments",

@@ -21,6 +21,7 @@ mod load_reports;
 mod maintenance;
 mod maintenance_queue;
 mod node_names;
+mod record_groups;
 mod registration;
 mod requests;
 mod revocation_parts;

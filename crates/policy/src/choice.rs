@@ -456,8 +456,15 @@ mod tests {
         let mut divergence = Divergence::new();
         for (id, name) in [(SnapshotId(1), "shared"), (SnapshotId(3), "current")] {
             let (name, epoch) = (name.parse().unwrap(), Epoch(1));
-            let snapshot =
-                Snapshot { id, name, size_bytes: 4096, created_millis: 0, epoch, origin_id: None };
+            let snapshot = Snapshot {
+                id,
+                name,
+                size_bytes: 4096,
+                created_millis: 0,
+                epoch,
+                origin_id: None,
+                group_id: None,
+            };
             divergence.fleet.edit_record().snapshots.published.push(snapshot);
         }
         let assert_loss = |divergence: &Divergence, node, expected: &str| {
@@ -502,6 +509,7 @@ mod tests {
                 created_millis: 0,
                 epoch,
                 origin_id: None,
+                group_id: None,
             });
         }
         list.lost_ranges.insert(SnapshotId(1), vec![Extent::from_block(1)]);

@@ -555,6 +555,7 @@ mod tests {
             created_millis: 0,
             epoch,
             origin_id: None,
+            group_id: None,
         });
         list.lost_ranges.insert(id, vec![Extent::from_block(1)]);
         let options = join_options(&fleet);
@@ -575,6 +576,7 @@ mod tests {
                 created_millis: 0,
                 epoch,
                 origin_id: None,
+                group_id: None,
             });
         }
         list.blocking_snapshots = vec![SnapshotId(2), SnapshotId(3)];

@@ -200,6 +200,7 @@ fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     (&record.discards, record.scrub_request, record.volume).hash(&mut hasher);
     (&record.snapshots.requests, &record.removed_members, &record.saved_acked_positions)
         .hash(&mut hasher);
+    record.snapshots.group.hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.witness_check).hash(&mut hasher);
     (record.find_awaited_gateway(), &record.waiver).hash(&mut hasher);
     for assignment in &record.assignments {

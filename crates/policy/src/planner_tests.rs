@@ -410,6 +410,7 @@ fn add_damaged_snapshot(record: &mut VolumeRecord) {
         created_millis: 0,
         epoch,
         origin_id: None,
+        group_id: None,
     });
     record.snapshots.damaged.push(id);
 }

@@ -27,6 +27,8 @@ mod rename;
 mod replica_settings;
 mod revert;
 mod snapshot_attachments;
+mod snapshot_details;
+mod snapshot_groups;
 mod snapshot_list;
 mod snapshot_requests;
 mod snapshots;
@@ -128,6 +130,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(labels::build_routes())
         .merge(snapshots::build_routes())
         .merge(snapshot_list::build_routes())
+        .merge(snapshot_groups::build_routes())
         .merge(snapshot_attachments::build_routes())
         .merge(revert::build_routes())
         .merge(backup_export::build_routes())

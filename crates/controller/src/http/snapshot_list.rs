@@ -21,7 +21,8 @@ use super::{
     ApiRouter, RepeatedQuery, Reply,
     labels::check_selectors,
     snapshot_attachments::list_attachments,
-    snapshots::{describe_snapshots, list_snapshots},
+    snapshot_details::add_details,
+    snapshots::{describe_snapshots, read_snapshots},
 };
 use crate::{context::Context, failure::Failure};
 
@@ -32,11 +33,10 @@ pub fn build_routes() -> ApiRouter {
 /// Returns one snapshot.
 #[utoipa::path(get, path = GET_SNAPSHOT.path, params(("volume" = String, Path), ("snapshot" = String, Path)), responses((status = OK, body = SnapshotStatus)))]
 async fn get_snapshot(
-    context: State<Arc<Context>>,
+    State(context): State<Arc<Context>>,
     Path((volume, name)): Path<(Name, Name)>,
 ) -> Reply<SnapshotStatus> {
-    let Json(snapshots) = list_snapshots(context, Path(volume)).await?;
-    let snapshot = snapshots.into_iter().find(|snapshot| snapshot.name == name);
+    let snapshot = read_snapshots(&context, &volume, |it| it.name == name).await?.pop();
     Ok(Json(snapshot.ok_or(SnapshotError::NotFound(name))?))
 }
 
@@ -79,5 +79,6 @@ async fn list_all_snapshots(
         }));
     }
     page.truncate(limit);
+    add_details(&context, page.iter_mut().map(|it| (&it.volume, &mut it.snapshot)).collect()).await;
     Ok(Json(page))
 }

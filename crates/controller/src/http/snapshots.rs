@@ -17,7 +17,7 @@ use mirrorvol_core::{
     record::VolumeRecord,
     snapshot::{
         Creation, Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotReadError,
-        SnapshotRequest, SnapshotScan, request_deletion,
+        SnapshotRequest, request_deletion,
     },
 };
 use mirrorvol_metadata::SnapshotAttachment;
@@ -34,6 +34,7 @@ use super::{
     idempotency::get_request_time_millis,
     lifecycle::check_record_current,
     snapshot_attachments::{list_attachments, remove_attachments},
+    snapshot_details::{add_details, format_group_id},
     snapshot_requests::{REQUEST_TIMEOUT, abandon_request, describe_timeout, execute_request},
 };
 use crate::{
@@ -80,7 +81,7 @@ fn to_byte_range(extent: Extent, size_bytes: u64) -> ByteRange {
     ByteRange { offset_bytes, length_bytes }
 }
 
-fn describe_snapshot(
+pub fn describe_snapshot(
     list: &SnapshotList,
     snapshot: &Snapshot,
     attachments: &[SnapshotAttachment],
@@ -100,6 +101,9 @@ fn describe_snapshot(
         id,
         content_id: snapshot.get_content_id().to_string(),
         size_bytes,
+        used_bytes: None,
+        group_id: snapshot.group_id.as_deref().map(format_group_id),
+        group_snapshots: Vec::new(),
         created_millis,
         creation,
         is_damaged,
@@ -116,6 +120,9 @@ fn describe_pending((name, &created_millis): (&Name, &u64)) -> SnapshotStatus {
         id,
         content_id: String::new(),
         size_bytes,
+        used_bytes: None,
+        group_id: None,
+        group_snapshots: Vec::new(),
         created_millis,
         creation,
         is_damaged,
@@ -126,16 +133,27 @@ fn describe_pending((name, &created_millis): (&Name, &u64)) -> SnapshotStatus {
 
 /// Lists a volume's snapshots, oldest first.
 #[utoipa::path(get, path = LIST_SNAPSHOTS.path, params(("volume" = String, Path)), responses((status = OK, body = Vec<SnapshotStatus>)))]
-pub async fn list_snapshots(
+async fn list_snapshots(
     State(context): State<Arc<Context>>,
     Path(volume): Path<Name>,
 ) -> Reply<Vec<SnapshotStatus>> {
-    let mut record = context.read_volume(&volume).await?.record;
+    Ok(Json(read_snapshots(&context, &volume, |_| true).await?))
+}
+
+pub async fn read_snapshots(
+    context: &Context,
+    volume: &Name,
+    is_selected: impl Fn(&SnapshotStatus) -> bool,
+) -> Result<Vec<SnapshotStatus>, Failure> {
+    let mut record = context.read_volume(volume).await?.record;
     if record.snapshots.is_unconfirmed {
-        context.metadata.read_snapshot_record(&volume).await?;
-        record = context.read_volume(&volume).await?.record;
+        context.metadata.read_snapshot_record(volume).await?;
+        record = context.read_volume(volume).await?.record;
     }
-    Ok(Json(describe_snapshots(&context, &record, &list_attachments(&context).await?)?))
+    let mut snapshots = describe_snapshots(context, &record, &list_attachments(context).await?)?;
+    snapshots.retain(is_selected);
+    add_details(context, snapshots.iter_mut().map(|status| (volume, status)).collect()).await;
+    Ok(snapshots)
 }
 
 /// Fails if the volume's snapshots are unknown.
@@ -185,7 +203,7 @@ async fn create_snapshot(
 }
 
 /// With a snapshot, the first overwrite or trim of each block needs space.
-fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+pub fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     let state = context.watcher.read_state();
     let nodes = record.assignments.iter().map(|assignment| &assignment.node);
     let full_nodes = Vec::from_iter(nodes.filter(|node| is_node_full(&state.view, node)));
@@ -202,7 +220,7 @@ fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> 
     Err(Failure::new(ErrorCode::InsufficientCapacity, message))
 }
 
-fn check_requested_area(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+pub fn check_requested_area(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     let Some(area) = record.snapshots.requested_area else { return Ok(()) };
     let mut extended = record.clone();
     extended.volume.snapshot_area = Some(area);
@@ -312,12 +330,10 @@ async fn diff_snapshots(
     }
     let Range { start, end } = cover_bytes(&(offset_bytes..new.size_bytes)).to_range();
     let reader = SnapshotReader::new(context.owners.clone(), record.clone(), REQUEST_TIMEOUT);
-    let create_query = |record: &_| SnapshotScan::for_changes(record, old.id, new.id, start..end);
-    let blocks =
-        reader.run_query(&[old, new], create_query).await.map_err(|error| match error {
-            SnapshotReadError::Removed(cause) => cause.into(),
-            error => Failure::new(ErrorCode::Unavailable, error.to_string()),
-        })?;
+    let blocks = reader.find_changes(old, new, start..end).await.map_err(|error| match error {
+        SnapshotReadError::Removed(cause) => cause.into(),
+        error => Failure::new(ErrorCode::Unavailable, error.to_string()),
+    })?;
     let ranges = blocks.iterate_ranges(start..end).take(MAX_DIFF_RANGE_COUNT);
     let ranges = ranges.map(|run| to_byte_range(Extent::from_range(run), new.size_bytes));
     Ok(Json(ranges.collect()))

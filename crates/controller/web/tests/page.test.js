@@ -88,10 +88,10 @@ test("text from the URL and the API never becomes markup", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
-test("a volume's snapshots are listed", async () => {
-  await runCommand("snapshot", "create", "vm-1@daily");
+test("a volume's snapshots are listed with their space and their group", async () => {
+  await runCommand("snapshot", "create", "vm-1@daily", "vm-2@daily");
   await page.getByRole("link", { name: "vm-1" }).click();
-  await waitForText("#volume-status", /Snapshots.*daily\d{4}-.*64 MiB/);
+  await waitForText("#volume-status", /Snapshots.*daily\d{4}-.*64 MiB0 Bvm-2@daily/);
 });
 
 test("labels and the creation time are shown as text, and filter the list", async () => {

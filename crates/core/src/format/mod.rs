@@ -88,6 +88,8 @@ define_features! {
     IdempotencyKeys = 6, "Idempotency-Key";
     /// Burst limits, and the throttled time in load reports.
     BurstCredits = 6, "burst credits";
+    /// One point in time on several volumes.
+    GroupSnapshots = 6, "group snapshots";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

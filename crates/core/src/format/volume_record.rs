@@ -35,7 +35,7 @@ use crate::{
     },
     replica::VolumeDescriptor,
     saved_acked_position::SavedAckedPosition,
-    snapshot::{Snapshot, SnapshotList, SnapshotRequest},
+    snapshot::{GroupPhase, GroupRequest, Snapshot, SnapshotList, SnapshotRequest},
     waiver::{Outage, Waiver},
 };
 
@@ -323,6 +323,27 @@ define_stored_struct!(StoredSnapshotList for SnapshotList {
     unknown_damage_epoch: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     revert: Option<Gated<StoredRevert>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    group: Option<Gated<StoredGroupRequest>>,
+});
+
+define_stored_struct!(StoredGroupRequest for GroupRequest {
+    group_id: u64,
+    name: Name,
+    created_millis: u64,
+    phase: StoredGroupPhase,
+});
+
+define_stored_enum!(StoredGroupPhase for GroupPhase {
+    Requested,
+    Writable,
+    Approved,
+    Ready,
+    HoldRequested,
+    Holding,
+    Released,
+    Taken(value: StoredSnapshot),
+    Aborted,
 });
 
 define_stored_struct!(StoredOutage for Outage {
@@ -412,6 +433,8 @@ define_stored_struct!(StoredSnapshot for Snapshot {
     epoch: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin_id: Option<Gated<u64>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    group_id: Option<Gated<u64>>,
 });
 
 define_stored_enum!(StoredAttachmentState for AttachmentState {

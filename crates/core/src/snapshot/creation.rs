@@ -8,7 +8,8 @@
 //! - The snapshot of an open creation is never deleted automatically: a restored record may lack its end.
 
 use super::{
-    Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest, request_creation,
+    GroupPhase, Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest,
+    request_creation,
 };
 use crate::{
     id::Name,
@@ -65,9 +66,20 @@ impl Creation {
 }
 
 /// The part of a first creation that a writable owner does in the record. An area limits the volume's
-/// size for good, so the volume gets it only when the snapshot can be written at once.
+/// size for good, so the volume gets it only when the snapshot can be written at once, and the
+/// other volumes of its group are writable too.
 pub fn answer_area_request(record: &mut VolumeRecord, can_allocate_blocks: bool) {
     let VolumeRecord { volume, snapshots: list, .. } = record;
+    // A takeover during the first request has set it, and no scan runs without an area.
+    list.is_loss_scan_pending &= volume.snapshot_area.is_some();
+    let mut is_approved =
+        list.requests.iter().any(|it| matches!(it, SnapshotRequest::Create { .. }));
+    if let Some(request) = &mut list.group {
+        if request.phase == GroupPhase::Requested && can_allocate_blocks {
+            request.phase = GroupPhase::Writable;
+        }
+        is_approved |= request.phase == GroupPhase::Approved;
+    }
     let Some(area) = list.requested_area.take().filter(|_| volume.snapshot_area.is_none()) else {
         return;
     };
@@ -76,7 +88,7 @@ pub fn answer_area_request(record: &mut VolumeRecord, can_allocate_blocks: bool)
     }
     if list.list_requested_names().next().is_none() {
         list.remove_ended_creations();
-    } else if can_allocate_blocks {
+    } else if can_allocate_blocks && is_approved {
         volume.snapshot_area = Some(area);
     } else {
         list.requested_area = Some(area);
@@ -104,6 +116,7 @@ impl SnapshotList {
 
     fn withdraw_creations(&mut self) {
         self.requests.retain(|request| !matches!(request, SnapshotRequest::Create { .. }));
+        self.abort_group();
     }
 
     /// Requires that `published` is the directory of a writable owner which is not changing it.

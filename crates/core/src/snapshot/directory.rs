@@ -123,7 +123,7 @@ pub fn list_header_blocks(
 
 /// Four integers, the name's length in one byte, and the name.
 pub fn encode_header(snapshot: &Snapshot) -> Bytes {
-    let Snapshot { id, name, size_bytes, created_millis, epoch, origin_id } = snapshot;
+    let Snapshot { id, name, size_bytes, created_millis, epoch, origin_id, group_id } = snapshot;
     let mut data = Vec::new();
     for value in [id.0, *size_bytes, *created_millis, epoch.0] {
         data.put_u64_le(value);
@@ -132,12 +132,15 @@ pub fn encode_header(snapshot: &Snapshot) -> Bytes {
     data.put_slice(name.as_str().as_bytes());
     data.resize(ORIGIN_OFFSET, 0);
     data.put_u64_le(origin_id.map_or(0, |id| id.0));
+    data.put_u64_le(group_id.map_or(0, |id| *id));
     pad_block(data)
 }
 
 pub fn decode_header(mut data: &[u8]) -> Option<Snapshot> {
-    let origin_id = Some((&data[ORIGIN_OFFSET..]).get_u64_le()).filter(|&id| id != 0);
-    let origin_id = origin_id.map(|id| Gated::from_decoded(SnapshotId(id)));
+    let mut additions = &data[ORIGIN_OFFSET..];
+    let [origin_id, group_id] = [(); 2]
+        .map(|()| Some(additions.get_u64_le()).filter(|&id| id != 0).map(Gated::from_decoded));
+    let origin_id = origin_id.map(|id| id.map(SnapshotId));
     let [id, size_bytes, created_millis, epoch] = [(); 4].map(|()| data.get_u64_le());
     let length = usize::from(data.get_u8());
     let name = str::from_utf8(&data[..length]).ok()?.parse().ok()?;
@@ -148,5 +151,6 @@ pub fn decode_header(mut data: &[u8]) -> Option<Snapshot> {
         created_millis,
         epoch: Epoch(epoch),
         origin_id,
+        group_id,
     })
 }

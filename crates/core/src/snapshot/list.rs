@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use super::{Revert, SnapshotArea};
+use super::{GroupRequest, Revert, SnapshotArea};
 use crate::{
     block::{Extent, cover_bytes},
     counter::Epoch,
@@ -26,6 +26,8 @@ pub struct Snapshot {
     pub epoch: Epoch,
     /// For an imported snapshot, the id of the one that it is a copy of.
     pub origin_id: Option<Gated<SnapshotId>>,
+    /// The snapshots of one group share it. It is never 0.
+    pub group_id: Option<Gated<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -81,6 +83,8 @@ pub struct SnapshotList {
     /// to a directory without a copy, which no later format has written. A writable owner clears it.
     pub unknown_damage_epoch: Option<Epoch>,
     pub revert: Option<Gated<Revert>>,
+    /// While it is present, `published` omits its snapshot.
+    pub group: Option<Gated<GroupRequest>>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -153,6 +157,7 @@ impl SnapshotList {
             || self.is_loss_scan_pending
             || self.format_2_damage_epoch > Epoch::ZERO
             || !self.requests.is_empty()
+            || self.group.is_some()
             || self.find_active_revert().is_some()
             || self.iterate_pending().next().is_some()
     }
@@ -189,6 +194,7 @@ impl SnapshotList {
     /// Drops the requests, which may have been answered since a backup.
     pub fn note_rebuild(&mut self) {
         self.requests.clear();
+        self.group = None;
         self.request_confirmation();
     }
 
@@ -198,6 +204,7 @@ impl SnapshotList {
         &mut self,
         ReplicaSummary { lineage, resync_epoch, .. }: &ReplicaSummary,
     ) {
+        self.abort_group();
         if resync_epoch.is_some() {
             self.damaged = self.published.iter().map(|snapshot| snapshot.id).collect();
         }
@@ -225,10 +232,11 @@ impl SnapshotList {
     }
 
     pub fn list_requested_names(&self) -> impl Iterator<Item = &Name> {
-        self.requests.iter().filter_map(|request| match request {
+        let names = self.requests.iter().filter_map(|request| match request {
             SnapshotRequest::Create { name, .. } => Some(name),
             SnapshotRequest::Delete(_) | SnapshotRequest::Confirm(_) => None,
-        })
+        });
+        names.chain(self.find_active_group().map(|request| &request.name))
     }
 }
 

@@ -10,6 +10,7 @@ mod area;
 mod creation;
 mod directory;
 mod format_2;
+mod group;
 mod list;
 mod map;
 mod map_cache;
@@ -27,6 +28,7 @@ pub use self::{
     creation::{Creation, answer_area_request},
     directory::{DAMAGE_MARKER, decode_header, list_header_blocks},
     format_2::{IntactSnapshots, find_intact_epoch},
+    group::{GroupCreation, GroupPhase, GroupRequest, GroupStep, MAX_GROUP_VOLUME_COUNT},
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
         request_deletion,

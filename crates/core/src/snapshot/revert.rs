@@ -210,7 +210,9 @@ impl VolumeRecord {
         if !self.attachments.is_empty() {
             return Err(RevertError::Attached);
         }
-        if list.requests.iter().any(|it| record.snapshots.conflicts_with_revert(it)) {
+        if list.group.is_some()
+            || list.requests.iter().any(|it| record.snapshots.conflicts_with_revert(it))
+        {
             return Err(RevertError::SnapshotRequestPending);
         }
         if let Some(snapshot_id) = goal.get_snapshot_id() {

@@ -20,7 +20,15 @@ fn create_record(size_bytes: u64) -> VolumeRecord {
 
 fn create_snapshot() -> Snapshot {
     let (id, name) = (SnapshotId(0x0102), parse_name("ab"));
-    Snapshot { id, name, size_bytes: 512, created_millis: 3, epoch: Epoch(4), origin_id: None }
+    Snapshot {
+        id,
+        name,
+        size_bytes: 512,
+        created_millis: 3,
+        epoch: Epoch(4),
+        origin_id: None,
+        group_id: None,
+    }
 }
 
 fn pad_block(prefix: &[u8]) -> Vec<u8> {

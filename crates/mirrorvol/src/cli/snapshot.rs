@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use mirrorvol_api::{
-    ByteRange, CreateSnapshot, CreationState, DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT,
-    SnapshotStatus, routes,
+    ByteRange, CreateGroupMember, CreateSnapshot, CreateSnapshotGroup, CreationState,
+    DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT, SnapshotStatus, routes,
 };
 use mirrorvol_core::{
     id::Name,
@@ -51,8 +51,9 @@ impl fmt::Display for VolumeOrSnapshot {
 pub enum SnapshotCommand {
     /// Take a snapshot. Every gateway exports it read-only under this name
     Create {
-        #[arg(value_name = "NAME@SNAPSHOT")]
-        name: SnapshotName,
+        /// Several form a group: one point in time, on all their volumes or on none
+        #[arg(value_name = "NAME@SNAPSHOT", required = true)]
+        names: Vec<SnapshotName>,
     },
     /// List a volume's snapshots, oldest first, or those of all volumes
     List {
@@ -83,7 +84,8 @@ pub enum SnapshotCommand {
 pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<()> {
     let api = &context.api;
     match command {
-        SnapshotCommand::Create { name } => {
+        SnapshotCommand::Create { names } => {
+            let [name] = &names[..] else { return create_group(context, &names).await };
             let request = CreateSnapshot { name: name.snapshot.clone() };
             let status = api.call_route(routes::CREATE_SNAPSHOT, &[&name.volume], &request).await?;
             context.print_result(&status, |_| format!("Created {name}."))
@@ -122,6 +124,20 @@ pub fn describe_state(snapshot: &SnapshotStatus) -> &'static str {
     }
 }
 
+pub fn format_used_bytes(snapshot: &SnapshotStatus) -> String {
+    snapshot.used_bytes.map_or("-".into(), format_bytes)
+}
+
+async fn create_group(context: &Context, names: &[SnapshotName]) -> Result<()> {
+    let members = names.iter().cloned().map(|SnapshotName { volume, snapshot }| {
+        CreateGroupMember { volume, volume_id: None, name: snapshot }
+    });
+    let request = CreateSnapshotGroup { snapshots: members.collect() };
+    let group = context.api.call_route(routes::CREATE_SNAPSHOT_GROUP, &[], &request).await?;
+    let names = format_list(names.iter().map(ToString::to_string));
+    context.print_result(&group, |_| format!("Created {names} at one point in time."))
+}
+
 fn render_snapshots(snapshots: &[SnapshotStatus]) -> String {
     let rows = snapshots.iter().map(|it| {
         let attachments = it.attachments.iter().map(|it| format!("{} on {}", it.id, it.gateway));
@@ -129,9 +145,12 @@ fn render_snapshots(snapshots: &[SnapshotStatus]) -> String {
         let prefix = if it.creation == CreationState::Complete { "" } else { "after " };
         let (size, time) =
             (format_bytes(it.size_bytes), format!("{prefix}{}", format_time(it.created_millis)));
-        build_row![&it.name, size, time, state, format_list(attachments)]
+        let used = format_used_bytes(it);
+        let group = format_list(it.group_snapshots.iter().cloned());
+        build_row![&it.name, size, used, time, state, group, format_list(attachments)]
     });
-    let mut text = render_table(&["NAME", "SIZE", "CREATED", "STATE", "ATTACHMENTS"], rows);
+    let mut text =
+        render_table(&["NAME", "SIZE", "USED", "CREATED", "STATE", "GROUP", "ATTACHMENTS"], rows);
     for snapshot in snapshots.iter().filter(|it| !it.is_damaged && !it.lost_ranges.is_empty()) {
         text += &format!("\n\nSnapshot {} has unreadable blocks within:", snapshot.name);
         for ByteRange { offset_bytes, length_bytes } in &snapshot.lost_ranges {

@@ -6,7 +6,7 @@ use mirrorvol_api::{SnapshotQuery, VolumeSnapshot, routes};
 use super::{
     Context,
     format::{build_row, format_bytes, format_time, render_table},
-    snapshot::describe_state,
+    snapshot::{describe_state, format_used_bytes},
 };
 
 fn format_name(entry: &VolumeSnapshot) -> String {
@@ -28,8 +28,14 @@ pub async fn print_all_snapshots(context: &Context, label: Vec<String>) -> Resul
         let rows = entries.iter().map(|entry @ VolumeSnapshot { snapshot, .. }| {
             let (created, size) =
                 (format_time(snapshot.created_millis), format_bytes(snapshot.size_bytes));
-            build_row![format_name(entry), created, size, describe_state(snapshot)]
+            build_row![
+                format_name(entry),
+                created,
+                size,
+                format_used_bytes(snapshot),
+                describe_state(snapshot)
+            ]
         });
-        render_table(&["NAME", "CREATED", "SIZE", "STATE"], rows)
+        render_table(&["NAME", "CREATED", "SIZE", "USED", "STATE"], rows)
     })
 }

@@ -67,6 +67,7 @@ mod rollback;
 mod rolling_restart;
 mod rotation;
 mod slow_nodes;
+mod snapshot_groups;
 mod snapshot_losses;
 mod snapshot_readers;
 mod snapshot_restoration;

@@ -60,6 +60,14 @@ fn list_names(cluster: &TestCluster) -> Vec<String> {
     snapshots.iter().map(|snapshot| snapshot.name.to_string()).collect()
 }
 
+fn list_used_bytes(cluster: &TestCluster) -> Vec<u64> {
+    wait_until("each snapshot is measured", || {
+        let snapshots: Vec<SnapshotStatus> =
+            cluster.query_json(&["snapshot", "list", "vm"]).unwrap();
+        snapshots.iter().map(|snapshot| snapshot.used_bytes).collect::<Option<_>>().ok_or(snapshots)
+    })
+}
+
 fn list_changes(cluster: &TestCluster, old: &str, new: &str) -> Vec<Range<u64>> {
     let ranges: Vec<ByteRange> = cluster.query_json(&["snapshot", "diff", old, new]).unwrap();
     ranges.iter().map(|it| it.offset_bytes..it.offset_bytes + it.length_bytes).collect()
@@ -81,6 +89,9 @@ fn snapshots_keep_their_content_and_return_their_space() {
     cluster.run(&["volume", "resize", "vm", "--size", "1GiB"]);
 
     assert_eq!(list_names(&cluster), ["first", "second", "third"]);
+    // A block that was zero, or that a write has left unchanged, needs no space.
+    assert_eq!(list_used_bytes(&cluster), [2 * MIB, 2 * MIB + BLOCK_BYTES, 4 * MIB + BLOCK_BYTES]);
+    assert_contains(&cluster.run(&["snapshot", "list", "vm"]), "2.00 MiB");
     for (name, expected) in [("vm@first", &first), ("vm@second", &second), ("vm@third", &third)] {
         assert_export_content(&cluster, name, expected);
     }
@@ -95,6 +106,7 @@ fn snapshots_keep_their_content_and_return_their_space() {
     cluster.run(&["snapshot", "delete", "vm@second", "--yes"]);
     let expected = [0..BLOCK_BYTES, 3 * MIB..6 * MIB, last_block];
     assert_eq!(list_changes(&cluster, "vm@first", "vm@third"), expected);
+    assert_eq!(list_used_bytes(&cluster), [3 * MIB + BLOCK_BYTES, 4 * MIB + BLOCK_BYTES]);
     cluster.wait_for_status("vm", "counts its snapshots", |it| it.used_bytes > 17 * MIB);
     cluster.detach("vm", model.disk);
     cluster.run(&["snapshot", "delete", "vm@third", "--yes"]);

@@ -262,13 +262,15 @@ impl Oracle {
         }
         self.follow_resets();
         let (model, list) = (&mut self.snapshots, &self.record.snapshots);
-        for request in &list.requests {
-            if let SnapshotRequest::Create { created_millis, .. } = *request {
-                model
-                    .requests
-                    .entry(created_millis)
-                    .or_insert_with(|| (Stamp(self.request_count), self.registers.clone()));
-            }
+        let request_times = list.requests.iter().filter_map(|request| match *request {
+            SnapshotRequest::Create { created_millis, .. } => Some(created_millis),
+            _ => None,
+        });
+        for created_millis in request_times.chain(list.group.as_ref().map(|it| it.created_millis)) {
+            model
+                .requests
+                .entry(created_millis)
+                .or_insert_with(|| (Stamp(self.request_count), self.registers.clone()));
         }
         let is_list_restored = std::mem::take(&mut model.is_list_restored);
         if is_promotion {
@@ -450,7 +452,7 @@ impl Oracle {
     }
 
     /// Returns `None` if the block is not tracked, or its content is unknown.
-    fn get_snapshot_block(&self, id: SnapshotId, block: u64) -> Option<BlockStamps> {
+    pub fn get_snapshot_block(&self, id: SnapshotId, block: u64) -> Option<BlockStamps> {
         let stamps = self.layout.get_block_stamps(&self.snapshots.creations.get(&id)?.1, block)?;
         (!stamps.contains(&Stamp::UNREADABLE)).then_some(stamps)
     }

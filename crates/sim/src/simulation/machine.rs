@@ -310,7 +310,7 @@ impl Simulation {
 
     /// Recovers a copy of the disk, and returns the blocks and the indexes of the corrupt ones.
     /// `list_extents` gets the replica's block count.
-    pub(crate) fn probe_blocks(
+    pub fn probe_blocks(
         &self,
         node: NodeIndex,
         volume: VolumeIndex,

@@ -17,6 +17,7 @@ mod restore;
 mod runner;
 mod schedule;
 mod snapshot_dependencies;
+mod snapshot_groups;
 mod snapshot_proofs;
 mod snapshots;
 
@@ -26,6 +27,7 @@ use std::{
 };
 
 use fastrand::Rng;
+use mirrorvol_core::snapshot::GroupCreation;
 
 use self::{
     clients::Client, controller::Controller, profile::Profile, registry::Registry, restore::Backup,
@@ -81,6 +83,8 @@ struct Run {
     refused_volumes: BTreeSet<VolumeIndex>,
     snapshot_readers: Vec<SnapshotReader>,
     map_cache: SharedMapCache,
+    takes_group_snapshots: bool,
+    group_command: Option<GroupCreation>,
     connection_count: u64,
     request_count: usize,
     /// Keyed by time, then by the order of insertion.
@@ -122,6 +126,8 @@ impl Run {
             registry,
             snapshot_readers: Vec::new(),
             map_cache: SharedMapCache::default(),
+            takes_group_snapshots: seed % 4 == 3,
+            group_command: None,
             simulation,
             refused_volumes: BTreeSet::new(),
             connection_count: 0,

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// So small that slots and pool blocks are reused within one run.
-const AREA: SnapshotArea = SnapshotArea {
+pub(super) const AREA: SnapshotArea = SnapshotArea {
     first_block: MAX_REGION_COUNT * REGION_BLOCKS,
     end_block: (MAX_REGION_COUNT + 2) * REGION_BLOCKS,
     slot_count: 4,
@@ -35,6 +35,9 @@ impl Run {
             if reader.poll_query(&mut self.simulation)?.is_none() {
                 self.snapshot_readers.push(reader);
             }
+        }
+        if self.takes_group_snapshots {
+            self.advance_group_command()?;
         }
         let volume = self.simulation.rng.usize(..self.simulation.cluster.get_volume_count());
         if self.is_metadata_outdated(volume) {

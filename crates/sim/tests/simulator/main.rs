@@ -50,6 +50,7 @@ mod silent_member_scenarios;
 mod slow_node_scenarios;
 mod slow_target_scenarios;
 mod snapshot_cache_scenarios;
+mod snapshot_group_scenarios;
 mod snapshot_loss_scenarios;
 mod snapshot_read_error_scenarios;
 mod snapshot_reader_scenarios;

@@ -35,6 +35,8 @@ const EXPECTED_STATES: &[&str] = &[
     "controller: replacement",
     "corruption: repaired",
     "ejection: disk full",
+    "group: aborted",
+    "group: committed",
     "metadata: lost",
     "metadata: rebuilt",
     "resolve: history discarded",

@@ -96,6 +96,7 @@ impl Io {
         self.scrubber.is_scrubbing()
             || self.comparison.is_running()
             || has_snapshot_work
+            || record.snapshots.find_active_group().is_some()
             || (has_loss_work && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
     }
@@ -348,6 +349,7 @@ impl Io {
         self.losses.follow_record(volume.get_record());
         self.acknowledge_writes(volume);
         self.release_deferred_requests(volume);
+        self.snapshots.group.follow_record(volume);
         if let Some(area) = volume.get_record().volume.snapshot_area {
             let Self { state, requests, reads, writes, inspections, losses, snapshots, .. } = self;
             let io = &mut SnapshotIo { area, volume, requests, reads, writes, inspections, losses };

@@ -234,6 +234,27 @@ fn interrupted_snapshot_is_taken_once() {
 }
 
 #[test]
+fn interrupted_group_snapshot_is_taken_once() {
+    check_every_crash(&[Scenario {
+        prepare: |api, volume| {
+            create_volume(api, volume);
+            create_volume(api, &format!("{volume}-data"));
+        },
+        build_request: |volume| {
+            let members = [volume, &format!("{volume}-data")]
+                .map(|it| json!({"volume": it, "name": "daily"}));
+            Request::new("POST", "/v1/snapshot-groups", json!({"snapshots": members}))
+        },
+        read_state: |api, volume| {
+            let snapshots = api.query(&format!("/v1/volumes/{volume}/snapshots"));
+            list_fields(&snapshots, "/group_snapshots").into()
+        },
+        revert_effect: |_, _| false,
+        statuses: &[],
+    }]);
+}
+
+#[test]
 fn interrupted_deletion_of_a_snapshot_spares_a_later_one() {
     check_every_crash(&[Scenario {
         prepare: |api, volume| {

@@ -17,8 +17,8 @@ use crate::{
     id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{
-        Directory, DirectoryEntry, ImportedSnapshot, IntentState, RevertIntent, Snapshot,
-        SnapshotArea, SnapshotList, SnapshotRequest, encode_header,
+        Directory, DirectoryEntry, GroupRequest, ImportedSnapshot, IntentState, RevertIntent,
+        Snapshot, SnapshotArea, SnapshotList, SnapshotRequest, encode_header,
     },
 };
 
@@ -55,6 +55,7 @@ pub enum Change {
         slot: u16,
         /// The import that it completes, and that import's id.
         import: Option<(u64, ImportedSnapshot)>,
+        group_id: Option<Gated<u64>>,
     },
     Delete(SnapshotId),
     Confirm(SnapshotId),
@@ -169,10 +170,17 @@ impl Catalog {
         entries.filter_map(|entry| self.snapshots.iter().find(|snapshot| snapshot.id == entry.id))
     }
 
+    /// Returns the snapshot that was created for `request`, and that no command has committed.
+    pub fn find_hidden_snapshot(&self, request: &GroupRequest) -> Option<&Snapshot> {
+        self.list_unconfirmed().find(|snapshot| request.matches_snapshot(snapshot))
+    }
+
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
+        let hidden_id = list.group.as_ref().and_then(|it| Some(self.find_hidden_snapshot(it)?.id));
         list.published.clone_from(&self.snapshots);
+        list.published.retain(|snapshot| Some(snapshot.id) != hidden_id);
         for Snapshot { id, name, created_millis, .. } in self.list_unconfirmed() {
-            if !list.requests.contains(&SnapshotRequest::Confirm(*id)) {
+            if !list.requests.contains(&SnapshotRequest::Confirm(*id)) && Some(*id) != hidden_id {
                 list.open_creations.entry(name.clone()).or_insert(*created_millis);
             }
         }
@@ -186,6 +194,30 @@ impl Catalog {
     }
 
     /// `reached_goal` is the goal of the reclaimer, if that has finished.
+    fn find_free_slot(&self, reached_goal: Option<Goal>) -> Option<u16> {
+        let entries = &self.directory.0;
+        // A new snapshot needs an empty map.
+        let is_swept = !entries.is_empty() || reached_goal == Some(Goal::Sweep);
+        (0..self.area.slot_count).find(|&slot| is_swept && entries.iter().all(|it| it.slot != slot))
+    }
+
+    /// Returns `None` if the snapshot of the list's group exists, or cannot be created now.
+    pub fn plan_group_creation(
+        &self,
+        list: &SnapshotList,
+        reached_goal: Option<Goal>,
+    ) -> Option<Change> {
+        let group = list.group.as_ref()?;
+        let (name, created_millis) = (group.name.clone(), group.created_millis);
+        let request = SnapshotRequest::Create { name: name.clone(), created_millis };
+        let is_possible = self.is_directory_stored()
+            && !self.is_answered(&request)
+            && !self.awaits_revert(list, &request);
+        let slot = self.find_free_slot(reached_goal).filter(|_| is_possible)?;
+        let group_id = Some(group.clone().map(|request| request.group_id));
+        Some(Change::Create { name, created_millis, slot, import: None, group_id })
+    }
+
     pub fn choose_change(
         &self,
         list: &SnapshotList,
@@ -194,7 +226,6 @@ impl Catalog {
         has_loss_intent: bool,
         revert_change: Option<&RevertChange>,
     ) -> Option<Change> {
-        let entries = &self.directory.0;
         let mut requests = list
             .requests
             .iter()
@@ -210,14 +241,16 @@ impl Catalog {
         if let Some(Goal::Merge { slot, .. }) = reached_goal {
             return Some(Change::FreeSlot(slot));
         }
-        // A new snapshot needs an empty map.
-        let is_swept = !entries.is_empty() || reached_goal == Some(Goal::Sweep);
-        let is_free = |&slot: &u16| is_swept && entries.iter().all(|entry| entry.slot != slot);
+        // A commit appends the hidden snapshot to the list, so it must stay the newest.
+        let has_hidden =
+            list.group.as_ref().is_some_and(|it| self.find_hidden_snapshot(it).is_some());
+        let find_slot = || self.find_free_slot(reached_goal).filter(|_| !has_hidden);
         let requested = requests.find_map(|request| match request.clone() {
             SnapshotRequest::Create { name, created_millis } => Some(Change::Create {
                 name,
                 created_millis,
-                slot: (0..self.area.slot_count).find(is_free)?,
+                slot: find_slot()?,
+                group_id: None,
                 import: None,
             }),
             SnapshotRequest::Delete(id) => Some(Change::Delete(id)),
@@ -228,7 +261,8 @@ impl Catalog {
             RevertChange::CommitImport(id, snapshot) => Some(Change::Create {
                 name: snapshot.name.clone(),
                 created_millis: snapshot.created_millis,
-                slot: (0..self.area.slot_count).find(is_free)?,
+                slot: find_slot()?,
+                group_id: None,
                 import: Some((id, snapshot)),
             }),
         });
@@ -246,9 +280,10 @@ impl Catalog {
         let (area, entries) = (self.area, &mut self.directory.0);
         let mut blocks = area.get_directory_blocks().to_vec();
         match change {
-            Change::Create { name, created_millis, slot, import } => {
+            Change::Create { name, created_millis, slot, import, group_id } => {
                 let (id, size_bytes, epoch) = (new_id, record.volume.size_bytes, record.epoch);
-                let is_unconfirmed = record.snapshots.open_creations.contains_key(&name);
+                let is_unconfirmed =
+                    group_id.is_some() || record.snapshots.open_creations.contains_key(&name);
                 entries.push(DirectoryEntry {
                     id,
                     slot,
@@ -257,8 +292,15 @@ impl Catalog {
                     is_unconfirmed,
                     has_loss_intent: false,
                 });
-                let mut snapshot =
-                    Snapshot { id, name, size_bytes, created_millis, epoch, origin_id: None };
+                let mut snapshot = Snapshot {
+                    id,
+                    name,
+                    size_bytes,
+                    created_millis,
+                    epoch,
+                    origin_id: None,
+                    group_id,
+                };
                 if let Some((revert_id, import)) = import {
                     snapshot.size_bytes = import.size_bytes;
                     snapshot.origin_id = Some(Gated::from_decoded(import.origin_id));

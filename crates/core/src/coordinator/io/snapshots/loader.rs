@@ -151,6 +151,7 @@ fn name_snapshot(record: &VolumeRecord, id: SnapshotId) -> Snapshot {
         created_millis: 0,
         epoch: Epoch::ZERO,
         origin_id: None,
+        group_id: None,
     }
 }
 

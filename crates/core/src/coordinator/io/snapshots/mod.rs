@@ -15,6 +15,7 @@ mod copier;
 
 mod dependency_check;
 mod directory_check;
+mod group_member;
 mod held_writes;
 mod loader;
 mod loss_scan;
@@ -35,6 +36,7 @@ use self::{
     catalog::{Catalog, Change, Source},
     copier::Copier,
     dependency_check::DependencyCheck,
+    group_member::GroupMember,
     held_writes::HeldWrites,
     loader::Loader,
     loss_scan::LossScan,
@@ -92,6 +94,7 @@ pub struct Snapshots {
     copier: Copier,
     reclaimer: Option<Reclaimer>,
     pub revert: RevertControl,
+    pub group: GroupMember,
     loss_scan: LossScan,
     dependency_checks: Vec<DependencyCheck>,
     /// The `LossTracker`'s lost blocks and the last scrub, when they were last examined.
@@ -139,7 +142,7 @@ impl Snapshots {
             _ if has_failed => false,
             (IoState::ReadOnly, _) => list.is_unconfirmed,
             (IoState::Writable, State::Known(catalog)) if catalog.source == Source::Lost => {
-                list.is_unconfirmed || !list.requests.is_empty()
+                list.is_unconfirmed || !list.requests.is_empty() || list.group.is_some()
             }
             (IoState::Writable, State::Known(catalog)) => {
                 list.has_work()
@@ -161,6 +164,7 @@ impl Snapshots {
                 catalog.publish_snapshots(list);
                 self.revert.publish_revert(list, catalog);
                 list.is_provisional = true;
+                self.group.publish_phase(list, None);
             }
             State::Known(catalog) if catalog.is_directory_stored() || !catalog.needs_repair() => {
                 self.loss_scan.publish_ranges(list);
@@ -178,8 +182,9 @@ impl Snapshots {
                 if catalog.source == Source::Stored {
                     (list.format_2_damage_epoch, list.unknown_damage_epoch) = (Epoch::ZERO, None);
                 }
+                self.group.publish_phase(list, Some(catalog));
             }
-            _ => {}
+            _ => self.group.publish_phase(list, None),
         }
     }
 
@@ -261,7 +266,14 @@ impl Snapshots {
             self.revert.follow_provisional_catalog(io, catalog);
         }
         let Self {
-            state: State::Known(catalog), held, copier, reclaimer, loss_scan, revert, ..
+            state: State::Known(catalog),
+            held,
+            copier,
+            reclaimer,
+            loss_scan,
+            revert,
+            group,
+            ..
         } = self
         else {
             return;
@@ -270,12 +282,17 @@ impl Snapshots {
         let (layers, is_stored) =
             (catalog.directory.find_newest_layers(), catalog.is_directory_stored());
         copier.advance_copies(io, layers.unwrap_or_default(), held);
-        held.release_writes(io, |write| {
-            is_stored && (layers.is_none() || write.unsaved.is_empty())
-        });
         reclaimer.iter_mut().for_each(|reclaimer| reclaimer.advance_step(io));
         for map_block in copier.take_written_pages() {
             reclaimer.iter_mut().for_each(|it| it.note_written_page(&io.area, map_block));
+        }
+        let reached_goal =
+            reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
+        let group_change = group.advance_member(io.volume, catalog, reached_goal, may_start);
+        if !group.is_holding_writes() {
+            held.release_writes(io, |write| {
+                is_stored && (layers.is_none() || write.unsaved.is_empty())
+            });
         }
         if copier.poll_changed_losses() {
             loss_scan.request_scan();
@@ -283,14 +300,21 @@ impl Snapshots {
         }
         loss_scan.advance_scan(io, catalog, copier.get_pool_mut(), may_start);
 
-        let reached_goal =
-            reclaimer.as_ref().filter(|it| it.is_finished()).map(Reclaimer::get_goal);
         let record = io.volume.get_record();
         // The stream would replace the directory of a resync target, which may be the only valid one.
         let is_target = |it: ReplicaView| it.is_resyncing() && it.get_last_epoch().is_some();
         let has_writes = !held.is_empty() && !io.volume.list_replicas().any(is_target);
         let has_loss_intent = copier.poll_loss_intent(held);
-        if let Some(change) = catalog.choose_change(&record.snapshots, reached_goal, has_writes, has_loss_intent, revert.get_change())
+        let change = group_change.or_else(|| {
+            catalog.choose_change(
+                &record.snapshots,
+                reached_goal,
+                has_writes,
+                has_loss_intent,
+                revert.get_change(),
+            )
+        });
+        if let Some(change) = change
             // A snapshot is read from one replica, so every conflict must have its mark first.
             && (record.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && (!is_stored || matches!(change, Change::SetLossIntent(_)))))
