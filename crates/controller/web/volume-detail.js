@@ -1,6 +1,6 @@
 // One volume: its replicas, snapshots, attachments, lineage graph and events.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, sendRequest } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -157,7 +157,7 @@ function formatOperationLoad({ requests_per_second, bytes_per_second, p99_latenc
 /** @param {string} name */
 export async function loadVolumeTraffic(name) {
   /** @type {ClusterLoad} */
-  const { volumes, silent_gateways } = await fetchJson(`load?search=${encodeURIComponent(name)}`);
+  const { volumes, silent_gateways } = await (await sendRequest("load", { search: name })).json();
   const load = volumes.find((volume) => volume.name === name);
   if (!load) {
     const silence = `No load is known; these gateways did not answer: ${silent_gateways.join(", ")}.`;
