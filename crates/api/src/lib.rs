@@ -8,6 +8,7 @@ mod access;
 mod attachment;
 mod backup;
 pub mod backup_stream;
+mod clone;
 mod cluster;
 mod error;
 pub mod export;
@@ -24,6 +25,7 @@ mod upgrade;
 mod volume;
 
 pub use self::{
-    access::*, attachment::*, backup::*, cluster::*, error::*, graph::*, limits::*, lineage::*,
-    load::*, node::*, recovery::*, snapshot::*, snapshot_list::*, upgrade::*, volume::*,
+    access::*, attachment::*, backup::*, clone::*, cluster::*, error::*, graph::*, limits::*,
+    lineage::*, load::*, node::*, recovery::*, snapshot::*, snapshot_list::*, upgrade::*,
+    volume::*,
 };

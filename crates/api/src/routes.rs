@@ -78,6 +78,8 @@ define_routes! {
     CREATE_VOLUMES = Post "/v1/volumes", CreateVolumes => CreatedVolumes;
     /// Makes a volume that was created with `is_import` available to all clients.
     CONFIRM_IMPORT = Post "/v1/volumes/{volume}/import-confirmation", Empty => VolumeStatus;
+    /// Returns at once. A volume that needs no parent stays unchanged.
+    FLATTEN_VOLUME = Post "/v1/volumes/{volume}/flatten", Empty => VolumeStatus;
     GET_VOLUME = Get "/v1/volumes/{volume}", Empty => VolumeStatus;
     /// Refused while the volume is attached, unless it is forced.
     DELETE_VOLUME = Delete "/v1/volumes/{volume}", DeleteVolume => Empty;

@@ -91,6 +91,8 @@ pub struct VolumeStatus {
     pub is_importing: bool,
     #[serde(default)]
     pub revert: Option<crate::RevertStatus>,
+    /// Null unless the volume was created from a snapshot.
+    pub clone: Option<crate::CloneStatus>,
     pub is_scrub_pending: bool,
     pub last_scrub: Option<ScrubStatus>,
     /// The volume's own 4 KiB blocks that have no valid copy on a replica in sync. Reads of them fail.
@@ -221,8 +223,10 @@ pub struct VolumeQuery {
 pub struct CreateVolumes {
     #[schema(value_type = Vec<String>)]
     pub names: Vec<Name>,
-    /// A positive multiple of 512.
-    pub size_bytes: u64,
+    /// A positive multiple of 512. With `source` it is at least the snapshot's, which is the default.
+    pub size_bytes: Option<u64>,
+    /// `VOLUME@SNAPSHOT`. The volumes are clones, which start with that snapshot's content.
+    pub source: Option<String>,
     /// 1 to 3. The default is 2.
     pub min_write_replicas: Option<usize>,
     #[serde(default)]

@@ -2,10 +2,11 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
+    num::NonZeroU64,
     path::PathBuf,
 };
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{clones::CloneConfig, id::Name};
 use mirrorvol_policy::settings::Policy;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -34,9 +35,17 @@ pub struct Config {
     pub metrics_address: Option<SocketAddr>,
     /// The number of threads of the runtime.
     pub worker_threads: Option<usize>,
+    /// The most bytes per second that this process copies from parents into all its clones together.
+    /// `mirrorvol volume flatten` exempts a clone.
+    #[serde(default = "get_default_clone_copy_rate")]
+    pub clone_copy_bytes_per_second: NonZeroU64,
     /// Placement and repair.
     #[serde(default)]
     pub policy: Policy,
+}
+
+fn get_default_clone_copy_rate() -> NonZeroU64 {
+    CloneConfig::default().copy_bytes_per_second
 }
 
 fn get_default_listen_address() -> SocketAddr {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use mirrorvol_api::{ErrorCode, VolumeStatus};
 use mirrorvol_core::{
-    continuity::Continuity,
+    continuity::{Continuity, Term},
     id::{Incarnation, Name, VolumeId},
     record::{StoredRecord, VolumeRecord},
     witness::WitnessCheck,
@@ -41,6 +41,8 @@ pub struct Context {
     pub claims: Mutex<HashMap<VolumeId, usize>>,
     /// This controller's part of `allocation::lock_allocations`.
     pub allocation_lock: tokio::sync::Mutex<()>,
+    /// The node processes without a clone that etcd has lost, and etcd's first term and last rebuild then.
+    pub surveyed_nodes: Mutex<HashMap<Name, (Incarnation, Term, u64)>>,
     pub releases: TaskTracker,
     pub snapshot_space: SnapshotSpace,
 }

@@ -85,7 +85,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     metadata.load_format(path)?;
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
-    let coordinator_config = CoordinatorConfig::default();
+    let mut coordinator_config = CoordinatorConfig::default();
+    coordinator_config.clones.copy_bytes_per_second = config.clone_copy_bytes_per_second;
     let owners =
         OwnerProcess::new(identity, coordinator_config, metadata.clone(), None, &mut registry)
             .create_pool(&credentials);
@@ -106,6 +107,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         counters: Counters::new(own_registry),
         claims: Default::default(),
         snapshot_space: Default::default(),
+        surveyed_nodes: Default::default(),
         allocation_lock: Default::default(),
         releases: TaskTracker::new(),
     });

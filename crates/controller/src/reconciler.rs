@@ -126,6 +126,7 @@ async fn settle_volume(context: &Arc<Context>, stored: &StoredRecord) -> Result<
     }
     context.metadata.check_cluster().await?;
     let ownership = Ownership::acquire(context, stored.clone());
+    ownership.get_volume().enable_clone_copy();
     // An early end needs no handling: the successor does the work, or a later pass sees it undone.
     let _ = ownership.get_volume().wait_until(|status| status.is_settled).await;
     ownership.release().await;

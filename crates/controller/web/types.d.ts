@@ -96,6 +96,14 @@ interface VolumeStatus {
   unreadable_snapshots: { name: string; lost_ranges: ByteRange[] }[];
   attachments: AttachmentStatus[];
   limits: VolumeLimits;
+  clone: CloneStatus | null;
+}
+
+interface CloneStatus {
+  source: string;
+  is_flat: boolean;
+  total_bytes: number;
+  finished_bytes: number | null;
 }
 
 interface VolumeLimits {

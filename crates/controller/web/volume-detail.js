@@ -7,6 +7,7 @@ import {
   createMessage,
   createMutedText,
   createNotice,
+  createProgressBar,
   createTable,
 } from "./dom.js";
 import { formatBytes, formatLatency, formatNumber, formatSeconds } from "./format.js";
@@ -64,6 +65,19 @@ function formatRange(range) {
   return [String(range.offset_bytes), formatBytes(range.length_bytes)];
 }
 
+/** @param {CloneStatus} clone */
+function describeClone({ source, is_flat, total_bytes, finished_bytes }) {
+  const state = is_flat ? "no longer needs it" : "still needs it";
+  return createElement(
+    "div",
+    {},
+    createElement("p", {}, "Cloned from ", createElement("code", {}, source), `, and ${state}.`),
+    !is_flat &&
+      finished_bytes !== null &&
+      createProgressBar("copying", finished_bytes, total_bytes),
+  );
+}
+
 /** @param {string} name */
 export async function loadVolumeStatus(name) {
   const path = buildVolumePath(name);
@@ -114,6 +128,7 @@ export async function loadVolumeStatus(name) {
         : [", created ", createTime(volume.created_millis), " UTC"]),
     ),
     describeLimits(volume.limits),
+    volume.clone && describeClone(volume.clone),
     volume.reason !== null && createNotice(volume.reason),
     volume.options.length > 0 &&
       createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),

@@ -66,6 +66,19 @@ impl IndexSet {
         index.try_into().is_ok_and(|index| self.0.contains(index))
     }
 
+    pub fn intersects(&self, other: &Self) -> bool {
+        !self.0.is_disjoint(&other.0)
+    }
+
+    pub fn find_first(&self) -> Option<u64> {
+        self.0.min().map(u64::from)
+    }
+
+    /// Returns the shortest range that covers the set.
+    pub fn find_bounds(&self) -> Option<Range<u64>> {
+        Some(self.find_first()?..u64::from(self.0.max()?) + 1)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

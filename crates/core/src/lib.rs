@@ -7,6 +7,7 @@ pub mod attachment;
 pub mod bitmap;
 pub mod block;
 pub mod classification;
+pub mod clones;
 pub mod continuity;
 pub mod coordinator;
 pub mod counter;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     attachment::Attachments,
+    clones::CloneState,
     continuity::Term,
     counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
@@ -343,6 +344,8 @@ pub struct VolumeRecord {
     pub discarded_writes: SavedFiles,
     /// The controller adds its requests.
     pub snapshots: SnapshotList,
+    /// Set at the creation of a clone, and kept once it is flat.
+    pub clone_state: Option<Gated<CloneState>>,
 }
 
 impl VolumeRecord {
@@ -401,6 +404,7 @@ impl VolumeRecord {
             is_origin_unknown: false,
             discarded_writes: SavedFiles::default(),
             snapshots: SnapshotList::default(),
+            clone_state: None,
         }
     }
 

@@ -4,6 +4,7 @@
 //! `version` changes, so a change interrupts no client.
 
 use crate::{
+    clones::{CloneParent, CloneState},
     format::{ActiveFormat, Feature, FeatureDisabled, Gated},
     id::Name,
     labels::Labels,
@@ -26,9 +27,15 @@ pub struct VolumeProperties {
 pub struct VolumeSettings {
     pub properties: VolumeProperties,
     pub limits: IoLimits,
+    /// Of a clone. It never changes.
+    pub parent: Option<CloneParent>,
 }
 
 impl VolumeLabel {
+    pub fn get_parent(&self) -> Option<&CloneParent> {
+        self.settings.as_ref()?.parent.as_ref()
+    }
+
     pub fn get_settings_version(&self) -> Option<u64> {
         self.settings.as_ref().map(|settings| settings.properties.version)
     }
@@ -56,7 +63,9 @@ impl VolumeRecord {
     }
 
     pub fn build_settings(&self) -> Option<Box<Gated<VolumeSettings>>> {
-        let build_settings = |properties| VolumeSettings { properties, limits: self.limits };
+        let parent = self.clone_state.as_ref().map(|state| state.parent.clone());
+        let build_settings =
+            |properties| VolumeSettings { properties, limits: self.limits, parent };
         Some(self.properties.clone()?.map(build_settings).into())
     }
 
@@ -84,6 +93,12 @@ impl VolumeRecord {
 
     /// Replaces the settings of a rebuilt record by any newer ones of `replicas`.
     pub fn rebuild_settings(&mut self, replicas: &[ReplicaDetails]) {
+        // Only the replicas' map shows the progress of a clone, which a rebuild may have reverted.
+        let mut all_settings = replicas.iter().filter_map(|it| it.label.settings.as_deref());
+        self.clone_state = all_settings.find_map(|settings| {
+            let state = CloneState::new(settings.parent.clone()?);
+            Some(settings.clone().map(|_| state))
+        });
         let label = self.find_newer_label(replicas);
         let Some(settings) = label.and_then(|label| label.settings.clone()) else { return };
         self.limits = settings.limits;

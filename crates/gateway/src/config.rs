@@ -1,8 +1,8 @@
 //! The gateway's configuration.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf, time::Duration};
 
-use mirrorvol_core::{coordinator::CoordinatorConfig, id::Name};
+use mirrorvol_core::{clones::CloneConfig, coordinator::CoordinatorConfig, id::Name};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,10 @@ pub struct Config {
     #[serde(default = "get_default_io_timeout", with = "humantime_serde")]
     #[schemars(with = "String")]
     pub io_timeout: Duration,
+    /// The most bytes per second that this process copies from parents into all its clones together.
+    /// `mirrorvol volume flatten` exempts a clone.
+    #[serde(default = "get_default_clone_copy_rate")]
+    pub clone_copy_bytes_per_second: NonZeroU64,
     /// The least time for which a replica must lag behind the others before it is ejected.
     #[serde(default = "get_default_eject_timeout", with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -92,6 +96,10 @@ fn get_default_busy_polling() -> bool {
 
 fn get_default_tcp_timeout() -> Duration {
     Duration::from_secs(30)
+}
+
+fn get_default_clone_copy_rate() -> NonZeroU64 {
+    CloneConfig::default().copy_bytes_per_second
 }
 
 fn get_default_io_timeout() -> Duration {

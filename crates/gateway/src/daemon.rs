@@ -11,6 +11,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    clones::CloneConfig,
     coordinator::CoordinatorConfig,
     id::{Incarnation, Name},
     record::OwnerKind,
@@ -305,6 +306,10 @@ impl Gateway {
                 io_timeout,
                 eject_timeout,
                 acked_position_file_id,
+                clones: CloneConfig {
+                    copy_bytes_per_second: config.clone_copy_bytes_per_second,
+                    ..CloneConfig::default()
+                },
                 ..CoordinatorConfig::default()
             },
             metadata.clone(),

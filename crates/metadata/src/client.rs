@@ -270,6 +270,7 @@ impl Client {
     ) -> Result<WriteOutcome<T>, Error> {
         let key = format_entry_key::<T>(name);
         let mut compare = vec![Compare::new(&key, expected_revision)];
+        compare.extend(self.build_allocation_conditions());
         success.extend(build_deletion(&key));
         self.tracked_write.as_ref().inspect(|it| it.extend_transaction(&mut compare, &mut success));
         let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(&key)] };

@@ -17,6 +17,7 @@ use std::{
 
 use mirrorvol_core::{
     attachment::AttachmentList,
+    clones::ParentQuery,
     coordinator::{Action, CloseReason, Coordinator},
     counter::Epoch,
     id::{Name, OwnerId},
@@ -36,7 +37,7 @@ use tokio::{
 };
 
 use crate::{
-    VolumeStatus,
+    OwnerPool, ParentReader, VolumeStatus,
     client::Requests,
     metrics::RequestSample,
     pool::PoolState,
@@ -150,8 +151,18 @@ impl Driver {
             }
             std::future::pending().await
         };
+        // The reader is shared, and lasts only while some clone holds it.
+        let hold_parent = async {
+            let mut status = self.status.subscribe();
+            while status.wait_for(|status| status.record.needs_parent()).await.is_ok() {
+                let reader = self.get_parent_reader();
+                reader.prepare_reads().await;
+                let _ = status.wait_for(|status| !status.record.needs_parent()).await;
+            }
+        };
         let mut status = self.status.subscribe();
         tokio::select! {
+            () = hold_parent => {}
             () = supply_ticks => {}
             () = supply_changes => {}
             _ = status.wait_for(|status| status.close_reason.is_some()) => {}
@@ -240,6 +251,9 @@ impl Driver {
                     tokio::spawn(self.clone().swap_record(known, record, etcd_restart_id));
                 }
                 Action::ReadRecord => _ = tokio::spawn(self.clone().read_record()),
+                Action::QueryParent { id, query } => {
+                    tokio::spawn(self.clone().query_parent(id, query));
+                }
                 Action::Report(event) => events.push(event),
                 Action::Close(reason) => {
                     acked_positions.inspect(|acked_positions| {
@@ -373,6 +387,21 @@ impl Driver {
             delay_if_outdated(&error).await;
         }
         self.apply_answer(|coordinator, now| coordinator.handle_record_read(result, now));
+    }
+
+    fn get_parent_reader(&self) -> Arc<ParentReader> {
+        let record = self.status.borrow().record.clone();
+        let state = record.clone_state.as_ref().expect("only a clone reads a parent");
+        OwnerPool(self.pool.clone()).get_parent_reader(&state.parent)
+    }
+
+    async fn query_parent(self: Arc<Self>, id: u64, query: ParentQuery) {
+        let (reader, mut status) = (self.get_parent_reader(), self.status.subscribe());
+        let result = tokio::select! {
+            result = reader.answer_query(query) => result,
+            _ = status.wait_for(|status| status.close_reason.is_some()) => return,
+        };
+        self.apply_input(|state, now| state.coordinator.handle_parent_reply(id, result, now));
     }
 
     /// Gives the coordinator an answer from etcd, after what is known of that etcd's history.

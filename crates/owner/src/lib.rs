@@ -8,6 +8,8 @@ mod driver;
 mod ended_owners;
 mod events;
 mod metrics;
+mod parent_cache;
+mod parent_reader;
 mod pool;
 mod process;
 mod reconnection;
@@ -22,6 +24,7 @@ mod volume_load;
 
 pub use client::VolumeClients;
 pub use events::describe_availability;
+pub use parent_reader::ParentReader;
 pub use pool::OwnerPool;
 pub use process::{OwnerIdentity, OwnerProcess};
 pub use saved_acked_positions::SavedAckedPositions;

@@ -17,6 +17,7 @@ use crate::{
     OwnedVolumeHandle, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers, ListChange},
     metrics::RequestMeter,
+    parent_reader::ParentReaders,
     reconnection::Reconnector,
 };
 
@@ -25,10 +26,11 @@ pub struct PoolState {
     drivers: Arc<Drivers>,
     pub links: LinkPool,
     pub meter: Arc<RequestMeter>,
+    parent_readers: ParentReaders,
 }
 
 #[derive(Clone)]
-pub struct OwnerPool(Arc<PoolState>);
+pub struct OwnerPool(pub(crate) Arc<PoolState>);
 
 impl OwnerProcess {
     /// Must be called in a tokio runtime, which then runs the pool's links.
@@ -47,7 +49,13 @@ impl OwnerProcess {
             },
         );
         let meter = self.metrics.create_meter();
-        OwnerPool(Arc::new(PoolState { process: self.clone(), drivers, links, meter }))
+        OwnerPool(Arc::new(PoolState {
+            process: self.clone(),
+            drivers,
+            links,
+            meter,
+            parent_readers: Default::default(),
+        }))
     }
 }
 
@@ -58,6 +66,10 @@ impl OwnerPool {
 
     pub(crate) fn get_meter(&self) -> &RequestMeter {
         &self.0.meter
+    }
+
+    pub(crate) fn get_parent_readers(&self) -> &ParentReaders {
+        &self.0.parent_readers
     }
 
     pub(crate) fn get_process(&self) -> &OwnerProcess {

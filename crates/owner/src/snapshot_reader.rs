@@ -8,10 +8,11 @@ use futures_util::future::try_join_all;
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS, cover_bytes, iterate_blocks},
+    clones::{CloneQuery, ParentError, copy_blocks, list_parent_runs},
     coordinator::{AllocationRun, Event, IoRequest},
     format::Feature,
     id::Name,
-    record::VolumeRecord,
+    record::{StoredRecord, VolumeRecord},
     snapshot::{
         MAP_PAGE_ENTRIES, MapCache, PageAddress, QueryError, QueryRunner, ReadPriority, RecordRead,
         RunnerStep, Snapshot, SnapshotQuery, SnapshotRead, SnapshotReadError, SnapshotScan,
@@ -26,7 +27,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{OwnerPool, replica_selector::ReplicaSelector};
+use crate::{OwnerPool, ParentReader, replica_selector::ReplicaSelector};
 
 /// A read waits for at most this many loads by others: of the layers, the summary and the page.
 const MAX_AWAITED_LOAD_COUNT: usize = 3;
@@ -52,6 +53,8 @@ pub struct SnapshotReader {
     retry_duration: Duration,
     priority: ReadPriority,
     selector: Mutex<ReplicaSelector>,
+    /// Of a clone. It is opened by its first read.
+    parent: Option<Arc<ParentReader>>,
     permits: Semaphore,
     report_times: Mutex<BTreeMap<Name, Instant>>,
 }
@@ -65,6 +68,7 @@ impl SnapshotReader {
     pub fn new(pool: OwnerPool, record: VolumeRecord, retry_duration: Duration) -> Self {
         let first_index = u8::from_le_bytes(generate_random_bytes()).into();
         Self {
+            parent: record.clone_state.as_ref().map(|state| pool.get_parent_reader(&state.parent)),
             pool,
             record: Arc::new(Mutex::new(record.into())),
             watched_record: Mutex::default(),
@@ -134,6 +138,45 @@ impl SnapshotReader {
         snapshot: &Snapshot,
         blocks: Vec<u64>,
     ) -> Result<Bytes, SnapshotReadError> {
+        loop {
+            let (data, unset_blocks) = self.read_own_blocks(snapshot, blocks.clone()).await?;
+            let runs = list_parent_runs(&blocks, &data, &unset_blocks);
+            let Some(parent) = self.parent.as_ref().filter(|_| !runs.is_empty()) else {
+                return Ok(data);
+            };
+            match try_join_all(runs.iter().map(|run| parent.read_extent(run.1, self.priority)))
+                .await
+            {
+                Ok(parts) => {
+                    let mut data = data.to_vec();
+                    runs.iter().zip(parts).for_each(|(run, it)| copy_blocks(&mut data, run.0, &it));
+                    return Ok(data.into());
+                }
+                Err(error) => self.adopt_flat_record(error).await?,
+            }
+        }
+    }
+
+    /// Returns `error` unless the clone has become flat, and so may have released its parent.
+    async fn adopt_flat_record(&self, error: ParentError) -> Result<(), SnapshotReadError> {
+        let known = self.record.lock().clone();
+        match self.pool.get_process().metadata.read_record(&known.name).await {
+            Ok(Some(StoredRecord { record, .. }))
+                if record.volume.id == known.volume.id && !record.needs_parent() =>
+            {
+                *self.record.lock() = record.into();
+                Ok(())
+            }
+            _ => Err(error.into()),
+        }
+    }
+
+    /// Also returns the blocks whose zeros stand for the content of a clone's parent.
+    async fn read_own_blocks(
+        &self,
+        snapshot: &Snapshot,
+        blocks: Vec<u64>,
+    ) -> Result<(Bytes, BlockSet), SnapshotReadError> {
         let _permit = self.permits.acquire().await;
         let (process, record) = (self.pool.get_process(), self.get_record());
         let page_index = blocks[0] / MAP_PAGE_ENTRIES;
@@ -148,11 +191,17 @@ impl SnapshotReader {
             load = cache.begin_load(key).await;
             index = cache.lock_entries().load_index(address);
         }
+        let range = blocks[0]..blocks[blocks.len() - 1] + 1;
         let query = SnapshotRead::for_blocks(&record, snapshot.id, blocks)
             .with_index(index.clone(), uses_summaries);
+        let query = CloneQuery::new(query, &record, snapshot.id, range);
         let mut runner = self.create_runner(query, record, &[snapshot]);
         let result = self.drive_runner(&mut runner).await;
-        cache.lock_entries().store_index(address, &index, runner.get_query().get_index());
+        cache.lock_entries().store_index(
+            address,
+            &index,
+            runner.get_query().get_query().get_index(),
+        );
         result
     }
 
@@ -162,8 +211,24 @@ impl SnapshotReader {
         snapshot: &Snapshot,
         blocks: Range<u64>,
     ) -> Result<BlockSet, SnapshotReadError> {
-        self.run_query(&[snapshot], |record| SnapshotScan::for_data(record, snapshot.id, blocks))
-            .await
+        let create_query = |record: &VolumeRecord| {
+            let scan = SnapshotScan::for_data(record, snapshot.id, blocks.clone());
+            CloneQuery::new(scan, record, snapshot.id, blocks.clone())
+        };
+        loop {
+            let (mut found, unset_blocks) = self.run_query(&[snapshot], create_query).await?;
+            let Some((parent, range)) = self.parent.as_ref().zip(unset_blocks.find_bounds()) else {
+                return Ok(found);
+            };
+            match parent.find_data(range, self.priority).await {
+                Ok(mut parent_blocks) => {
+                    parent_blocks.retain_all(&unset_blocks);
+                    found.insert_all(&parent_blocks);
+                    return Ok(found);
+                }
+                Err(error) => self.adopt_flat_record(error).await?,
+            }
+        }
     }
 
     /// Returns those of `blocks` that a write changed between `old` and the later `new`.

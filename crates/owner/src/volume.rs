@@ -34,6 +34,11 @@ impl OwnedVolumeHandle {
         });
     }
 
+    /// Makes a controller copy a clone's parent, and counts that in `VolumeStatus::is_settled`.
+    pub fn enable_clone_copy(&self) {
+        self.0.apply_input(|state, now| state.coordinator.enable_clone_copy(now));
+    }
+
     /// Supplies a record that the caller has read, and that the watch may not have delivered yet.
     pub fn update_record(&self, stored: Option<StoredRecord>) {
         self.0.apply_input(|state, now| state.coordinator.handle_record_change(stored, now));

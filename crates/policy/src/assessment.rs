@@ -110,6 +110,7 @@ impl<'a> Assessment<'a> {
         self.state != VolumeState::Healthy
             || self.record.is_importing
             || crate::reverts::find_obstacle(self.record).is_some()
+            || crate::clones::find_copy_error(view, self.record).is_some()
             || self.has_lost_blocks()
             || self.record.iter_unreadable_snapshots().next().is_some()
             || self.record.snapshots.is_pool_unreadable

@@ -4,6 +4,7 @@
 
 pub mod assessment;
 pub mod choice;
+pub mod clones;
 pub mod collection;
 mod evacuation;
 #[cfg(test)]

@@ -27,8 +27,12 @@ use crate::view::View;
 const DEAD_GATEWAY_DELAY: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(300);
+/// A clone's copy also depends on its parent, whose return changes no input of the clone.
+const MAX_COPY_BACKOFF: Duration = Duration::from_secs(30);
 /// The most volumes that one controller owns in the background.
 const MAX_OWNED_VOLUMES: usize = 1024;
+/// The most clones that it acquires only to copy their parents, which can take hours.
+const MAX_COPIED_VOLUMES: usize = 32;
 
 struct Attempt {
     inputs: u64,
@@ -37,6 +41,8 @@ struct Attempt {
     backoff: Duration,
     /// `None` while the attempt runs.
     end_time: Option<Duration>,
+    /// Set if the volume has no other work than a clone's copy: whether that is urgent.
+    copy_urgency: Option<bool>,
 }
 
 pub struct OwnershipScheduler {
@@ -78,9 +84,14 @@ impl OwnershipScheduler {
                 continue;
             }
             let assessment = Assessment::new(view, record);
-            if is_metadata_outdated(view, record) || !needs_owner(view, &assessment) {
-                continue;
-            }
+            let copy_urgency = match needs_owner(view, &assessment) {
+                _ if is_metadata_outdated(view, record) => continue,
+                true => None,
+                false if record.needs_parent() && assessment.state >= VolumeState::Degraded => {
+                    record.clone_state.as_ref().map(|state| state.is_urgent)
+                }
+                false => continue,
+            };
             if record.owner.as_ref().is_some_and(|owner| owner.kind == OwnerKind::Gateway) {
                 let since = previous_times.get(&id).copied().unwrap_or(now);
                 self.dead_gateway_times.insert(id, since);
@@ -97,17 +108,33 @@ impl OwnershipScheduler {
                 let is_waiting = attempt.end_time.is_some_and(|time| now < time + attempt.backoff);
                 let is_ineffective =
                     attempt.epoch == record.epoch && is_retry_ineffective(view, &assessment);
-                backoff = MAX_BACKOFF.min(attempt.backoff * 2);
+                let max_backoff = copy_urgency.map_or(MAX_BACKOFF, |_| MAX_COPY_BACKOFF);
+                backoff = max_backoff.min(attempt.backoff * 2);
                 self.attempts.insert(id, attempt);
                 if is_waiting || is_ineffective {
                     continue;
                 }
             }
-            let attempt =
-                Attempt { inputs, epoch: record.epoch.get_next(), backoff, end_time: None };
+            let attempt = Attempt {
+                inputs,
+                epoch: record.epoch.get_next(),
+                backoff,
+                end_time: None,
+                copy_urgency,
+            };
             due.push((assessment.state, stored, attempt));
         }
-        due.sort_by_key(|entry| entry.0);
+        due.sort_by_key(|entry| (entry.2.copy_urgency.is_some(), entry.0));
+        let mut copy_counts = [false, true].map(|is_urgent| {
+            let running = self.attempts.values().filter(|attempt| attempt.end_time.is_none());
+            running.filter(|attempt| attempt.copy_urgency == Some(is_urgent)).count()
+        });
+        due.retain(|(_, _, attempt)| {
+            attempt.copy_urgency.is_none_or(|is_urgent| {
+                copy_counts[usize::from(is_urgent)] += 1;
+                copy_counts[usize::from(is_urgent)] <= MAX_COPIED_VOLUMES
+            })
+        });
         let selected = due.into_iter().take(free_count).map(|(_, stored, attempt)| {
             self.attempts.insert(stored.record.volume.id, attempt);
             stored.clone()
@@ -202,6 +229,8 @@ fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
         .hash(&mut hasher);
     record.snapshots.group.hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.witness_check).hash(&mut hasher);
+    let clone_state = record.clone_state.as_ref();
+    clone_state.map(|state| (state.is_urgent, state.progress.cursor)).hash(&mut hasher);
     (record.find_awaited_gateway(), &record.waiver).hash(&mut hasher);
     for assignment in &record.assignments {
         // Each owner that starts a resync changes `stream_origin`.

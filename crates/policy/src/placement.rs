@@ -302,11 +302,19 @@ impl Placer {
 
     /// Chooses one node in each of `REPLICA_COUNT` racks, sorted by name.
     pub fn place_volume(&mut self, size_bytes: u64) -> Result<Vec<Name>, PlacementError> {
+        self.place_image(size_bytes, compute_image_bytes(size_bytes.div_ceil(BLOCK_LENGTH)))
+    }
+
+    /// Like `place_volume`, for image files of `image_bytes`.
+    pub fn place_image(
+        &mut self,
+        size_bytes: u64,
+        image_bytes: u64,
+    ) -> Result<Vec<Name>, PlacementError> {
         if self.racks.len() < REPLICA_COUNT {
             return Err(PlacementError::TooFewRacks { rack_count: self.racks.len() });
         }
         let (mut nodes, mut racks) = (Vec::new(), Vec::new());
-        let image_bytes = compute_image_bytes(size_bytes.div_ceil(BLOCK_LENGTH));
         let size = ReplicaSize { size_bytes, used_bytes: 0, image_bytes };
         for _ in 0..REPLICA_COUNT {
             let found = self.find_node(size, &racks, |_| true);

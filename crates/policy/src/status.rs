@@ -19,6 +19,7 @@ use super::{
         is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
         may_have_unreported_lag,
     },
+    clones::{describe_clone, explain_copy_error},
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
     losses, reverts,
@@ -91,6 +92,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         writer_permit_count: record.writer_permit_count,
         is_importing: record.is_importing,
         revert: reverts::describe_revert(record),
+        clone: describe_clone(view, record),
         lost_block_count: losses::count_volume_blocks(record),
         lost_ranges: losses::list_volume_ranges(record),
         lost_snapshot_block_count: losses::count_snapshot_blocks(record),
@@ -115,6 +117,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         explain_state(view, assessment, &mut status);
     }
     reverts::explain_revert(record, &mut status);
+    explain_copy_error(&mut status);
     if record.is_importing {
         explain_import(&mut status);
     }

@@ -24,6 +24,8 @@ impl Stamp {
     pub const UNREADABLE: Self = Self(u32::MAX);
     /// No client wrote these bytes to this sector.
     pub const INVALID: Self = Self(u32::MAX - 1);
+    /// The data of a clone's parent.
+    pub const PARENT: Self = Self(u32::MAX - 2);
 
     pub fn from_request(id: RequestId) -> Self {
         Self(id.tag as u32)

@@ -24,7 +24,7 @@ struct Mode {
     #[arg(long)]
     fuzz: bool,
     /// Simulates guests and their attachments instead of the replication.
-    #[arg(long, conflicts_with_all = ["fuzz", "focus", "has_snapshots"])]
+    #[arg(long, conflicts_with_all = ["fuzz", "focus", "has_snapshots", "has_clones"])]
     attachments: bool,
 }
 

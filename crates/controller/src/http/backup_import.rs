@@ -207,7 +207,8 @@ impl Import<'_> {
         let request = CreateVolumes {
             labels: Default::default(),
             names: vec![volume.clone()],
-            size_bytes: self.header.size_bytes,
+            size_bytes: Some(self.header.size_bytes),
+            source: None,
             min_write_replicas: None,
             limits: Default::default(),
             is_import: true,

@@ -24,6 +24,7 @@ use mirrorvol_core::{
     labels::check_labels,
     record::{REPLICA_COUNT, StoredRecord, VolumeRecord},
     replica::VolumeDescriptor,
+    snapshot::SnapshotArea,
 };
 use mirrorvol_metadata::{self as metadata, WriteOutcome, find_attempt, get_unix_time_ms};
 use mirrorvol_policy::placement::Placer;
@@ -33,7 +34,7 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, attachments::wait_for_record, deletion::delete_record,
+    ApiRouter, Reply, attachments::wait_for_record, clones::Source, deletion::delete_record,
     idempotency::is_request_resumed, io_limits::validate_limits, lifecycle::check_size,
 };
 use crate::{
@@ -86,7 +87,7 @@ pub async fn create_volumes(
     State(context): State<Arc<Context>>,
     Json(request): Json<CreateVolumes>,
 ) -> Reply<CreatedVolumes> {
-    let CreateVolumes { names, size_bytes, min_write_replicas, limits, labels, is_import } =
+    let CreateVolumes { names, size_bytes, source, min_write_replicas, limits, labels, is_import } =
         request;
     check_labels(&labels)?;
     if !labels.is_empty() {
@@ -94,7 +95,7 @@ pub async fn create_volumes(
     }
     let limits = validate_limits(&context, limits)?;
     let min_write_replicas = min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
-    check_size(size_bytes)?;
+    size_bytes.map_or(Ok(()), check_size)?;
     if !(1..=REPLICA_COUNT).contains(&min_write_replicas) {
         let message =
             format!("min_write_replicas is {min_write_replicas}: choose 1 to {REPLICA_COUNT}");
@@ -106,12 +107,26 @@ pub async fn create_volumes(
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
     context.metadata.check_cluster().await?;
+    let (size_bytes, source) = match (size_bytes, source) {
+        (_, Some(name)) if !is_import => {
+            let source = Source::resolve_name(&context, &name).await?;
+            (source.choose_size(size_bytes)?, Some(source))
+        }
+        (Some(size_bytes), None) => (size_bytes, None),
+        _ => {
+            let message = "give size_bytes or source; with is_import, give only size_bytes";
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
+    };
 
     let creation = Creation { context: &context, progress_time: Mutex::new(Instant::now()) };
     let build_records = |names: &[Name]| {
-        let mut records = place_volumes(&context, names, size_bytes, min_write_replicas)?;
+        let state = source.as_ref().map(|source| source.check_unchanged(&context)).transpose()?;
+        let area = source.as_ref().map(|source| source.area);
+        let mut records = place_volumes(&context, names, size_bytes, area, min_write_replicas)?;
         for record in &mut records {
             (record.limits, record.is_importing) = (limits, is_import);
+            record.clone_state.clone_from(&state);
             record.properties.iter_mut().for_each(|it| it.labels.clone_from(&labels));
         }
         Ok(records)
@@ -149,6 +164,7 @@ fn place_volumes(
     context: &Context,
     names: &[Name],
     size_bytes: u64,
+    snapshot_area: Option<SnapshotArea>,
     min_write_replicas: usize,
 ) -> Result<Vec<VolumeRecord>, Failure> {
     let view = &context.watcher.read_state().view;
@@ -164,8 +180,8 @@ fn place_volumes(
         }
         let id = generate_volume_id();
         let checksum_key = ChecksumKey(u128::from_le_bytes(generate_random_bytes()));
-        let (volume, nodes) =
-            (VolumeDescriptor::new(id, size_bytes, checksum_key), placer.place_volume(size_bytes)?);
+        let volume = VolumeDescriptor { id, size_bytes, checksum_key, snapshot_area };
+        let nodes = placer.place_image(size_bytes, volume.get_image_bytes())?;
         let mut record = VolumeRecord::new(name.clone(), volume, min_write_replicas, nodes);
         record.confirmed_term = view.continuity.terms.last;
         // The first periodic scrub is due one interval from now.

@@ -26,6 +26,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     attachment_commands::{fence_refused_volume, wait_for_stored_list, write_command},
+    clones::lock_unneeded_volume,
     lifecycle::{check_record_current, read_detached_volume},
     snapshot_attachments::remove_attachments,
     volume_pin::{find_pinned_id, find_removed_record, parse_volume_id, run_with_pin},
@@ -146,6 +147,10 @@ async fn execute_deletion(
     request: &DeleteVolume,
 ) -> Result<(), Failure> {
     const MAX_ATTEMPTS: usize = 20;
+    if request.force {
+        // No client is detached for a deletion that is then refused.
+        lock_unneeded_volume(context, &context.read_volume(name).await?.record).await?;
+    }
     for _ in 0..MAX_ATTEMPTS {
         let stored = if request.force {
             let record = context.read_volume(name).await?.record;
@@ -205,7 +210,10 @@ async fn remove_record(
     is_obsolete: bool,
 ) -> Result<bool, Failure> {
     let tombstone = build_tombstone(context, &stored.record).await?;
-    let outcome = context.metadata.delete_record(stored, &tombstone, is_obsolete).await?;
+    let guard = lock_unneeded_volume(context, &stored.record).await?;
+    let metadata = guard.as_ref().map_or(&context.metadata, |guard| &guard.metadata);
+    let outcome = metadata.delete_record(stored, &tombstone, is_obsolete).await?;
+    drop(guard);
     match outcome {
         WriteOutcome::Written { .. } => {}
         WriteOutcome::Conflict(Some(_)) => return Ok(false),

@@ -15,7 +15,9 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use mirrorvol_api::{ErrorCode, export::ExportFrame, routes::EXPORT_REPLICA};
 use mirrorvol_core::{
-    block::{BLOCK_BYTES, BlockHasher, Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS},
+    block::{
+        BLOCK_BYTES, BlockHasher, Blocks, Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS,
+    },
     id::{Name, VolumeId},
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{Branch, VolumeRecord},
@@ -24,7 +26,7 @@ use mirrorvol_policy::{choice::has_same_content, lineage::Answer};
 use tokio::sync::mpsc;
 use utoipa_axum::routes;
 
-use super::ApiRouter;
+use super::{ApiRouter, export_parent::ParentBlocks};
 use crate::{
     context::Context,
     failure::Failure,
@@ -56,7 +58,11 @@ async fn export_replica(
     }
     let (sender, mut receiver) = mpsc::channel(WINDOW_COUNT);
     let hasher = BlockHasher::new(details.volume.checksum_key);
-    let export = Export { context, details, hasher, sender };
+    let mut export = Export { context, details, hasher, sender, parent: None };
+    if let Some(parent) = export.details.label.get_parent() {
+        let load = ParentBlocks::load_map(&export.context, parent, |it| export.read_map_block(it));
+        export.parent = Some(load.await?);
+    }
     tokio::spawn(async move {
         tokio::select! {
             () = export.sender.closed() => {}
@@ -90,7 +96,8 @@ async fn read_details(
 }
 
 struct ScannedChunk {
-    data_extents: Vec<Extent>,
+    /// Ascending, each with whether it comes from a clone's parent.
+    data_extents: Vec<(Extent, bool)>,
     end_bytes: u64,
 }
 
@@ -99,6 +106,7 @@ struct Export {
     details: Box<ReplicaDetails>,
     hasher: BlockHasher,
     sender: mpsc::Sender<Bytes>,
+    parent: Option<ParentBlocks>,
 }
 
 impl Export {
@@ -118,6 +126,8 @@ impl Export {
             warnings
                 .push("the import has not finished on this replica: missing data reads as zeros");
         }
+        let parent_warning = self.parent.as_ref().and_then(ParentBlocks::get_warning);
+        warnings.extend(parent_warning.as_deref());
         let warning = (!warnings.is_empty()).then(|| warnings.join("; "));
         let size_bytes = size_bytes.max(volume.size_bytes);
         self.send_frame(ExportFrame::Start { size_bytes, warning }).await;
@@ -127,8 +137,8 @@ impl Export {
         let [before, after] =
             [summary, &after.summary].map(|it| Branch::from_summary(member.node.clone(), it));
         if !has_same_content(&before, &after) {
-            let message =
-                "the replica changed during the export; stop the volume's client and try again";
+            let message = "the replica changed during the export; stop the volume's client, let a clone finish \
+                 its copy with `mirrorvol volume flatten --wait`, and try again";
             return Err(Failure::new(ErrorCode::Contended, message));
         }
         Ok(())
@@ -142,6 +152,13 @@ impl Export {
                 Extent::from_range(next_block..block_count.min(next_block + MAX_CHECKSUM_BLOCKS));
             let (data_extents, hole_block_count) = self.find_data_extents(chunk).await?;
             next_block = block_count.min(chunk.get_end().saturating_add(hole_block_count));
+            let unset_extents = (self.parent.iter())
+                .flat_map(|it| it.list_unset_extents(chunk.first_block..next_block, &data_extents))
+                .flat_map(|extent| split_extent(extent, MAX_MESSAGE_BLOCKS));
+            let own_extents = data_extents.iter().map(|&extent| (extent, false));
+            let mut data_extents =
+                Vec::from_iter(own_extents.chain(unset_extents.map(|it| (it, true))));
+            data_extents.sort_by_key(|(extent, _)| extent.first_block);
             let end_bytes = self.details.volume.size_bytes.min(next_block * BLOCK_BYTES as u64);
             // The receiver is dropped only together with this future.
             let _ = chunks.send(ScannedChunk { data_extents, end_bytes }).await;
@@ -151,7 +168,12 @@ impl Export {
 
     async fn send_chunks(&self, mut chunks: mpsc::Receiver<ScannedChunk>) -> Result<(), Failure> {
         while let Some(ScannedChunk { data_extents, end_bytes }) = chunks.recv().await {
-            let reads = stream::iter(data_extents).map(|extent| self.read_frames(extent));
+            let reads = stream::iter(data_extents).map(|(extent, is_unset)| async move {
+                match self.parent.as_ref().filter(|_| is_unset) {
+                    Some(parent) => parent.read_frames(extent).await,
+                    None => self.read_frames(extent).await,
+                }
+            });
             let mut reads = pin!(reads.buffered(WINDOW_COUNT));
             while let Some(frames) = reads.next().await {
                 for frame in frames? {
@@ -187,7 +209,17 @@ impl Export {
         Ok((extents.flat_map(|extent| split_extent(extent, MAX_MESSAGE_BLOCKS)).collect(), 0))
     }
 
-    async fn read_frames(&self, extent: Extent) -> Result<Vec<ExportFrame>, Failure> {
+    async fn read_map_block(&self, block: u64) -> Result<Bytes, Failure> {
+        let (blocks, corrupt_blocks) = self.read_blocks(Extent::from_block(block)).await?;
+        corrupt_blocks.is_empty().then(|| blocks.to_data()).ok_or_else(|| {
+            let message = "the replica's map of the blocks that the clone has copied is corrupt; \
+                           scrub the volume, or export another replica";
+            Failure::new(ErrorCode::Conflict, message)
+        })
+    }
+
+    /// Also returns the blocks that do not match their checksums.
+    async fn read_blocks(&self, extent: Extent) -> Result<(Blocks, Vec<u64>), Failure> {
         let (node, volume) = (&self.details.member.node, self.details.volume);
         let request = AdminRequest::ReadBlocks { volume: volume.id, extent };
         let (blocks, mut corrupt_blocks) = match call_node(&self.context, node, request).await? {
@@ -199,6 +231,12 @@ impl Export {
             _ => return Err(reject_reply(node)),
         };
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, extent.to_range()));
+        Ok((blocks, corrupt_blocks))
+    }
+
+    async fn read_frames(&self, extent: Extent) -> Result<Vec<ExportFrame>, Failure> {
+        let (volume, (blocks, corrupt_blocks)) =
+            (self.details.volume, self.read_blocks(extent).await?);
         let marked_blocks = Vec::from_iter(blocks.checksums.list_marked_blocks(extent.to_range()));
         let data = blocks.to_data();
         let indexes: Vec<_> = extent.to_range().collect();

@@ -72,10 +72,10 @@ pub async fn resize_volume(
             );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         };
-        if !record.volume.is_well_formed() {
-            let max_bytes = record.volume.get_max_size_bytes();
+        let max_bytes = record.get_max_size_bytes();
+        if size_bytes > max_bytes {
             let message = format!(
-                "volume {name} has had a snapshot, so it can have at most {max_bytes} bytes"
+                "volume {name} is a clone or has had a snapshot, so it can have at most {max_bytes} bytes"
             );
             return Err(Failure::new(ErrorCode::LimitExceeded, message));
         }

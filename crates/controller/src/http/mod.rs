@@ -8,12 +8,14 @@ mod backup_import;
 mod backup_upload;
 mod certificates;
 mod choices;
+mod clones;
 mod cluster;
 mod creation;
 mod deletion;
 mod description;
 mod events;
 mod export;
+mod export_parent;
 mod idempotency;
 mod io_limits;
 mod labels;
@@ -123,6 +125,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(volumes::build_routes())
         .merge(attachments::build_routes())
         .merge(creation::build_routes())
+        .merge(clones::build_routes())
         .merge(io_limits::build_routes())
         .merge(lifecycle::build_routes())
         .merge(deletion::build_routes())

@@ -5,13 +5,15 @@ use std::{sync::Arc, time::Duration};
 use futures_util::FutureExt;
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
-    id::Name,
+    id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{SnapshotList, SnapshotRequest},
 };
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{attachments::wait_for_record, volumes::check_available};
+use super::{
+    attachments::wait_for_record, clones::lock_unneeded_snapshots, volumes::check_available,
+};
 use crate::{
     context::Context,
     failure::Failure,
@@ -31,6 +33,17 @@ pub async fn execute_request(
     deadline: Instant,
     add_request: impl Fn(&mut VolumeRecord) -> Result<SnapshotRequest, Failure> + Send + Sync + 'static,
 ) -> Result<SnapshotList, Failure> {
+    execute_guarded_request(context, volume, deadline, None, add_request).await
+}
+
+/// Like `execute_request`. It fails instead while a clone needs `deleted_id`.
+pub async fn execute_guarded_request(
+    context: &Arc<Context>,
+    volume: &Name,
+    deadline: Instant,
+    deleted_id: Option<SnapshotId>,
+    add_request: impl Fn(&mut VolumeRecord) -> Result<SnapshotRequest, Failure> + Send + Sync + 'static,
+) -> Result<SnapshotList, Failure> {
     let (context, volume) = (context.clone(), volume.clone());
     let (_client_guard, client_exit) = oneshot::channel::<()>();
     let task = tokio::spawn(inherit_pin(async move {
@@ -41,7 +54,13 @@ pub async fn execute_request(
             added = Some((add_request(record)?, Claim::new(&context, record.volume.id)));
             Ok(())
         };
-        let stored = context.update_volume(&volume, change).await?;
+        let stored = if deleted_id.is_some() {
+            let volume_id = context.read_volume(&volume).await?.record.volume.id;
+            let guard = lock_unneeded_snapshots(&context, volume_id, deleted_id).await?;
+            context.update_volume_with(&guard.metadata, &volume, change).await?
+        } else {
+            context.update_volume(&volume, change).await?
+        };
         let (request, claim) = added.expect("the change has succeeded");
         let ownership = stored.record.owner.is_none().then(|| Ownership::acquire(&context, stored));
         // If the owner releases the volume or dies without answering, the reconciler must acquire it.
@@ -65,7 +84,12 @@ pub async fn execute_request(
             return Ok(list);
         }
         let withdraw = |record: &mut VolumeRecord| {
-            record.snapshots.requests.retain(|other| *other != request);
+            let list = &mut record.snapshots;
+            if deleted_id.is_some() && list.requests.contains(&request) {
+                // An owner may have begun the deletion, so no clone is created until one has published.
+                (list.is_provisional, list.is_loss_scan_pending) = (true, true);
+            }
+            list.requests.retain(|other| *other != request);
             Ok(())
         };
         context.update_volume(&volume, withdraw).await?;
@@ -122,8 +146,6 @@ pub fn describe_timeout(volume: &Name) -> Failure {
 
 #[cfg(test)]
 mod tests {
-    use mirrorvol_core::id::SnapshotId;
-
     use super::*;
 
     #[test]

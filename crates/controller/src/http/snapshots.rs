@@ -35,7 +35,10 @@ use super::{
     lifecycle::check_record_current,
     snapshot_attachments::{list_attachments, remove_attachments},
     snapshot_details::{add_details, format_group_id},
-    snapshot_requests::{REQUEST_TIMEOUT, abandon_request, describe_timeout, execute_request},
+    snapshot_requests::{
+        REQUEST_TIMEOUT, abandon_request, describe_timeout, execute_guarded_request,
+        execute_request,
+    },
 };
 use crate::{
     actor::{edit_effects, run_until_client_exit},
@@ -270,7 +273,9 @@ async fn delete_snapshot(
     };
     // Deletions of one snapshot share their request, so another one may have withdrawn it.
     let is_listed = |list: SnapshotList| list.published.iter().any(|snapshot| snapshot.id == id);
-    while is_listed(execute_request(&context, &volume, deadline, add_request.clone()).await?) {
+    while is_listed(
+        execute_guarded_request(&context, &volume, deadline, Some(id), add_request.clone()).await?,
+    ) {
         sleep(RETRY_DELAY).await;
         if Instant::now() >= deadline {
             return Err(abandon_request(&context, &volume).await);

@@ -138,6 +138,14 @@ test("a volume shows its limits, its throttled time and its vhost-user socket", 
   await runCommand("volume", "detach", "vm-2");
 });
 
+test("a clone shows its parent", async () => {
+  await runCommand("snapshot", "create", "vm-1@image");
+  await runCommand("volume", "create", "vm-clone", "--from", "vm-1@image");
+  await page.getByRole("link", { name: "vm-clone" }).click();
+  await waitForText("#volume-status", "Cloned from vm-1@image, and no longer needs it.");
+  await runCommand("volume", "delete", "vm-clone", "--yes");
+});
+
 test("a stopped controller is reported until it returns", async () => {
   await runLocalCommand("kill", "controller-0");
   await waitForText("#error", "does not answer");

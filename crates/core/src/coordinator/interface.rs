@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     classification::Verdict,
+    clones::{CloneConfig, ParentError, ParentQuery},
     counter::Sequence,
     id::{AckedPositionFileId, Name},
     lineage::Generation,
@@ -27,6 +28,7 @@ pub struct CoordinatorConfig {
     pub max_target_lag_count: u64,
     /// The file in which this process saves its acked positions.
     pub acked_position_file_id: Option<AckedPositionFileId>,
+    pub clones: CloneConfig,
 }
 
 impl Default for CoordinatorConfig {
@@ -38,6 +40,7 @@ impl Default for CoordinatorConfig {
             acked_position_interval: Duration::from_secs(10),
             max_target_lag_count: super::backlog::MAX_WRITE_COUNT as u64,
             acked_position_file_id: None,
+            clones: CloneConfig::default(),
         }
     }
 }
@@ -118,6 +121,8 @@ pub enum IoError {
          node on that disk, or run `mirrorvol node remove {node} --former-disk`"
     )]
     FormerDiskNeeded { block: u64, node: Name },
+    #[error(transparent)]
+    Parent(#[from] ParentError),
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -135,6 +140,11 @@ pub enum Action {
     },
     /// Starts a linearizable read. Requires exactly one call of `handle_record_read`.
     ReadRecord,
+    /// Reads a clone's parent. Requires exactly one call of `handle_parent_reply`.
+    QueryParent {
+        id: u64,
+        query: ParentQuery,
+    },
     Complete {
         id: RequestId,
         result: Result<IoReply, IoError>,

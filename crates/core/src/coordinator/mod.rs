@@ -63,6 +63,7 @@ use self::{
     volume_access::VolumeAccess,
 };
 use crate::{
+    clones::{ParentError, ParentReply},
     continuity::Continuity,
     health::Health,
     id::Name,
@@ -100,6 +101,7 @@ impl Coordinator {
             health_reporter: HealthReporter::default(),
             last_tick: now,
         };
+        coordinator.io.create_clone_layer(&mut VolumeAccess::new(&mut coordinator.volume));
         if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
         {
             coordinator.close(CloseReason::MetadataOutdated);
@@ -217,7 +219,23 @@ impl Coordinator {
     pub fn cancel_client(&mut self, client: u64) {
         self.note_input(self.volume.context.get_time());
         self.volume.context.discard_completions(client);
-        self.io.cancel_client(client);
+        self.io.cancel_client(&mut VolumeAccess::new(&mut self.volume), client);
+    }
+
+    /// Makes a controller copy a clone's parent, as a gateway always does. `is_settled` then waits for that.
+    pub fn enable_clone_copy(&mut self, now: Duration) {
+        self.note_input(now);
+        self.io.enable_copy();
+    }
+
+    pub fn handle_parent_reply(
+        &mut self,
+        id: u64,
+        result: Result<ParentReply, ParentError>,
+        now: Duration,
+    ) {
+        self.note_input(now);
+        self.io.handle_parent_reply(id, result);
     }
 
     /// Answers the outstanding requests, records a clean release and gives up ownership.
@@ -491,7 +509,12 @@ impl Coordinator {
     fn apply_record_update(&mut self, update: Option<RecordUpdate>) {
         let Some(update) = update else { return };
         match update {
-            RecordUpdate::Acquired => self.takeover.note_acquisition(&self.volume),
+            RecordUpdate::Acquired => {
+                self.takeover.note_acquisition(&self.volume);
+                if self.takeover.get_promoted_node().is_none() {
+                    self.io.adopt_copy_progress(self.volume.record.get_stored());
+                }
+            }
             RecordUpdate::HeadKept => self.membership.note_head_kept(),
             RecordUpdate::SwapRefused => self.membership.note_refusal(&mut self.volume),
             RecordUpdate::HeadCommitted => {

@@ -61,6 +61,9 @@ impl Reporter<'_> {
                 if entry.is_forced() {
                     record.last_forced_epoch = entry.epoch;
                     record.last_forced_id = Some(entry.id);
+                    if let Some(state) = &mut record.clone_state {
+                        state.progress = Default::default();
+                    }
                     let assignments = record.assignments.iter_mut();
                     let promoted = assignments.filter(|it| entry.find_member(&it.node).is_some());
                     promoted.for_each(|assignment| assignment.unwitnessed_version = None);
@@ -135,6 +138,7 @@ impl Reporter<'_> {
         if !access.is_serving() {
             self.io.withdraw_revert(&mut record);
         }
+        self.io.publish_copy_progress(&mut record);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {
             record.lost_blocks = lost_blocks;
         }

@@ -90,6 +90,8 @@ define_features! {
     BurstCredits = 6, "burst credits";
     /// One point in time on several volumes.
     GroupSnapshots = 6, "group snapshots";
+    /// A volume reads its unset blocks from a snapshot of another.
+    Clones = 6, "clones";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -18,6 +18,7 @@ use crate::{
     attachment::{Access, AttachmentList, ListEntry, ListVersion, Principal},
     bitmap::{BlockSet, ChangedBlocks, Changes, PeerDirtySet, RegionSet},
     block::{Blocks, Extent},
+    clones::CloneParent,
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member, Position, WriteQuorum},
     replica::{Content, CopyTarget, Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
@@ -51,12 +52,22 @@ define_stored_struct!(StoredLabel for VolumeLabel {
 define_stored_struct!(StoredSettings for VolumeSettings {
     properties: StoredProperties,
     limits: StoredIoLimits,
+    parent: Option<StoredCloneParent>,
 });
 
 define_stored_struct!(StoredProperties for VolumeProperties {
     version: u64,
     created_millis: Option<u64>,
     labels: BTreeMap<String, String>,
+});
+
+define_stored_struct!(StoredCloneParent for CloneParent {
+    volume_id: u64,
+    volume_name: Name,
+    snapshot_id: u64,
+    snapshot_name: Name,
+    size_bytes: u64,
+    map_block: u64,
 });
 
 define_stored_struct!(StoredList for AttachmentList {

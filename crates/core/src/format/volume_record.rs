@@ -14,14 +14,15 @@ use super::{
     etcd::StoredTerm,
     revert::StoredRevert,
     stored::{
-        StoredAccess, StoredArea, StoredExtent, StoredListVersion, StoredMember, StoredPosition,
-        StoredPrincipal, StoredProperties, StoredReason,
+        StoredAccess, StoredArea, StoredCloneParent, StoredExtent, StoredListVersion, StoredMember,
+        StoredPosition, StoredPrincipal, StoredProperties, StoredReason,
     },
 };
 use crate::{
     attachment::{Attachment, AttachmentState, Attachments, SocketState},
     attachment::{DecodedAttachment, DecodedAttachments},
     bitmap::BlockSet,
+    clones::{CloneState, CopyProgress},
     continuity::{NodeHistory, Term},
     discarded_writes::{SavedFile, SavedFiles},
     id::Name,
@@ -124,6 +125,19 @@ define_stored_struct!(StoredVolumeRecord for VolumeRecord {
     snapshots: Option<StoredSnapshotList>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     properties: Option<Gated<StoredProperties>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    clone_state: Option<Gated<StoredCloneState>>,
+});
+
+define_stored_struct!(StoredCloneState for CloneState {
+    parent: StoredCloneParent,
+    is_urgent: bool,
+    progress: StoredCopyProgress,
+});
+
+define_stored_struct!(StoredCopyProgress for CopyProgress {
+    cursor: Option<u64>,
+    error: Option<String>,
 });
 
 define_stored_struct!(StoredVolumeDescriptor for VolumeDescriptor {

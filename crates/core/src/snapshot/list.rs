@@ -262,7 +262,8 @@ pub fn request_creation(
     new_area: SnapshotArea,
 ) -> Result<(), SnapshotError> {
     let (list, area) = (&record.snapshots, record.volume.snapshot_area.unwrap_or(new_area));
-    let (size_bytes, max_bytes) = (record.volume.size_bytes, area.get_max_volume_bytes());
+    let max_bytes = area.get_max_volume_bytes().min(record.get_max_size_bytes());
+    let size_bytes = record.volume.size_bytes;
     let list_names = || list.published.iter().map(|it| &it.name).chain(list.list_requested_names());
     if size_bytes > max_bytes {
         return Err(SnapshotError::VolumeTooLarge { size_bytes, max_bytes });

@@ -50,4 +50,5 @@ pub use self::{
 pub(crate) use self::{
     directory::{Directory, DirectoryEntry, encode_header},
     map::{LayerPages, MapPage, SavedBlock},
+    query::{ReplicaRead, Sample},
 };

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     block::Extent,
+    clones::ParentError,
     counter::Epoch,
     format::{ActiveFormat, Feature, Gated},
     id::Name,
@@ -33,6 +34,9 @@ pub enum SnapshotReadError {
     Corrupt { block: u64 },
     #[error("no replica served the snapshot: {}", format_failures(.0))]
     Unavailable(Vec<(Name, QueryError)>),
+    /// The snapshot is a clone's, and needs blocks of that clone's parent.
+    #[error(transparent)]
+    Parent(#[from] ParentError),
 }
 
 fn format_failures(failures: &[(Name, QueryError)]) -> String {

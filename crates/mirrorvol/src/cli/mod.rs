@@ -7,6 +7,7 @@ pub mod authority_rotation;
 mod backup;
 mod choice;
 mod client;
+mod clones;
 mod cluster;
 mod cluster_file;
 mod deletion;

@@ -98,7 +98,8 @@ pub async fn import_volume(context: &Context, options: ImportOptions) -> Result<
     let request = CreateVolumes {
         labels: Default::default(),
         names: vec![name.clone()],
-        size_bytes,
+        size_bytes: Some(size_bytes),
+        source: None,
         min_write_replicas,
         limits: Default::default(),
         is_import: true,

@@ -17,6 +17,7 @@ use super::{
     Context, POLL_INTERVAL,
     attachment::{self, AttachmentCommand},
     choice::{self, ForcePromoteOptions, ResolveOptions},
+    clones::{FlattenOptions, flatten_volumes},
     deletion::{DeleteOptions, delete_volumes},
     format::{build_row, format_bytes, format_count, format_optional, format_time, render_table},
     labels::{LabelOptions, change_labels, collect_labels, parse_label},
@@ -38,8 +39,11 @@ pub enum VolumeCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<Name>,
         /// For example 1GiB, 1G (both binary), 200GB (decimal) or plain bytes
-        #[arg(long, value_parser = parse_size)]
-        size: u64,
+        #[arg(long, value_parser = parse_size, required_unless_present = "from")]
+        size: Option<u64>,
+        /// Create clones, which start with this snapshot's content, and by default with its size
+        #[arg(long, value_name = "VOLUME@SNAPSHOT")]
+        from: Option<String>,
         /// Writes wait while fewer replicas are in sync [default: 2]
         #[arg(long, value_name = "COUNT")]
         min_write_replicas: Option<usize>,
@@ -52,6 +56,8 @@ pub enum VolumeCommand {
         #[arg(long)]
         skip_existing: bool,
     },
+    /// Copy the rest of clones' parents now, without a rate limit
+    Flatten(FlattenOptions),
     /// Delete volumes and all their data
     Delete(DeleteOptions),
     /// Rename a detached volume
@@ -149,6 +155,7 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
         VolumeCommand::Create {
             names,
             size,
+            from,
             min_write_replicas,
             limits,
             labels,
@@ -158,6 +165,7 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             let request = CreateVolumes {
                 names,
                 size_bytes: size,
+                source: from,
                 min_write_replicas,
                 limits,
                 labels: collect_labels(labels)?,
@@ -165,6 +173,7 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
             };
             create_volumes(context, request, skip_existing).await
         }
+        VolumeCommand::Flatten(options) => flatten_volumes(context, options).await,
         VolumeCommand::Delete(options) => delete_volumes(context, options).await,
         VolumeCommand::Rename { name, new_name } => {
             let request = RenameVolume { name: new_name.clone() };
@@ -277,7 +286,9 @@ async fn create_volumes(
     };
     context.print_result(&created, |created| {
         let volumes = format_count(created.volume_count, "volume");
-        format!("Created {volumes} of {}.", format_bytes(request.size_bytes))
+        let size = request.size_bytes.map(|it| format!(" of {}", format_bytes(it)));
+        let source = request.source.as_ref().map(|name| format!(" from {name}"));
+        format!("Created {volumes}{}{}.", size.unwrap_or_default(), source.unwrap_or_default())
     })
 }
 
@@ -295,8 +306,11 @@ async fn wait_for_existing_volumes(
             (list_volumes(context, VolumeQuery::default()).await?.into_iter())
                 .filter(|volume| requested_names.contains(&volume.name))
                 .filter(|it| {
-                    (it.size_bytes, it.min_write_replicas) == (request.size_bytes, minimum)
+                    let size_bytes =
+                        request.size_bytes.or(it.clone.as_ref().map(|it| it.total_bytes));
+                    (Some(it.size_bytes), it.min_write_replicas) == (size_bytes, minimum)
                 })
+                .filter(|it| it.clone.as_ref().map(|it| &it.source) == request.source.as_ref())
                 .filter(|volume| volume.limits == request.limits && !volume.is_importing)
                 .filter(|volume| volume.labels == request.labels)
                 .partition(|volume| volume.generation == 0);

@@ -3,6 +3,7 @@
 use mirrorvol_api::{ReplicaState, ReplicaStatus, ScrubStatus, VolumeStatus};
 
 use super::attachment::render_attachments;
+use super::clones::render_clone;
 use super::losses::{render_snapshot_losses, render_volume_losses};
 use super::{
     format::{
@@ -53,6 +54,7 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         ("Labels:", Some(render_labels(&volume.labels))),
         ("Size:", Some(size)),
         ("Used:", Some(format_bytes(volume.used_bytes))),
+        ("Cloned from:", volume.clone.as_ref().map(render_clone)),
         ("Owner:", Some(format_optional(volume.owner.as_ref()))),
         ("Reserved for:", volume.reserved_gateway.as_ref().map(ToString::to_string)),
         ("Shared:", volume.is_shared.then(|| "several clients may write".into())),

@@ -6,6 +6,7 @@ use std::{
 };
 
 use mirrorvol_core::{
+    clones::{ParentError, ParentReply},
     continuity::Term,
     coordinator::{Action, CloseReason, Coordinator, RequestId},
     counter::Epoch,
@@ -19,7 +20,7 @@ use mirrorvol_core::{
     store::Store,
 };
 
-use super::{Call, Channel, Cluster, Message, Notification, Process, Volume};
+use super::{Call, Channel, Cluster, Message, Notification, ParentCall, Process, Volume};
 use crate::{
     naming::{HostIndex, NodeIndex, VolumeIndex, get_host_name, get_node_index, get_node_name},
     oracle::{Operation, OwnerKnowledge},
@@ -186,6 +187,9 @@ impl<S: Store> Cluster<S> {
             None => Coordinator::new(config, owner, stored, self.now),
         };
         coordinator.set_continuity(continuity);
+        if promoted_node.is_none() {
+            coordinator.enable_clone_copy(self.now);
+        }
         coordinator.set_saved_acked_position(state.saved_acked_position);
         state.owner = Some(ActiveOwner {
             coordinator,
@@ -262,6 +266,19 @@ impl<S: Store> Cluster<S> {
             }
         }
         self.flush_host(host)
+    }
+
+    /// `flush_process` must follow.
+    pub fn answer_parent_call(
+        &mut self,
+        call: &ParentCall,
+        result: Result<ParentReply, ParentError>,
+    ) {
+        if let Some(owner) =
+            self.hosts[call.host].owner.as_mut().filter(|it| it.id == call.owner_id)
+        {
+            owner.coordinator.handle_parent_reply(call.id, result, self.now);
+        }
     }
 
     pub fn is_call_awaited(&self, call: Call) -> bool {
@@ -422,6 +439,9 @@ impl<S: Store> Cluster<S> {
                 self.start_call(host, CallKind::Swap, Message::SwapRecord { expected, record });
             }
             Action::ReadRecord => self.start_call(host, CallKind::Read, Message::ReadRecord),
+            Action::QueryParent { id, query } => {
+                self.parent_calls.push(ParentCall { host, owner_id: owner.id, id, query });
+            }
             Action::Complete { id, .. } if owner.departed_clients.contains(&id.client) => {}
             Action::Complete { id, result, .. } => {
                 *saved_acked_position =

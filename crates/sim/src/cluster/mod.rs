@@ -17,12 +17,15 @@ use std::{
 
 use mirrorvol_core::{
     block::ChecksumKey,
+    clones::{CloneParent, CloneState, ParentQuery},
     continuity::Continuity,
     coordinator::{CloseReason, CoordinatorConfig, Event, IoError, IoReply, RequestId},
-    id::VolumeId,
+    format::{ActiveFormat, Feature, Format},
+    id::{OwnerId, SnapshotId, VolumeId},
     node::NodeConfig,
     record::{OwnerKind, VolumeRecord},
     replica::VolumeDescriptor,
+    snapshot::{Snapshot, SnapshotArea},
     store::Store,
 };
 
@@ -61,6 +64,35 @@ pub fn create_record(
     VolumeRecord::new(create_name(format!("volume{volume}")), descriptor, min_write_replicas, nodes)
 }
 
+/// Makes the new volume of `record` a clone of a snapshot of `parent_bytes`, which the oracle models.
+pub fn convert_to_clone(record: &mut VolumeRecord, parent_bytes: u64, area: SnapshotArea) {
+    let (id, name) = (SnapshotId(1), create_name("base".into()));
+    let snapshot = Snapshot {
+        id,
+        name,
+        size_bytes: parent_bytes,
+        created_millis: 0,
+        epoch: record.epoch,
+        origin_id: None,
+        group_id: None,
+    };
+    let (parent, area) =
+        CloneParent::new(&create_record(usize::MAX, parent_bytes, 1, &[]), &snapshot, area);
+    let format = ActiveFormat::new(Format::NEWEST);
+    record.edit_properties(&format).expect("the format is the newest");
+    record.volume.snapshot_area = Some(area);
+    record.clone_state = format.gate_value(Feature::Clones, CloneState::new(parent)).ok();
+}
+
+/// A query of a clone's parent.
+#[derive(Clone, Debug)]
+pub struct ParentCall {
+    pub host: HostIndex,
+    owner_id: OwnerId,
+    id: u64,
+    pub query: ParentQuery,
+}
+
 /// What a host's clients and its operator observe.
 #[derive(Clone, Debug)]
 pub enum Notification {
@@ -94,6 +126,8 @@ pub struct Cluster<S: Store> {
     pub network: Network,
     /// For the scheduler to drain.
     pub notifications: Vec<(HostIndex, Notification)>,
+    /// For the scheduler to drain and answer.
+    pub parent_calls: Vec<ParentCall>,
     pub coordinator_config: CoordinatorConfig,
     pub continuity: Continuity,
     /// Some process has found that the store was restored, and no rebuild has finished since.
@@ -133,6 +167,7 @@ impl<S: Store> Cluster<S> {
             now: Duration::ZERO,
             network: Network::default(),
             notifications: Vec::new(),
+            parent_calls: Vec::new(),
             coordinator_config: coordinator,
             node_config: node,
             volumes: volumes.into_iter().map(create_volume).collect(),

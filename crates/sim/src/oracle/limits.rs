@@ -484,8 +484,12 @@ impl Oracle {
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());
         for (index, &stamp) in image.iter().enumerate() {
+            let (stamp, other_stamp) = self.parent.resolve_stamp(index, stamp);
             if !(self.registers[index].is_stale(stamp) && self.has_intact_copy(index, position)) {
-                let later_stamps = later_images.iter().map(|it| it[index]);
+                let later_stamps =
+                    later_images.iter().map(|it| self.parent.resolve_stamp(index, it[index]));
+                let later_stamps =
+                    later_stamps.map(|(first, second)| second.unwrap_or(first)).chain(other_stamp);
                 self.registers[index].reset_value(stamp, later_stamps, reset.time);
             }
         }

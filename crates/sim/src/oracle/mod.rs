@@ -3,6 +3,7 @@
 //! It sees client requests and replies, changes of the volume record, and the records that nodes
 //! append. It shares no decision logic with the protocol.
 
+mod clones;
 mod conflicts;
 mod copies;
 mod current_blocks;
@@ -24,6 +25,7 @@ use mirrorvol_core::{
 };
 
 use self::{
+    clones::ParentModel,
     copies::BlockDamage,
     current_blocks::WriteLog,
     faults::NodeFaults,
@@ -85,6 +87,7 @@ pub struct Oracle {
     history: History,
     write_log: WriteLog,
     snapshots: SnapshotModel,
+    parent: ParentModel,
     nodes: Vec<NodeModel>,
     /// The start and end of each range of blocks that `may_be_lost` covers.
     possibly_lost_ranges: BTreeSet<(u64, u64)>,
@@ -129,8 +132,13 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(layout: Layout, record: VolumeRecord, node_count: usize) -> Self {
+        let parent = ParentModel::new(&layout, &record);
+        let stamps = layout.create_image().into_iter().enumerate();
         Self {
-            registers: layout.create_image().into_iter().map(Register::new).collect(),
+            registers: stamps
+                .map(|(index, stamp)| parent.create_register(index, stamp, 0))
+                .collect(),
+            parent,
             layout,
             record,
             clock: 0,
@@ -369,7 +377,12 @@ impl Oracle {
             self.promotions.push(start);
             self.promotion_time = self.clock;
             self.replaced_records.entry(head.id).or_insert_with(|| previous.clone());
-            self.registers = image.into_iter().map(Register::new).collect();
+            if self.incomplete_promotions.contains(&head.id) {
+                self.parent.record_zeroing(0..image.len());
+            }
+            let create_register =
+                |(index, stamp)| self.parent.create_register(index, stamp, self.clock);
+            self.registers = image.into_iter().enumerate().map(create_register).collect();
             let waiting = self.requests.iter().filter(|(_, request)| request.epoch >= head.epoch);
             for (&stamp, request) in waiting {
                 request.register_write(stamp, &self.layout, &mut self.registers);
@@ -394,6 +407,8 @@ impl Oracle {
         let is_reset = self.is_rebuilt_by_reset();
         let newest_image = self.history.get_newest_image(head.id).filter(|_| is_reset);
         for (index, (register, stamp)) in self.registers.iter_mut().zip(image).enumerate() {
+            // `check_intact_members` covers a stored zero that has two meanings.
+            let (stamp, None) = self.parent.resolve_stamp(index, stamp) else { continue };
             if newest_image
                 .is_some_and(|it| register.is_stale(stamp) && !register.is_stale(it[index]))
             {

@@ -517,11 +517,14 @@ impl Oracle {
     /// Returns the number of sectors on `node` whose content an acknowledged write has replaced.
     pub fn count_stale_sectors(&self, node: NodeIndex) -> usize {
         let image = self.nodes[node].replica.get_latest().into_iter().flat_map(|it| &it.image);
-        image.zip(&self.registers).filter(|(stamp, register)| register.is_stale(**stamp)).count()
+        image
+            .enumerate()
+            .filter(|&(index, &stamp)| self.is_stored_stamp_stale(index, stamp))
+            .count()
     }
 
     pub(super) fn explain_stale(&self, image: &Image, mut indexes: Range<usize>) -> Option<String> {
-        let index = indexes.find(|&index| self.registers[index].is_stale(image[index]))?;
+        let index = indexes.find(|&index| self.is_stored_stamp_stale(index, image[index]))?;
         Some(format!(
             "{} holds the replaced {:?}",
             self.layout.describe_sector(index),

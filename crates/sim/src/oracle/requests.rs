@@ -80,6 +80,9 @@ impl Oracle {
                 IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated }
             }
         };
+        if let OperationKind::WriteZeros { .. } = operation.kind {
+            self.parent.record_zeroing(self.layout.find_indexes(operation.sectors.clone()));
+        }
         let pending = PendingRequest { operation, start, epoch };
         pending.register_write(stamp, &self.layout, &mut self.registers);
         self.requests.insert(stamp, pending);
@@ -141,6 +144,7 @@ impl Oracle {
         let is_write = matches!(kind, OperationKind::Write | OperationKind::WriteZeros { .. });
         let is_explained = match *error {
             IoError::Timeout => true,
+            IoError::Parent(_) => self.parent.has_failed,
             IoError::NoSpace => is_write && self.has_space_refusal(request.epoch, request.start),
             IoError::Corrupt { block } => {
                 self.check_unreadable_reply(knowledge, id, request.start, block)?;
@@ -148,7 +152,8 @@ impl Oracle {
                 let (start, end) = (block * BLOCK_SECTORS, (block + 1) * BLOCK_SECTORS);
                 let is_overwritten = is_write && sectors.start <= start && end <= sectors.end;
                 let is_needed = start < sectors.end && sectors.start < end && !is_overwritten;
-                is_needed && self.may_be_lost(block)
+                let blocks = sectors.start / BLOCK_SECTORS..sectors.end.div_ceil(BLOCK_SECTORS);
+                (is_needed || self.may_clone_need_block(block, blocks)) && self.may_be_lost(block)
             }
             IoError::FormerDiskNeeded { block, .. } => {
                 let blocks = sectors.start / BLOCK_SECTORS..sectors.end.div_ceil(BLOCK_SECTORS);

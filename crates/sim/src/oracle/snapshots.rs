@@ -97,6 +97,10 @@ impl SnapshotModel {
         std::iter::successors(newest, move |(_, head)| find_head(head.fork))
     }
 
+    pub fn has_creations(&self) -> bool {
+        !self.creations.is_empty()
+    }
+
     /// A history has been given up, perhaps with acknowledged writes and deletions.
     fn forget_acknowledgements(&mut self) {
         self.requests.values_mut().for_each(|(_, registers)| registers.clear());
@@ -178,7 +182,10 @@ impl Oracle {
         else {
             return;
         };
-        if write.extent.first_block >= area.first_block {
+        // A clone's map precedes the area.
+        if write.extent.first_block * BLOCK_BYTES as u64
+            >= self.record.get_max_size_bytes().min(area.get_max_volume_bytes())
+        {
             for (address, data) in write.extent.to_range().zip(blocks.data.chunks(BLOCK_BYTES)) {
                 self.snapshots.record_area_block(area, address, data);
             }
@@ -213,8 +220,13 @@ impl Oracle {
                 fences.push(after.replica.fence);
             }
             if *sequence == write.sequence && after.replica.summary.resync_epoch.is_none() {
-                let pairs = image.iter_mut().zip(&after.image);
-                pairs.filter(|it| *it.0 == Stamp::UNREADABLE).for_each(|(known, it)| *known = *it);
+                for (index, (known, &stored)) in image.iter_mut().zip(&after.image).enumerate() {
+                    if let (Stamp::UNREADABLE, (stamp, None)) =
+                        (*known, self.parent.resolve_stamp(index, stored))
+                    {
+                        *known = stamp;
+                    }
+                }
             }
         }
     }
@@ -438,9 +450,9 @@ impl Oracle {
                 "sector {sector} of {snapshot:?} is {actual:?}, not {expected:?}"
             );
             // A later write may be in the snapshot, and zeros do not show which write they are from.
-            let request = requests
-                .get(&snapshot.created_millis)
-                .filter(|(last, _)| (Stamp(1)..=*last).contains(&actual));
+            let request = requests.get(&snapshot.created_millis).filter(|(last, _)| {
+                (Stamp(1)..=*last).contains(&actual) || actual == Stamp::PARENT
+            });
             let register = request.zip(index).and_then(|((_, registers), it)| registers.get(it));
             ensure!(
                 register.is_none_or(|it| !it.is_stale(actual)),

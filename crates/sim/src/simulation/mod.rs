@@ -8,6 +8,7 @@ mod damage;
 mod faults;
 mod machine;
 mod mutation;
+mod parent;
 mod snapshot_reader;
 mod space;
 mod witnesses;
@@ -29,9 +30,10 @@ pub use self::{
     faults::Fault,
     machine::DISK_BYTES,
     machine::NodeDelay,
+    parent::ParentBehavior,
     snapshot_reader::{Query, QueryOutcome, SharedMapCache, SnapshotReader},
 };
-use self::{machine::Machine, witnesses::WitnessDriver};
+use self::{machine::Machine, parent::ParentDriver, witnesses::WitnessDriver};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Message, Notification, Process},
     naming::{HostIndex, NodeIndex, get_node_index},
@@ -88,6 +90,7 @@ enum Step {
     CompleteDiskOperation(NodeIndex),
     Flush(Process),
     TimeOutCall(Call),
+    AnswerParentCall(HostIndex, u64),
 }
 
 /// Selects messages that wait, with everything behind them on their channel.
@@ -108,6 +111,7 @@ pub struct Simulation {
     /// One for each running host process.
     pub monitors: BTreeMap<HostIndex, Health>,
     pub witnesses: WitnessDriver,
+    pub parent: ParentDriver,
     machines: Vec<Machine>,
     /// The size of each node's file system.
     disk_bytes: u64,
@@ -130,6 +134,7 @@ impl Simulation {
             machines: (0..config.node_count).map(|_| Machine::new(rng.u64(..))).collect(),
             disk_bytes: DISK_BYTES,
             witnesses: WitnessDriver::new(config.node_count, rng.get_seed()),
+            parent: ParentDriver::default(),
             cluster: Cluster::new(config),
             rng,
             timing,
@@ -248,6 +253,7 @@ impl Simulation {
             }
             Step::CompleteDiskOperation(node) => self.machines[node].is_disk_hung,
             Step::Flush(process) => self.is_paused(process),
+            Step::AnswerParentCall(host, _) => self.is_paused(Process::Host(host)),
             Step::TimeOutCall(call) => self.is_paused(Process::Host(call.host)),
         }
     }
@@ -285,6 +291,7 @@ impl Simulation {
                 self.cluster.time_out_call(call)
             }
             Step::TimeOutCall(_) => Ok(()),
+            Step::AnswerParentCall(_, number) => self.answer_parent_call(number),
         }
     }
 
@@ -313,7 +320,10 @@ impl Simulation {
     /// Makes every message in transit and every disk operation due now.
     fn end_delays(&mut self) {
         let is_delayed = |_: &_, step: &mut Step| {
-            matches!(step, Step::Deliver(_) | Step::CompleteDiskOperation(_))
+            matches!(
+                step,
+                Step::Deliver(_) | Step::CompleteDiskOperation(_) | Step::AnswerParentCall(..)
+            )
         };
         for (_, step) in Vec::from_iter(self.steps.extract_if(.., is_delayed)) {
             self.schedule_step(self.cluster.now, step);
@@ -348,6 +358,7 @@ impl Simulation {
     }
 
     fn collect_outputs(&mut self) {
+        self.schedule_parent_replies();
         let now = self.cluster.now;
         for channel in std::mem::take(&mut self.cluster.network.enqueued) {
             let time = match channel {

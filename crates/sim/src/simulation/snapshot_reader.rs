@@ -3,7 +3,8 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use mirrorvol_core::{
-    block::Extent,
+    block::{BLOCK_LENGTH, Extent},
+    clones::{CloneQuery, copy_blocks, list_parent_runs},
     format::{ActiveFormat, Feature},
     message::AdminReply,
     record::{Assignment, VolumeRecord},
@@ -66,7 +67,7 @@ impl SnapshotReader {
         if let Some(node) = only_node {
             record.assignments = vec![Assignment::new(get_node_name(node))];
         }
-        let blocks = 0..record.volume.snapshot_area.expect("a snapshot has an area").first_block;
+        let blocks = 0..record.get_max_size_bytes() / BLOCK_LENGTH;
         let first_index = simulation.rng.usize(..record.assignments.len().max(1));
         let is_foreground = cache.is_some() && first_index % 2 == 1;
         let priority =
@@ -84,6 +85,7 @@ impl SnapshotReader {
                 let index = index.unwrap_or_default();
                 let query = SnapshotRead::new(&record, snapshot.id, extent)
                     .with_index(index.clone(), uses_summaries);
+                let query = CloneQuery::new(query, &record, snapshot.id, extent.to_range());
                 origin.start_query(
                     query,
                     record,
@@ -91,22 +93,35 @@ impl SnapshotReader {
                     "snapshot: read",
                     move |oracle, query, data| {
                         if let Some(cache) = &cache {
-                            cache.borrow_mut().store_index(address, &index, query.get_index());
+                            cache.borrow_mut().store_index(
+                                address,
+                                &index,
+                                query.get_query().get_index(),
+                            );
                         }
-                        data.map_or(Ok(()), |it| oracle.check_snapshot_read(&snapshot, extent, &it))
+                        let Some((data, unset_blocks)) = data else { return Ok(()) };
+                        let (blocks, mut data) = (Vec::from_iter(extent.to_range()), data.to_vec());
+                        for (index, run) in list_parent_runs(&blocks, &data, &unset_blocks) {
+                            copy_blocks(&mut data, index, &oracle.read_parent(run));
+                        }
+                        oracle.check_snapshot_read(&snapshot, extent, &data)
                     },
                 )
             }
             Query::FindData(snapshot) => {
                 let (id, query) =
-                    (snapshot.id, SnapshotScan::for_data(&record, snapshot.id, blocks));
+                    (snapshot.id, SnapshotScan::for_data(&record, snapshot.id, blocks.clone()));
+                let query = CloneQuery::new(query, &record, id, blocks.clone());
                 origin.start_query(
                     query,
                     record,
                     vec![snapshot],
                     "snapshot: scanned",
                     move |oracle, _, found| {
-                        found.map_or(Ok(()), |it| oracle.check_snapshot_scan(id, None, &it))
+                        let Some((mut found, mut unset_blocks)) = found else { return Ok(()) };
+                        unset_blocks.retain_all(&oracle.find_parent_data(blocks.clone()));
+                        found.insert_all(&unset_blocks);
+                        oracle.check_snapshot_scan(id, None, &found)
                     },
                 )
             }

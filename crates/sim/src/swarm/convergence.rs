@@ -40,6 +40,7 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(3);
 impl Run {
     pub(super) fn converge_volumes(&mut self) -> CheckResult<Outcome> {
         self.simulation.timing = Timing::default();
+        self.simulation.parent.behavior = Default::default();
         self.profile.controller_clock_rate = CONTROLLER_CLOCK_RATE;
         if self.profile.ends_with_power_cut {
             self.recover_from_power_cut()?;
@@ -78,6 +79,7 @@ impl Run {
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
                 self.scrub_members(volume)?;
             }
+            self.wait_until_flat(volume)?;
             self.check_service(volume)?;
             if self.simulation.cluster.get_record(volume).volume.snapshot_area.is_some() {
                 self.check_snapshots(volume)?;
@@ -257,7 +259,7 @@ impl Run {
         Ok(())
     }
 
-    fn run_poll_interval(&mut self) -> CheckResult {
+    pub(super) fn run_poll_interval(&mut self) -> CheckResult {
         self.run_for(POLL_INTERVAL)?;
         // An injected disk error may have surfaced only now.
         for node in 0..self.simulation.cluster.get_node_count() {

@@ -1,6 +1,7 @@
 //! Seeded runs: random clients, faults and operator commands, and then convergence.
 
 mod clients;
+mod clones;
 mod collector;
 mod controller;
 mod convergence;
@@ -27,6 +28,7 @@ use std::{
 };
 
 use fastrand::Rng;
+use mirrorvol_core::format::{ActiveFormat, Format};
 use mirrorvol_core::snapshot::GroupCreation;
 
 use self::{
@@ -104,7 +106,12 @@ impl Run {
         let mut profile = Profile::generate(&mut rng);
         workload.focus.adjust_parameters(&mut rng, &mut config, &mut profile);
         let timing = profile::generate_timing(&mut rng);
-        let storage_config = profile::generate_storage_config(&mut rng);
+        let mut storage_config = profile::generate_storage_config(&mut rng);
+        let mut parent_behavior = Default::default();
+        if workload.has_clones {
+            parent_behavior = clones::generate_clones(&mut rng, &mut config, &profile);
+            storage_config.active_format = ActiveFormat::new(Format::NEWEST);
+        }
         trace.record_line(
             Duration::ZERO,
             format_args!("{profile:?} {timing:?} {storage_config:?} {:?}", config.coordinator),
@@ -119,6 +126,7 @@ impl Run {
         let registry = Registry::generate(&mut rng, config.node_count, profile.lease_duration);
         let mut simulation = Simulation::new(config, timing, rng, trace);
         simulation.storage_config = storage_config;
+        simulation.parent.behavior = parent_behavior;
         simulation.enlarge_disks(FILE_SYSTEM_BYTES);
         let mut run = Self {
             clients: (0..client_count).map(create_client).collect(),

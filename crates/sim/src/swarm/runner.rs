@@ -24,13 +24,21 @@ pub struct Workload {
     /// Also creates, reads and deletes snapshots.
     #[arg(long = "snapshots")]
     pub has_snapshots: bool,
+    /// Makes the volumes clones.
+    #[arg(long = "clones")]
+    pub has_clones: bool,
 }
 
 impl Workload {
-    /// Returns each profile without snapshots, and then each one with them.
+    /// Returns each profile without snapshots, then each one with them, and then the same for clones.
     pub fn iterate_all() -> impl Iterator<Item = Self> {
-        [false, true].into_iter().flat_map(|has_snapshots| {
-            Focus::value_variants().iter().map(move |&focus| Self { focus, has_snapshots })
+        let features = [(false, false), (true, false), (false, true), (true, true)];
+        features.into_iter().flat_map(|(has_snapshots, has_clones)| {
+            Focus::value_variants().iter().map(move |&focus| Self {
+                focus,
+                has_snapshots,
+                has_clones,
+            })
         })
     }
 
@@ -95,7 +103,8 @@ impl Workload {
 impl fmt::Display for Workload {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let snapshots = if self.has_snapshots { " --snapshots" } else { "" };
-        write!(formatter, "--profile {}{snapshots}", self.focus)
+        let clones = if self.has_clones { " --clones" } else { "" };
+        write!(formatter, "--profile {}{snapshots}{clones}", self.focus)
     }
 }
 

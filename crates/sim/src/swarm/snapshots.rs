@@ -77,6 +77,7 @@ impl Run {
         let replica = cluster.get_replica(node, volume);
         let is_resyncing = replica.is_some_and(|it| it.summary.resync_epoch.is_some());
         let mut blocks = Vec::from_iter(cluster.get_oracle(volume).list_snapshot_blocks());
+        let area = cluster.get_record(volume).volume.snapshot_area.unwrap_or(AREA);
         let rng = &mut self.simulation.rng;
         match rng.u8(..100) {
             0..10 if is_resyncing && disruptions.contains(&Disruption::ForcePromote) => {
@@ -85,7 +86,7 @@ impl Run {
             10 if !blocks.is_empty() && disruptions.contains(&Disruption::IsolateLastCopy) => {
                 rng.shuffle(&mut blocks);
                 let blocks = match rng.u8(..4) {
-                    0 => AREA.get_directory_blocks().to_vec(),
+                    0 => area.get_directory_blocks().to_vec(),
                     1 => vec![self.choose_block(volume)],
                     _ => blocks[..1].to_vec(),
                 };
@@ -209,6 +210,13 @@ impl Run {
                 if list.list_lost_extents(snapshot).iter().any(|it| it.overlaps(*extent)));
             let is_expected = match (&outcome, &query) {
                 (Ok(()), _) => !is_reported_lost,
+                // The snapshots of a clone that is not flat need its map.
+                (Err(SnapshotReadError::Corrupt { block }), _)
+                    if cluster.get_record(volume).needs_parent()
+                        && oracle.may_clone_need_block(*block, 0..0) =>
+                {
+                    oracle.may_be_lost(*block)
+                }
                 // No client can read past the snapshot's size, so the ranges end there.
                 (Err(SnapshotReadError::Corrupt { .. }), Query::Read(snapshot, extent))
                     if extent.get_end() <= snapshot.size_bytes.div_ceil(BLOCK_LENGTH) =>
@@ -259,7 +267,8 @@ impl Run {
     /// Reads a copy of the disk, since the node paces its own reads behind other volumes' resyncs.
     fn check_empty_area(&mut self, volume: VolumeIndex, node: NodeIndex) -> CheckResult {
         self.run_for(POLL_INTERVAL * 100)?;
-        let extent = Extent::from_range(AREA.first_block..AREA.end_block);
+        let area = self.simulation.cluster.get_record(volume).volume.snapshot_area.unwrap_or(AREA);
+        let extent = Extent::from_range(area.first_block..area.end_block);
         match self.simulation.probe_blocks(node, volume, |_| vec![extent]) {
             Some((blocks, _)) if blocks.checksums.is_all_zero() => {
                 self.simulation.coverage.count_state("snapshot: area freed")

@@ -98,7 +98,8 @@ fn promises_hold_and_volumes_converge() {
 #[test]
 fn promises_hold_in_each_focused_profile() {
     let (mut total_converged_count, mut total_count) = (0, 0);
-    for workload in Workload::iterate_all().filter(|workload| workload.focus != Focus::General) {
+    let is_focused = |workload: &Workload| workload.focus != Focus::General && !workload.has_clones;
+    for workload in Workload::iterate_all().filter(is_focused) {
         let seed_count =
             if workload.has_snapshots { FOCUSED_SEED_COUNT / 4 } else { FOCUSED_SEED_COUNT };
         let converged_count = check_seeds(workload, seed_count).get_count("outcome: converged");
@@ -107,6 +108,21 @@ fn promises_hold_in_each_focused_profile() {
         total_count += seed_count;
     }
     assert!(total_converged_count > total_count * 98 / 100, "{total_converged_count} converged");
+}
+
+#[test]
+fn promises_hold_for_clones() {
+    let mut coverage = Coverage::default();
+    for workload in Workload::iterate_all().filter(|workload| workload.has_clones) {
+        let seed_count = if workload.focus == Focus::General { 400 } else { 50 };
+        coverage.merge_counts(&check_seeds(workload, seed_count));
+    }
+    for state in ["parent failed", "parent read for a guest", "parent read for the copy"] {
+        assert!(
+            coverage.get_count(&format!("clone: {state}")) > 1000,
+            "too few seeds reach {state:?}"
+        );
+    }
 }
 
 #[test]
@@ -119,7 +135,7 @@ fn seed_determines_the_whole_run() {
 
 #[test]
 fn replay_of_all_disruptions_repeats_the_run_and_a_subset_injects_no_other() {
-    let workload = Workload { focus: Focus::DiskFaults, has_snapshots: false };
+    let workload = Workload { focus: Focus::DiskFaults, ..Workload::default() };
     let replay = |seed, entries: &[_]| {
         let trace = Trace::new();
         workload.replay_disruptions(seed, entries, trace.clone());

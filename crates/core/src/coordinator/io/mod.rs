@@ -1,6 +1,7 @@
 //! Client I/O: the queues of requests, reads, writes and inspections, and the calls between them.
 
 mod bulk_pacer;
+mod clone_host;
 mod comparison;
 mod inspection;
 mod loss_tracker;
@@ -38,6 +39,7 @@ use super::{
 };
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
+    clones::CloneLayer,
     counter::Sequence,
     lineage::GenerationId,
     lost_blocks::{LostBlocks, UnmarkedConflicts},
@@ -61,6 +63,9 @@ pub struct Io {
     snapshots: Snapshots,
     /// The clients' requests that wait until no revert can be running.
     deferred: VecDeque<(Serial, IoRequest)>,
+    clone_layer: Option<Box<CloneLayer>>,
+    /// The layer copies the parent in the background.
+    is_copy_enabled: bool,
 }
 
 impl Io {
@@ -97,6 +102,7 @@ impl Io {
             || self.comparison.is_running()
             || has_snapshot_work
             || record.snapshots.find_active_group().is_some()
+            || self.is_copying()
             || (has_loss_work && matches!(self.state, IoState::Writable))
             || self.writes.get_repair_count() > 0
     }
@@ -147,6 +153,19 @@ impl Io {
             let completion = Action::Complete { id, result, issue_time: None };
             return volume.get_context().push_action(completion);
         }
+        if let Some(request) = self.submit_to_layer(volume, id, request) {
+            self.start_request(volume, id, request);
+        }
+    }
+
+    fn start_request(
+        &mut self,
+        volume: &mut VolumeAccess,
+        id: RequestId,
+        request: IoRequest,
+    ) -> Serial {
+        let (bytes, descriptor) = (request.get_bytes(), volume.get_record().volume);
+        let revert = &self.snapshots.revert;
         let serial = self.requests.allocate_serial();
         let must_defer = (descriptor.snapshot_area.is_some() && !revert.admits_clients())
             || !self.deferred.is_empty();
@@ -157,6 +176,7 @@ impl Io {
             self.queue_request(volume, serial, request)
         };
         self.requests.insert_request(serial, Some(id), part_count, reply, volume.get_context());
+        serial
     }
 
     fn release_deferred_requests(&mut self, volume: &mut VolumeAccess) {
@@ -204,13 +224,15 @@ impl Io {
         }
     }
 
-    pub fn cancel_client(&mut self, client: u64) {
+    pub fn cancel_client(&mut self, volume: &mut VolumeAccess, client: u64) {
         self.requests.cancel_client(client);
+        self.discard_layer_orphans(volume);
         self.discard_orphaned_parts();
     }
 
     pub fn expire_requests(&mut self, volume: &mut VolumeAccess) {
         if self.requests.expire_requests(volume.get_context()) {
+            self.discard_layer_orphans(volume);
             self.discard_orphaned_parts();
         }
     }
@@ -361,6 +383,7 @@ impl Io {
                 self.requests.set_part_count(serial, part_count);
             }
         }
+        self.run_clone_layer(volume);
         self.sequence_conflict_marks(volume);
         self.writes.postpone_repairs();
         self.sequence_writes(volume);
@@ -466,6 +489,7 @@ impl Io {
         self.snapshots.note_write(write.extent);
         if origin.is_none() {
             self.snapshots.restart_dependency_checks(volume);
+            self.note_inherited_write(volume, write.extent);
         }
         if let Some(Origin::Client(serial)) = origin {
             self.requests.note_issue(serial, volume.get_context().get_time());

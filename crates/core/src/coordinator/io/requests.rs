@@ -12,6 +12,10 @@ use crate::coordinator::{
     window::Serial,
 };
 
+/// The client of the requests of a clone's layer. They are served like a guest's, and their results
+/// are taken like those of the owner's own.
+pub const LAYER_CLIENT: u64 = u64::MAX;
+
 #[derive(Clone, Hash)]
 struct PendingRequest {
     /// `None` for a request of the owner itself.
@@ -128,7 +132,7 @@ impl Requests {
         issue_time: Option<Duration>,
         context: &mut Context,
     ) {
-        if let Some(id) = id {
+        if let Some(id) = id.filter(|id| id.client != LAYER_CLIENT) {
             context.push_action(Action::Complete { id, result, issue_time });
         } else {
             self.own_results.insert(serial, result);

@@ -48,6 +48,7 @@ use super::{requests::Requests, state::IoState};
 use crate::{
     bitmap::BlockSet,
     block::Extent,
+    clones::WritePolicy,
     coordinator::{
         dependencies::Dependencies,
         interface::{IoError, IoRequest},
@@ -116,6 +117,18 @@ impl Snapshots {
 
     pub fn has_held_writes(&self) -> bool {
         !self.held.is_empty()
+    }
+
+    /// `Overwrite` means that a write which is held now would be released at once, with nothing saved.
+    pub fn get_write_policy(&self) -> WritePolicy {
+        let State::Known(catalog) = &self.state else { return WritePolicy::Wait };
+        if !catalog.is_directory_stored() || catalog.directory.find_newest_layers().is_some() {
+            WritePolicy::Save
+        } else if self.held.is_empty() && !self.group.is_holding_writes() {
+            WritePolicy::Overwrite
+        } else {
+            WritePolicy::Wait
+        }
     }
 
     /// Requires a volume without a snapshot area.

@@ -1,0 +1,188 @@
+//! The background copy. It sweeps over the candidates, and advances the cursor behind itself.
+//!
+//! A sweep passes an unreadable block, so that as little as possible depends on a damaged parent. The
+//! cursor stays before that block, and a later sweep tries it again.
+
+use std::time::Duration;
+
+use super::{
+    CopyProgress, ParentPriority,
+    layer::LayerIo,
+    range_fill::{FillEvent, RangeFill},
+};
+use crate::{block::BLOCK_LENGTH, coordinator::IoError};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// A write that takes this much longer than the fastest one has waited in a node's queue.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(4);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// Whether the owner may copy now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CopyMode {
+    /// This owner does not copy, is releasing the volume, or cannot write.
+    Stopped,
+    /// The copy would take the space that a node has left for guests.
+    LowSpace,
+    Paced,
+    Urgent,
+}
+
+/// Keeps the copy from queuing ahead of guests on the clone's nodes.
+#[derive(Clone, Hash)]
+struct Pacer {
+    fill_count: usize,
+    min_latency: Duration,
+    resume_time: Duration,
+}
+
+impl Pacer {
+    /// Adds a fill after a fast write, and halves them after a slow one. A single fill then pauses.
+    fn record_write(&mut self, latency: Duration, mode: CopyMode, now: Duration) {
+        let (max_fill_count, pause_factor) = if mode == CopyMode::Urgent { (8, 0) } else { (2, 3) };
+        self.min_latency = self.min_latency.min(latency);
+        if latency <= self.min_latency + MAX_QUEUE_DELAY {
+            self.fill_count = max_fill_count.min(self.fill_count + 1);
+        } else if self.fill_count > 1 {
+            self.fill_count /= 2;
+        } else {
+            self.resume_time = now + MAX_PAUSE.min(latency * pause_factor);
+        }
+    }
+}
+
+#[derive(Clone, Hash)]
+pub struct Flattener {
+    mode: CopyMode,
+    sweep: Option<RangeFill>,
+    pacer: Pacer,
+    /// The first block that the present sweep has skipped, and why.
+    skip_error: Option<String>,
+    /// Why the last sweep has not finished the copy.
+    error: Option<String>,
+    retry_time: Duration,
+    retry_delay: Duration,
+    next_cursor_time: Duration,
+    next_report_time: Duration,
+    /// What the record should have. It changes at a bounded rate.
+    pub progress: CopyProgress,
+}
+
+impl Default for Flattener {
+    fn default() -> Self {
+        Self {
+            mode: CopyMode::Stopped,
+            sweep: None,
+            pacer: Pacer { fill_count: 1, min_latency: Duration::MAX, resume_time: Duration::ZERO },
+            skip_error: None,
+            error: None,
+            retry_time: Duration::ZERO,
+            retry_delay: MIN_RETRY_DELAY,
+            next_cursor_time: Duration::ZERO,
+            next_report_time: Duration::ZERO,
+            progress: CopyProgress::default(),
+        }
+    }
+}
+
+impl Flattener {
+    pub fn run_pass(&mut self, io: &mut LayerIo, mode: CopyMode) {
+        let now = io.host.get_time();
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            // The running fills may be waiting for the rate limit.
+            self.cancel_sweep(io);
+            (self.retry_time, self.next_report_time) = Default::default();
+        }
+        if mode == CopyMode::Stopped {
+            return;
+        }
+        if io.host.poll_deadline(self.retry_time)
+            && let Err(error) = self.advance_sweep(io, mode).and_then(|()| self.advance_cursor(io))
+        {
+            self.fail_sweep(io, error.to_string());
+        }
+        let (cursor, block_count) = (io.map.get_cursor(), io.map.layout.block_count);
+        let is_flat = cursor == Some(block_count);
+        let error = match mode {
+            _ if is_flat => None,
+            CopyMode::LowSpace => Some("a node of the clone is low on space".into()),
+            _ => self.error.clone(),
+        };
+        let progress = CopyProgress { cursor, error };
+        if progress != self.progress
+            && (is_flat
+                || progress.error != self.progress.error
+                || io.host.poll_deadline(self.next_report_time))
+        {
+            let factor = if mode == CopyMode::Urgent { 1 } else { 5 };
+            self.next_report_time = now + io.config.cursor_interval * factor;
+            self.progress = progress;
+        }
+    }
+
+    fn advance_sweep(&mut self, io: &mut LayerIo, mode: CopyMode) -> Result<(), IoError> {
+        if !io.map.poll_header(io.host)? {
+            return Ok(());
+        }
+        let blocks = io.map.compute_next_cursor()..io.map.layout.block_count;
+        if blocks.is_empty() || mode == CopyMode::LowSpace {
+            self.cancel_sweep(io);
+            return Ok(());
+        }
+        let sweep = self.sweep.get_or_insert_with(|| RangeFill::new(blocks));
+        let is_paused = !io.host.poll_deadline(self.pacer.resume_time);
+        let max_count = if is_paused { 0 } else { self.pacer.fill_count };
+        let priority = match mode {
+            CopyMode::Urgent => ParentPriority::UrgentCopy,
+            _ => ParentPriority::Copy,
+        };
+        for event in sweep.advance_fills(io, priority, max_count)? {
+            match event {
+                FillEvent::Filled(None) => {}
+                FillEvent::Filled(Some(latency)) => {
+                    self.pacer.record_write(latency, mode, io.host.get_time());
+                    (self.error, self.retry_delay) = (None, MIN_RETRY_DELAY);
+                }
+                FillEvent::Skipped(block, error) => {
+                    let describe_error = || format!("at offset {}, {error}", block * BLOCK_LENGTH);
+                    self.skip_error.get_or_insert_with(describe_error);
+                }
+            }
+        }
+        if sweep.is_finished() {
+            match self.skip_error.take() {
+                Some(error) => self.fail_sweep(io, error),
+                None => self.sweep = None,
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_cursor(&mut self, io: &mut LayerIo) -> Result<(), IoError> {
+        let next_cursor = io.map.compute_next_cursor();
+        if !io.map.poll_header_transfer()?
+            && io
+                .map
+                .get_cursor()
+                .is_some_and(|cursor| cursor < next_cursor || io.map.is_header_lost)
+            && (self.sweep.is_none() || io.host.poll_deadline(self.next_cursor_time))
+        {
+            self.next_cursor_time = io.host.get_time() + io.config.cursor_interval;
+            io.map.write_cursor(io.host);
+        }
+        Ok(())
+    }
+
+    fn fail_sweep(&mut self, io: &mut LayerIo, error: String) {
+        self.cancel_sweep(io);
+        (self.error, self.retry_time) = (Some(error), io.host.get_time() + self.retry_delay);
+        self.retry_delay = MAX_RETRY_DELAY.min(self.retry_delay * 2);
+        io.host.poll_deadline(self.retry_time);
+    }
+
+    fn cancel_sweep(&mut self, io: &mut LayerIo) {
+        self.skip_error = None;
+        self.sweep.take().iter_mut().for_each(|sweep| sweep.cancel_fills(io));
+    }
+}

@@ -1,0 +1,218 @@
+//! The requests of a clone's clients, their order, and the passes that advance them and the copy.
+
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Range, time::Duration};
+
+use super::{
+    CloneHost, CopyMode, CopyProgress, Handle, MapLayout, ParentError, ParentReply,
+    allocation::AllocationQuery,
+    flattener::Flattener,
+    map::CloneMap,
+    parent_access::ParentAccess,
+    read::ClientRead,
+    write::{ClientWrite, ClientWrites},
+};
+use crate::{
+    block::{Extent, MAX_MESSAGE_BLOCKS, cover_bytes},
+    coordinator::{IoError, IoRequest},
+};
+
+/// `Ok(None)` while the operation runs.
+pub(super) type Poll<T> = Result<Option<T>, IoError>;
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct CloneConfig {
+    /// The reader of the parents enforces this, for the sum of a process's reads with `ParentPriority::Copy`.
+    pub copy_bytes_per_second: NonZeroU64,
+    /// The most blocks of one fill. It divides `MAX_MESSAGE_BLOCKS`.
+    pub chunk_blocks: u64,
+    /// The blocks of one scan for the parent's holes.
+    pub scan_blocks: u64,
+    /// The least time between two writes of the cursor, and so the work that a crash repeats.
+    pub cursor_interval: Duration,
+}
+
+impl Default for CloneConfig {
+    fn default() -> Self {
+        Self {
+            copy_bytes_per_second: NonZeroU64::new(100 << 20).expect("the rate is not 0"),
+            chunk_blocks: MAX_MESSAGE_BLOCKS,
+            scan_blocks: 1 << 18,
+            cursor_interval: Duration::from_secs(1),
+        }
+    }
+}
+
+/// What the operations of one pass share.
+pub(super) struct LayerIo<'a> {
+    pub host: &'a mut dyn CloneHost,
+    pub config: CloneConfig,
+    pub map: &'a mut CloneMap,
+    pub parent: &'a mut ParentAccess,
+    pub writes: &'a mut ClientWrites,
+}
+
+#[derive(Clone, Hash)]
+enum Operation {
+    Read(ClientRead),
+    Write(ClientWrite),
+    Allocation(AllocationQuery),
+}
+
+impl Operation {
+    fn is_waiting_write(&self) -> bool {
+        matches!(self, Self::Write(write) if write.is_waiting())
+    }
+
+    fn cancel_request(&mut self, io: &mut LayerIo) {
+        match self {
+            Self::Read(read) => read.cancel_request(io),
+            Self::Write(write) => write.cancel_request(io),
+            Self::Allocation(query) => query.cancel_request(io),
+        }
+    }
+}
+
+fn overlap_ranges(first: &Range<u64>, second: &Range<u64>) -> bool {
+    first.start < second.end && second.start < first.end
+}
+
+/// The layer of one ownership of a clone.
+#[derive(Clone, Hash)]
+pub struct CloneLayer {
+    config: CloneConfig,
+    map: CloneMap,
+    parent: ParentAccess,
+    writes: ClientWrites,
+    /// Each with its bytes. Handles ascend in the order of arrival.
+    operations: BTreeMap<Handle, (Range<u64>, Operation)>,
+    flattener: Flattener,
+}
+
+impl CloneLayer {
+    pub fn new(layout: MapLayout, config: CloneConfig) -> Self {
+        Self {
+            config,
+            map: CloneMap::new(layout),
+            parent: ParentAccess::new(config.scan_blocks),
+            writes: ClientWrites::default(),
+            operations: BTreeMap::new(),
+            flattener: Flattener::default(),
+        }
+    }
+
+    pub fn get_progress(&self) -> &CopyProgress {
+        &self.flattener.progress
+    }
+
+    /// Replaces the first read of the map, if no block is unset.
+    pub fn mark_flat(&mut self) {
+        self.map.store_cursor(self.map.layout.block_count);
+        self.flattener.progress.cursor = self.map.get_cursor();
+    }
+
+    /// Returns whether the copy has work that has not failed.
+    pub fn is_copying(&self) -> bool {
+        let CopyProgress { cursor, error } = self.get_progress();
+        *cursor != Some(self.map.layout.block_count) && error.is_none()
+    }
+
+    pub fn get_layout(&self) -> MapLayout {
+        self.map.layout
+    }
+
+    pub fn set_header_lost(&mut self, is_lost: bool) {
+        self.map.is_header_lost = is_lost;
+    }
+
+    /// Returns whether a pass would have no effect.
+    pub fn is_idle(&self) -> bool {
+        self.get_progress().cursor == Some(self.map.layout.block_count)
+            && self.operations.is_empty()
+            && self.map.is_idle()
+    }
+
+    /// Returns false if a request for `bytes` may go to the volume directly.
+    pub fn is_needed_for(&self, bytes: &Range<u64>) -> bool {
+        let is_preceded = |(other, operation): &(Range<u64>, Operation)| {
+            operation.is_waiting_write() && overlap_ranges(other, bytes)
+        };
+        !bytes.is_empty()
+            && (!self.map.clip_blocks(cover_bytes(bytes).to_range()).is_empty()
+                || self.operations.values().any(is_preceded))
+    }
+
+    /// Requires `is_needed_for`, and a `handle` above the earlier ones. A pass must follow.
+    pub fn submit_request(&mut self, handle: Handle, request: IoRequest) {
+        let bytes = request.get_bytes();
+        let operation = match request {
+            IoRequest::Read { .. } => Operation::Read(ClientRead::new(bytes.clone())),
+            IoRequest::Write { .. } | IoRequest::WriteZeros { .. } => {
+                Operation::Write(ClientWrite::new(request))
+            }
+            IoRequest::ReadAllocation { .. } => {
+                Operation::Allocation(AllocationQuery::new(bytes.clone()))
+            }
+        };
+        self.operations.insert(handle, (bytes, operation));
+    }
+
+    /// A pass must follow.
+    pub fn handle_parent_reply(&mut self, id: u64, result: Result<ParentReply, ParentError>) {
+        self.parent.store_result(id, result);
+    }
+
+    /// Handles a write of an earlier owner that is sequenced only now.
+    pub fn note_inherited_write(&mut self, host: &mut dyn CloneHost, extent: Extent) {
+        let layout = self.map.layout;
+        if extent.overlaps(Extent::from_range(layout.header_block..layout.get_pages().end)) {
+            self.map.discard_cache(host);
+        }
+    }
+
+    pub fn list_requests(&self) -> impl Iterator<Item = Handle> {
+        self.operations.keys().copied()
+    }
+
+    /// Ends a client's request without a result. No part of it is sequenced afterwards.
+    pub fn cancel_request(&mut self, host: &mut dyn CloneHost, handle: Handle) {
+        let Self { config, map, parent, writes, operations, .. } = self;
+        if let Some((_, mut operation)) = operations.remove(&handle) {
+            operation.cancel_request(&mut LayerIo { host, config: *config, map, parent, writes });
+            host.request_pass();
+        }
+    }
+
+    /// Advances every request, and then the copy.
+    pub fn run_pass(&mut self, host: &mut dyn CloneHost, mode: CopyMode) {
+        let Self { config, map, parent, writes, operations, flattener } = self;
+        map.poll_transfers(host);
+        parent.poll_scans(map);
+        let io = &mut LayerIo { host, config: *config, map, parent, writes };
+        // Overlapping writes reach the volume in their order of arrival, and ahead of later reads.
+        let mut waiting_writes: Vec<Range<u64>> = Vec::new();
+        let operation_count = operations.len();
+        operations.retain(|&handle, (bytes, operation)| {
+            let poll = match operation {
+                _ if waiting_writes.iter().any(|other| overlap_ranges(other, bytes)) => Ok(None),
+                Operation::Read(read) => read.poll_reply(io, handle),
+                Operation::Write(write) => write.poll_reply(io, handle),
+                Operation::Allocation(query) => query.poll_reply(io),
+            };
+            let Some(result) = poll.transpose() else {
+                waiting_writes.extend(operation.is_waiting_write().then(|| bytes.clone()));
+                return true;
+            };
+            if result.is_err() {
+                operation.cancel_request(io);
+            }
+            io.host.complete_client_request(handle, result);
+            false
+        });
+        io.map.write_marks(io.host);
+        flattener.run_pass(io, mode);
+        // An earlier operation may have waited for one that has ended.
+        if operations.len() < operation_count && !operations.is_empty() {
+            io.host.request_pass();
+        }
+    }
+}

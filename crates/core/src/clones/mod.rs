@@ -1,0 +1,40 @@
+//! Clones: volumes whose unset blocks are those of a parent snapshot.
+//!
+//! `CloneLayer` lies between the clients and the replicated volume, which it reaches only through
+//! `CloneHost`. Its durable state, the **map**, consists of ordinary blocks of that volume, so every
+//! mechanism that protects blocks protects it.
+//!
+//! A block is **unset** if it is zero in the volume, is not below the map's cursor, and has no zero
+//! mark. So a write of data needs no change of the map, and a map of zeros describes a new clone.
+//!
+//! Invariants, at every position:
+//! - A block's content is the parent's if the block is unset, and the volume's otherwise.
+//! - A write that can make a block zero is sequenced only after that block's mark is acknowledged.
+//! - A **fill** writes the parent's content only to a block that is unset when the write is sequenced.
+//! - While the clone has a snapshot, a block is filled before it is marked or changed. So a snapshot
+//!   never saves an unset block, and a fill completes all snapshots without saving anything.
+
+mod allocation;
+mod fill;
+mod flattener;
+mod host;
+mod layer;
+mod layout;
+mod map;
+mod parent_access;
+mod query;
+mod range_fill;
+mod read;
+mod state;
+#[cfg(test)]
+mod tests;
+mod write;
+
+pub use self::{
+    flattener::CopyMode,
+    host::{CloneHost, Handle, ParentError, ParentPriority, ParentQuery, ParentReply, WritePolicy},
+    layer::{CloneConfig, CloneLayer},
+    layout::{MapLayout, PAGE_BLOCKS, decode_page},
+    query::{CloneQuery, copy_blocks, list_parent_runs, list_zero_runs},
+    state::{CloneParent, CloneState, CopyProgress},
+};

@@ -1,0 +1,257 @@
+//! The layer over a volume in memory, with a parent of several map pages and scans. The simulator has
+//! the faults and the concurrency, but its volumes fit into one page.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use super::*;
+use crate::{
+    bitmap::BlockSet,
+    block::{BLOCK_BYTES, BLOCK_LENGTH, cover_bytes},
+    coordinator::{AllocationRun, IoError, IoReply, IoRequest},
+};
+
+const LAYOUT: MapLayout = MapLayout { header_block: 1 << 30, block_count: 1 << 30 };
+/// The first run crosses a page, and the second a scan.
+const PARENT_RUNS: [Range<u64>; 3] = [
+    PAGE_BLOCKS - 100..PAGE_BLOCKS + 100,
+    (1 << 18) - 3..(1 << 18) + 3,
+    LAYOUT.block_count - 2..LAYOUT.block_count,
+];
+const PARENT_BYTE: u8 = 7;
+
+#[derive(Default)]
+struct MemoryHost {
+    now: Duration,
+    /// The blocks that are not zero.
+    blocks: BTreeMap<u64, Vec<u8>>,
+    request_count: u64,
+    parent_read_block_count: u64,
+    results: BTreeMap<Handle, IoReply>,
+    client_result: Option<Result<IoReply, IoError>>,
+    queries: VecDeque<(u64, ParentQuery)>,
+}
+
+impl MemoryHost {
+    fn execute_request(&mut self, request: IoRequest) -> IoReply {
+        let (bytes, blocks) = (request.get_bytes(), cover_bytes(&request.get_bytes()).to_range());
+        match request {
+            IoRequest::Read { .. } => {
+                let read_block = |it| self.blocks.get(&it).cloned().unwrap_or(vec![0; BLOCK_BYTES]);
+                return IoReply::Data(blocks.map(read_block).map(Bytes::from).collect());
+            }
+            IoRequest::ReadAllocation { length_bytes, .. } => {
+                let is_zero = self.blocks.range(blocks).next().is_none();
+                return IoReply::Allocation(vec![AllocationRun { length_bytes, is_zero }]);
+            }
+            IoRequest::WriteZeros { .. } => self.blocks.retain(|block, _| !blocks.contains(block)),
+            IoRequest::Write { data, .. } => {
+                for (offset, &byte) in bytes.zip(&data) {
+                    let block = self
+                        .blocks
+                        .entry(offset / BLOCK_LENGTH)
+                        .or_insert_with(|| vec![0; BLOCK_BYTES]);
+                    block[offset as usize % BLOCK_BYTES] = byte;
+                }
+            }
+        }
+        IoReply::Written
+    }
+
+    fn answer_query(&mut self, query: ParentQuery) -> ParentReply {
+        match query {
+            ParentQuery::Read(extent, _) => {
+                self.parent_read_block_count += extent.block_count;
+                let has_data = |block| PARENT_RUNS.iter().any(|run| run.contains(&block));
+                let read_block = |block| [PARENT_BYTE * u8::from(has_data(block)); BLOCK_BYTES];
+                ParentReply::Data(extent.to_range().flat_map(read_block).collect())
+            }
+            ParentQuery::FindData(_) => {
+                let mut found = BlockSet::default();
+                PARENT_RUNS.into_iter().for_each(|run| found.insert_range(run));
+                ParentReply::Blocks(found)
+            }
+        }
+    }
+}
+
+impl CloneHost for MemoryHost {
+    fn get_time(&self) -> Duration {
+        self.now
+    }
+
+    fn poll_deadline(&mut self, deadline: Duration) -> bool {
+        deadline <= self.now
+    }
+
+    fn request_pass(&mut self) {}
+
+    fn get_write_policy(&self) -> WritePolicy {
+        WritePolicy::Overwrite
+    }
+
+    fn start_request(&mut self, request: IoRequest) -> Handle {
+        self.start_direct_writes(vec![request])
+    }
+
+    fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle {
+        let mut replies = Vec::from_iter(writes.into_iter().map(|it| self.execute_request(it)));
+        self.request_count += 1;
+        self.results.insert(Handle(self.request_count), replies.remove(0));
+        Handle(self.request_count)
+    }
+
+    fn poll_request(&mut self, handle: Handle) -> Option<Result<IoReply, IoError>> {
+        self.results.remove(&handle).map(Ok)
+    }
+
+    fn cancel_request(&mut self, handle: Handle) {
+        self.results.remove(&handle);
+    }
+
+    fn complete_client_request(&mut self, _: Handle, result: Result<IoReply, IoError>) {
+        self.client_result = Some(result);
+    }
+
+    fn note_progress(&mut self, _: Handle) {}
+
+    fn query_parent(&mut self, id: u64, query: ParentQuery) {
+        self.queries.push_back((id, query));
+    }
+}
+
+struct Fixture {
+    host: MemoryHost,
+    layer: CloneLayer,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { host: MemoryHost::default(), layer: CloneLayer::new(LAYOUT, CloneConfig::default()) }
+    }
+
+    fn replace_owner(&mut self) {
+        self.layer = Self::new().layer;
+        self.host.queries.clear();
+    }
+
+    fn run_pass(&mut self, mode: CopyMode) {
+        self.host.now += Duration::from_millis(1);
+        while let Some((id, query)) = self.host.queries.pop_front() {
+            self.layer.handle_parent_reply(id, Ok(self.host.answer_query(query)));
+        }
+        self.layer.run_pass(&mut self.host, mode);
+    }
+
+    fn execute_request(&mut self, request: IoRequest) -> IoReply {
+        if !self.layer.is_needed_for(&request.get_bytes()) {
+            return self.host.execute_request(request);
+        }
+        self.layer.submit_request(Handle(0), request);
+        while self.host.client_result.is_none() {
+            self.run_pass(CopyMode::Stopped);
+        }
+        self.host.client_result.take().unwrap().unwrap()
+    }
+
+    fn trim_blocks(&mut self, blocks: Range<u64>) {
+        let [offset_bytes, length_bytes] =
+            [blocks.start, blocks.end - blocks.start].map(|it| it * BLOCK_LENGTH);
+        self.execute_request(IoRequest::WriteZeros {
+            offset_bytes,
+            length_bytes,
+            keep_allocated: false,
+        });
+    }
+
+    /// Returns the first byte of each block.
+    fn read_blocks(&mut self, blocks: Range<u64>) -> Vec<u8> {
+        let request = host::build_read(crate::block::Extent::from_range(blocks));
+        host::extract_data(self.execute_request(request))
+            .iter()
+            .copied()
+            .step_by(BLOCK_BYTES)
+            .collect()
+    }
+
+    fn finish_copy(&mut self) {
+        while self.layer.is_copying() {
+            self.run_pass(CopyMode::Paced);
+        }
+    }
+}
+
+#[test]
+fn write_of_whole_blocks_needs_neither_the_parent_nor_the_map() {
+    let mut fixture = Fixture::new();
+    fixture.execute_request(host::build_write(PAGE_BLOCKS, vec![1; 2 * BLOCK_BYTES].into()));
+    assert_eq!((fixture.host.request_count, fixture.host.parent_read_block_count), (1, 0));
+    fixture.replace_owner();
+    assert_eq!(fixture.read_blocks(PAGE_BLOCKS..PAGE_BLOCKS + 3), [1, 1, PARENT_BYTE]);
+}
+
+#[test]
+fn trim_across_two_pages_survives_a_new_owner_and_the_copy() {
+    let mut fixture = Fixture::new();
+    fixture.trim_blocks(PAGE_BLOCKS - 1..PAGE_BLOCKS + 1);
+    fixture.replace_owner();
+    fixture.trim_blocks(PAGE_BLOCKS + 2..PAGE_BLOCKS + 3);
+    let expected = [PARENT_BYTE, 0, 0, PARENT_BYTE, 0];
+    for _ in 0..2 {
+        fixture.replace_owner();
+        assert_eq!(fixture.read_blocks(PAGE_BLOCKS - 2..PAGE_BLOCKS + 3), expected);
+        fixture.finish_copy();
+    }
+}
+
+#[test]
+fn copy_reads_only_the_data_of_the_parent_and_frees_the_pages() {
+    let mut fixture = Fixture::new();
+    fixture.trim_blocks(PAGE_BLOCKS..PAGE_BLOCKS + 10);
+    fixture.finish_copy();
+    let expected_count = PARENT_RUNS.iter().map(|run| run.end - run.start).sum::<u64>() - 10;
+    assert_eq!(fixture.host.parent_read_block_count, expected_count);
+    assert_eq!(fixture.host.blocks.len() as u64, expected_count + 1, "only the header remains");
+}
+
+#[test]
+fn block_status_has_the_data_of_the_parent_without_the_trimmed_blocks() {
+    let mut fixture = Fixture::new();
+    fixture.trim_blocks(PAGE_BLOCKS..PAGE_BLOCKS + 90);
+    fixture.replace_owner();
+    let request = IoRequest::ReadAllocation {
+        offset_bytes: 512,
+        length_bytes: 2 * PAGE_BLOCKS * BLOCK_LENGTH,
+    };
+    let IoReply::Allocation(runs) = fixture.execute_request(request) else { panic!("no runs") };
+    let actual = Vec::from_iter(runs.iter().map(|it| (it.length_bytes / 512, it.is_zero)));
+    let hole_sectors = (PAGE_BLOCKS - 100) * 8;
+    assert_eq!(
+        actual,
+        [
+            (hole_sectors - 1, true),
+            (800, false),
+            (720, true),
+            (80, false),
+            (hole_sectors + 1, true)
+        ]
+    );
+}
+
+#[test]
+fn flat_clone_writes_its_lost_header_again() {
+    let mut fixture = Fixture::new();
+    fixture.layer.mark_flat();
+    fixture.layer.set_header_lost(true);
+    assert!(!fixture.layer.is_idle());
+    fixture.run_pass(CopyMode::Paced);
+    assert_eq!(
+        LAYOUT.decode_cursor(&fixture.host.blocks[&LAYOUT.header_block]),
+        LAYOUT.block_count
+    );
+}

@@ -1,0 +1,153 @@
+//! A client's write to a clone: its fills, then its marks, then the write itself.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{
+    Handle, ParentPriority, WritePolicy,
+    layer::{LayerIo, Poll},
+    range_fill::{FillEvent, RangeFill},
+};
+use crate::{
+    bitmap::BlockSet,
+    block::{BLOCK_LENGTH, Extent, ZERO_BLOCK, cover_bytes, split_bytes},
+    coordinator::{IoError, IoReply, IoRequest},
+};
+
+/// The most fills that one write runs at once.
+const MAX_FILL_COUNT: usize = 4;
+
+/// The clients' writes that the layer has given to the volume.
+#[derive(Clone, Default, Hash)]
+pub struct ClientWrites {
+    running: BTreeMap<Handle, Extent>,
+    /// Counts the writes with an unknown outcome.
+    pub failure_count: u64,
+}
+
+impl ClientWrites {
+    pub fn has_running_write(&self, blocks: &BlockSet) -> bool {
+        self.running.values().any(|extent| blocks.count_in_range(extent.to_range()) > 0)
+    }
+}
+
+#[derive(Clone, Hash)]
+pub struct ClientWrite {
+    request: IoRequest,
+    extent: Extent,
+    /// The blocks in which the request writes only zeros.
+    zeroed_blocks: BlockSet,
+    fill: Option<RangeFill>,
+    has_requested_marks: bool,
+    handle: Option<Handle>,
+}
+
+fn list_zeroed_blocks(request: &IoRequest) -> BlockSet {
+    let (bytes, mut blocks) = (request.get_bytes(), BlockSet::default());
+    let IoRequest::Write { data, .. } = request else {
+        blocks.insert_range(cover_bytes(&bytes).to_range());
+        return blocks;
+    };
+    for part in split_bytes(bytes.clone(), 1) {
+        let content = &data[(part.start - bytes.start) as usize..(part.end - bytes.start) as usize];
+        if *content == ZERO_BLOCK[..content.len()] {
+            blocks.insert_range(cover_bytes(&part).to_range());
+        }
+    }
+    blocks
+}
+
+impl ClientWrite {
+    pub fn new(request: IoRequest) -> Self {
+        let (extent, zeroed_blocks) =
+            (cover_bytes(&request.get_bytes()), list_zeroed_blocks(&request));
+        Self {
+            request,
+            extent,
+            zeroed_blocks,
+            fill: None,
+            has_requested_marks: false,
+            handle: None,
+        }
+    }
+
+    /// Returns whether the volume has not got the write yet.
+    pub fn is_waiting(&self) -> bool {
+        self.handle.is_none()
+    }
+
+    /// Returns a range with a candidate whose content the write or a snapshot needs.
+    fn find_needed_blocks(&self, io: &LayerIo, policy: WritePolicy) -> Option<Range<u64>> {
+        let Range { start, end } = self.request.get_bytes();
+        let ranges = match policy {
+            WritePolicy::Overwrite => {
+                [start, end].map(|it| it / BLOCK_LENGTH..it.div_ceil(BLOCK_LENGTH))
+            }
+            _ => [self.extent.to_range(), 0..0],
+        };
+        ranges.into_iter().find(|blocks| io.map.find_candidate(blocks.clone()).is_some())
+    }
+
+    /// Requires that no earlier write to these blocks `is_waiting`.
+    pub fn poll_reply(&mut self, io: &mut LayerIo, client: Handle) -> Poll<IoReply> {
+        if self.handle.is_none() && self.poll_preparation(io, client)? {
+            // Only a direct write is sure to precede a snapshot that is created after this pass.
+            let handle = match io.host.get_write_policy() {
+                WritePolicy::Overwrite => io.host.start_direct_writes(vec![self.request.clone()]),
+                _ => io.host.start_request(self.request.clone()),
+            };
+            io.writes.running.insert(handle, self.extent);
+            self.handle = Some(handle);
+        }
+        let Some(handle) = self.handle else { return Ok(None) };
+        // The volume's timeout applies from here on, which a long write restarts as it advances.
+        io.host.note_progress(client);
+        let Some(reply) = io.host.poll_request(handle).transpose()? else { return Ok(None) };
+        io.writes.running.remove(&handle);
+        io.map.remove_candidate_range(self.extent.to_range());
+        Ok(Some(reply))
+    }
+
+    fn poll_preparation(&mut self, io: &mut LayerIo, client: Handle) -> Result<bool, IoError> {
+        let policy = io.host.get_write_policy();
+        loop {
+            if let Some(fill) = &mut self.fill {
+                for event in fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT)? {
+                    match event {
+                        FillEvent::Filled(_) => io.host.note_progress(client),
+                        FillEvent::Skipped(_, error) => return Err(error),
+                    }
+                }
+                if !fill.is_finished() {
+                    return Ok(false);
+                }
+            }
+            self.fill = None;
+            if policy == WritePolicy::Wait {
+                return Ok(false);
+            }
+            match self.find_needed_blocks(io, policy) {
+                Some(blocks) => self.fill = Some(RangeFill::new(blocks)),
+                None => break,
+            }
+        }
+        // The mark of an unset block makes it zero at once, which must not precede an earlier write.
+        let mut unset_blocks = self.zeroed_blocks.clone();
+        io.map.retain_candidates(&mut unset_blocks);
+        if io.writes.has_running_write(&unset_blocks) {
+            return Ok(false);
+        }
+        self.has_requested_marks = true;
+        io.map.poll_marks(io.host, &self.zeroed_blocks)
+    }
+
+    pub fn cancel_request(&mut self, io: &mut LayerIo) {
+        self.fill.iter_mut().for_each(|fill| fill.cancel_fills(io));
+        if let Some(handle) = self.handle {
+            io.host.cancel_request(handle);
+            io.writes.running.remove(&handle);
+            io.writes.failure_count += 1;
+        } else if self.has_requested_marks {
+            io.map.cancel_marks(io.host, &self.zeroed_blocks);
+        }
+    }
+}

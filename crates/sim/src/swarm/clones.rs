@@ -1,0 +1,76 @@
+//! Makes the volumes of a seed clones, and requires that they become flat once the faults end.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use mirrorvol_core::{
+    block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS},
+    clones::CloneConfig,
+};
+
+use super::{
+    Run,
+    profile::{COLD_BLOCK, Profile},
+    snapshots::AREA,
+};
+use crate::{
+    cluster::{ClusterConfig, convert_to_clone},
+    content::SECTOR_BYTES,
+    naming::VolumeIndex,
+    simulation::ParentBehavior,
+    violation::{CheckResult, ensure},
+};
+
+/// It exceeds the copy's longest delay before a retry.
+const FLATTEN_TIMEOUT: Duration = Duration::from_secs(40);
+
+pub fn generate_clones(
+    rng: &mut Rng,
+    config: &mut ClusterConfig,
+    profile: &Profile,
+) -> ParentBehavior {
+    for (record, _) in &mut config.volumes {
+        // Half of the clones are larger than their parents.
+        let sector_count = record.volume.size_bytes / SECTOR_BYTES;
+        let added_count =
+            rng.u64(..2) * rng.u64(..sector_count - COLD_BLOCK * BLOCK_LENGTH / SECTOR_BYTES);
+        convert_to_clone(record, (sector_count - added_count) * SECTOR_BYTES, AREA);
+    }
+    config.coordinator.clones = CloneConfig {
+        chunk_blocks: [1, 2, MAX_MESSAGE_BLOCKS][rng.usize(..3)],
+        scan_blocks: [MAX_MESSAGE_BLOCKS, 1 << 18][rng.usize(..2)],
+        cursor_interval: profile.max_disruption_gap * rng.u32(..3) / 2,
+        ..CloneConfig::default()
+    };
+    ParentBehavior {
+        max_guest_delay: Duration::from_micros(200 << rng.u32(..8)),
+        max_copy_delay: profile.max_disruption_gap * [0, 1, 4, 16][rng.usize(..4)],
+        error_percent: [0, 0, 5, 30][rng.usize(..4)],
+        corrupt_block: (rng.u8(..4) == 0).then_some(COLD_BLOCK + rng.u64(..4)),
+    }
+}
+
+impl Run {
+    /// The volume has an owner. Nothing but a lost block may keep it from becoming flat.
+    pub(super) fn wait_until_flat(&mut self, volume: VolumeIndex) -> CheckResult {
+        let deadline = self.simulation.get_time() + FLATTEN_TIMEOUT;
+        loop {
+            let cluster = &self.simulation.cluster;
+            let record = cluster.get_record(volume);
+            let Some(state) = record.clone_state.as_ref().filter(|it| !it.is_flat()) else {
+                return Ok(());
+            };
+            let mut blocks = 0..record.volume.snapshot_area.map_or(0, |area| area.first_block);
+            if state.progress.error.is_some()
+                && blocks.any(|it| cluster.get_oracle(volume).may_be_lost(it))
+            {
+                self.simulation.coverage.count_state("clone: a lost block stops the copy");
+                return Ok(());
+            }
+            let is_in_time = self.simulation.get_time() < deadline;
+            ensure!(is_in_time, NoConvergence, "the copy of v{volume} has {:?}", state.progress);
+            self.run_poll_interval()?;
+            self.wait_until_healthy(volume, true)?;
+        }
+    }
+}
