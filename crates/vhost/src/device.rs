@@ -57,6 +57,10 @@ pub struct Device {
     pub(crate) deferred_message: Option<Message>,
     /// What the front end has last read on this connection.
     pub(crate) reported_size_bytes: Option<u64>,
+    /// The guest reconnected during or after its migration, and has not been seen running since. QEMU
+    /// restarts the queues of a guest that has left, whose writes would overwrite the destination's.
+    /// So no request starts until the guest adds one, or the front end ends the migration's logging.
+    pub(crate) may_have_migrated: bool,
     /// Without protocol features, no message enables a queue.
     enables_all_queues: bool,
 }
@@ -73,6 +77,7 @@ impl Device {
             settings: BTreeMap::new(),
             deferred_message: None,
             reported_size_bytes: None,
+            may_have_migrated: false,
             enables_all_queues: false,
         }
     }
@@ -134,6 +139,10 @@ impl Device {
         self.has_event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
         let features = VhostUserVirtioFeatures::from_bits_truncate(features);
         self.memory.is_logging = features.contains(VhostUserVirtioFeatures::LOG_ALL);
+        let is_reconnecting = self.reported_size_bytes.is_none()
+            && !self.settings.contains_key(&(None, FrontendReq::SET_FEATURES));
+        self.may_have_migrated =
+            self.memory.is_logging && (is_reconnecting || self.may_have_migrated);
         self.enables_all_queues = !features.contains(VhostUserVirtioFeatures::PROTOCOL_FEATURES);
     }
 

@@ -93,15 +93,21 @@ impl<'a> Executor<'a> {
         !self.segments.is_empty()
     }
 
-    pub fn can_fill_batch(&self) -> bool {
-        !self.is_window_full && (self.divided_request.is_some() || !self.waiting.is_empty())
+    pub fn can_fill_batch(&self, device: &Device) -> bool {
+        !self.is_window_full
+            && !device.may_have_migrated
+            && (self.divided_request.is_some() || !self.waiting.is_empty())
     }
 
     /// Starts the rings that the front end has started, and takes the new heads of kicked rings.
     pub fn take_heads(&mut self, device: &mut Device) -> Result<(), GuestError> {
-        let Device { queues, memory, has_event_index, .. } = device;
+        let Device { queues, memory, has_event_index, may_have_migrated, .. } = device;
         for (queue_index, queue) in queues.iter_mut().enumerate() {
-            let mut add_request = |head| self.waiting.push_back(RequestKey { queue_index, head });
+            let was_running = queue.ring.is_some();
+            let mut add_request = |head| {
+                *may_have_migrated &= !was_running;
+                self.waiting.push_back(RequestKey { queue_index, head });
+            };
             if queue.ring.is_none()
                 && !queue.is_broken
                 && let Some(layout) = queue.get_active_layout().filter(|_| memory.is_writable())
@@ -131,15 +137,15 @@ impl<'a> Executor<'a> {
     ) -> Result<(), GuestError> {
         let mut batch_bytes = 0;
         for _ in 0..MAX_BATCH_STEPS {
+            if !self.can_fill_batch(device) || batch_bytes >= MAX_BATCH_BYTES {
+                break;
+            }
             if self.divided_request.is_none() {
-                let Some(key) = self.waiting.pop_front() else { break };
+                let key = self.waiting.pop_front().expect("the batch can be filled");
                 self.start_request(device, key)?;
             }
             if let Some(index) = self.divided_request {
                 batch_bytes += self.add_segment(device, index, batch)?;
-            }
-            if self.is_window_full || batch_bytes >= MAX_BATCH_BYTES {
-                break;
             }
         }
         Ok(())

@@ -220,7 +220,7 @@ impl Service<'_> {
     async fn wait_for_event(&mut self, can_submit: bool) -> io::Result<bool> {
         let (mut retry, mut has_yielded) =
             (pin!(sleep_if_present(self.executor.retry_time)), false);
-        let mut has_work = can_submit && self.executor.can_fill_batch();
+        let mut has_work = can_submit && self.executor.can_fill_batch(self.device);
         poll_fn(|context| {
             let has_message = self.device.socket.poll_read_ready(context)?.is_ready();
             has_work |= self.poll_kicks(context)? || self.replies.poll_results(context).is_ready();

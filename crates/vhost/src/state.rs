@@ -21,6 +21,7 @@ use crate::{
 pub struct DeviceState {
     is_read_only: bool,
     reported_size_bytes: Option<u64>,
+    may_have_migrated: bool,
     messages: Vec<StoredMessage>,
 }
 
@@ -63,8 +64,8 @@ impl Device {
             });
             files.extend(file);
         }
-        let Self { is_read_only, reported_size_bytes, .. } = *self;
-        (DeviceState { is_read_only, reported_size_bytes, messages }, files)
+        let Self { is_read_only, reported_size_bytes, may_have_migrated, .. } = *self;
+        (DeviceState { is_read_only, reported_size_bytes, may_have_migrated, messages }, files)
     }
 
     pub fn restore_device(
@@ -89,6 +90,7 @@ impl Device {
                 result => result?,
             }
         }
+        device.may_have_migrated = state.may_have_migrated;
         Ok(device)
     }
 }

@@ -15,6 +15,26 @@ use super::{
 };
 use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState};
 
+/// Those of a front end that logs dirty pages.
+const MIGRATION_FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
+const LOG_BYTES: u64 = MEMORY_BYTES / 4096 / 8;
+
+fn send_log(guest: &ScriptedGuest, log: &File) {
+    let (mmap_size, mmap_handle) = (LOG_BYTES, log.as_raw_fd());
+    let region = VhostUserDirtyLogRegion { mmap_size, mmap_offset: 0, mmap_handle };
+    guest.call_backend(move |frontend| frontend.set_log_base(0, Some(region)));
+}
+
+/// Reconnects like a QEMU that is migrating its guest, or has done so. Returns once the gateway has
+/// opened the volume and read the queues.
+fn reconnect_with_log(guest: &mut ScriptedGuest, uri: &NbdUri, log: &File) {
+    guest.channel = connect_channel(uri);
+    Disk::block_on(guest.driver.start_queues(&guest.channel, MIGRATION_FEATURES)).unwrap();
+    send_log(guest, log);
+    Disk::block_on(guest.channel.read_config()).unwrap();
+    guest.call_backend(|frontend| frontend.get_features().map(drop));
+}
+
 /// Runs a guest in another process, which writes to the whole volume.
 fn run_other_guest(cluster: &TestCluster, uri: &NbdUri) -> Output {
     let arguments = ["bench", &uri.to_string(), "--duration=100ms", "--prefill", "--read-back"];
@@ -125,23 +145,14 @@ fn resent_write_never_follows_another_writer() {
 
 #[test]
 fn dirty_log_has_the_changed_pages_after_a_restart_and_all_pages_after_a_crash() {
-    const FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
-    const LOG_BYTES: u64 = MEMORY_BYTES / 4096 / 8;
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", MIB);
     let uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
     let mut guest = ScriptedGuest::start(&uri);
     guest.write_block(0, 1);
     let log = create_shared_file(LOG_BYTES).unwrap();
-    let region = VhostUserDirtyLogRegion {
-        mmap_size: LOG_BYTES,
-        mmap_offset: 0,
-        mmap_handle: log.as_raw_fd(),
-    };
-    guest.call_backend(move |frontend| {
-        frontend.set_log_base(0, Some(region))?;
-        frontend.set_features(FEATURES)
-    });
+    send_log(&guest, &log);
+    guest.call_backend(|frontend| frontend.set_features(MIGRATION_FEATURES));
     let list_dirty_addresses = |log: &File| {
         let mut bits = [0; LOG_BYTES as usize];
         log.read_exact_at(&mut bits, 0).unwrap();
@@ -161,9 +172,33 @@ fn dirty_log_has_the_changed_pages_after_a_restart_and_all_pages_after_a_crash()
 
     cluster.kill(&["gateway-0"]);
     cluster.start_processes(&["gateway-0"]);
-    guest.channel = connect_channel(&uri);
-    Disk::block_on(guest.driver.start_queues(&guest.channel, FEATURES)).unwrap();
-    guest.call_backend(move |frontend| frontend.set_log_base(0, Some(region)));
+    reconnect_with_log(&mut guest, &uri, &log);
     assert_eq!(list_dirty_addresses(&log).len() as u64, MEMORY_BYTES / 4096);
     guest.verify_block(0, 1);
+}
+
+#[test]
+fn source_that_reconnects_after_its_migration_repeats_no_write() {
+    let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
+    cluster.create_volume("vm", MIB);
+    let uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
+    let (mut source, log) = (ScriptedGuest::start(&uri), create_shared_file(LOG_BYTES).unwrap());
+    let mut destination =
+        ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-1", &["--migrate"]));
+    cluster.kill(&["gateway-0"]);
+    source.start_write(1, 0, 1);
+    cluster.start_processes(&["gateway-0"]);
+    destination.write_block(0, 2);
+
+    reconnect_with_log(&mut source, &uri, &log);
+    cluster.control_processes("restart", &["gateway-0"]).unwrap();
+    Disk::block_on(source.channel.read_config()).unwrap();
+    // This waits for any request that has started.
+    Disk::block_on(source.channel.stop_queues()).unwrap();
+    assert_eq!(source.driver.take_answer(0), None);
+    destination.verify_block(0, 2);
+
+    // After a failed migration, QEMU stops logging when the guest continues.
+    source.start_queues();
+    assert_eq!(source.wait_for_answer(), (1, VIRTIO_BLK_S_OK));
 }
