@@ -3,11 +3,13 @@
 use std::{fmt, sync::Arc};
 
 use mirrorvol_metadata::Client;
+use mirrorvol_storage::{DiskTraffic, FileTraffic};
 use mirrorvol_telemetry::encode_write_stages;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
     metrics::{
+        MetricType,
         counter::{ConstCounter, Counter},
         gauge::ConstGauge,
     },
@@ -86,12 +88,36 @@ fn list_gauges(snapshot: &Snapshot, is_disk_healthy: bool) -> Vec<Sample> {
     ]
 }
 
+#[rustfmt::skip]
+fn list_file_counters(traffic: &FileTraffic) -> [Sample; 5] {
+    [
+        ("storage_file_written_bytes", "Bytes written, by kind of file", traffic.written_bytes),
+        ("storage_file_writes", "Contiguous writes, by kind of file", traffic.write_count),
+        ("storage_file_read_bytes", "Bytes read, also from the page cache, by kind of file", traffic.read_bytes),
+        ("storage_file_reads", "Contiguous reads, by kind of file", traffic.read_count),
+        ("storage_file_syncs", "Syncs and durable writes, by kind of file", traffic.sync_count),
+    ]
+}
+
+fn encode_traffic(encoder: &mut DescriptorEncoder, traffic: &DiskTraffic) -> fmt::Result {
+    let descriptors = list_file_counters(&FileTraffic::default());
+    for (index, (name, help, _)) in descriptors.into_iter().enumerate() {
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        for (kind, traffic) in traffic.iterate_file_kinds() {
+            let (_, _, value) = list_file_counters(traffic)[index];
+            ConstCounter::new(value).encode(family.encode_family(&[("file", kind)])?)?;
+        }
+    }
+    Ok(())
+}
+
 impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let snapshot = self.status.get_snapshot();
         let WriteStages { node_queue, commit, device } = snapshot.write_stages;
         let stages = [("node_queue", node_queue), ("commit", commit), ("device", device)];
         encode_write_stages(&mut encoder, &stages)?;
+        encode_traffic(&mut encoder, &snapshot.engine.traffic)?;
         let mut encode_metric = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
         };

@@ -24,6 +24,7 @@ pub mod simulated;
 mod space;
 mod staging;
 mod table;
+mod traffic;
 
 pub use backend::{Backend, DirectoryError, FileDisk, PinnedDirectory, get_image_path};
 pub use config::{ConfigError, MIN_LOG_BYTES, MIN_OVERLAY_BYTES, StorageConfig};
@@ -34,3 +35,4 @@ pub use recovery::{Fault, OpenError, RecoveryReport};
 #[cfg(feature = "simulation")]
 pub use simulated::SimulatedDisk;
 pub use staging::{BlockStager, StagedBlocks};
+pub use traffic::{DiskTraffic, FileTraffic};

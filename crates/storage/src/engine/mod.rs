@@ -54,6 +54,7 @@ use crate::{
     },
     recovery::RecoveredState,
     replicas::{ReplicaMap, StampPolicy},
+    traffic::DiskTraffic,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,6 +75,7 @@ pub struct StorageStatistics {
     pub invalid_page_count: u64,
     /// The memory of the checksums that are not yet in their table files, as of the last checkpoint.
     pub table_backlog_bytes: u64,
+    pub traffic: DiskTraffic,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -282,6 +284,7 @@ impl Engine {
             overlay_used_bytes: self.replicas.active_bytes
                 + frozen_bytes
                 + self.installs.unfinished_bytes,
+            traffic: self.operations.traffic,
             ..self.statistics
         }
     }

@@ -8,6 +8,7 @@ use super::installs::InstallStep;
 use crate::{
     checkpoint::Step,
     disk::{DiskBatch, FileId, Operation, OperationId},
+    traffic::DiskTraffic,
 };
 
 /// Further background reads wait here, so that no commit or foreground read waits behind them.
@@ -55,11 +56,13 @@ pub struct Operations {
     background_queue: VecDeque<(OperationId, Operation)>,
     /// The background reads that the disk has received.
     background_count: usize,
+    pub traffic: DiskTraffic,
 }
 
 impl Operations {
     /// The next `flush_queue` passes it to the disk, or a later one for a background read.
     pub fn submit_operation(&mut self, operation: Operation, purpose: Purpose) {
+        self.traffic.record_operation(&operation);
         let is_background = purpose.is_background();
         let entry = (OperationId(self.unfinished.insert((purpose, None))), operation);
         if is_background { self.background_queue.push_back(entry) } else { self.queued.push(entry) }
