@@ -5,6 +5,7 @@ mod capacity;
 mod conformance;
 mod crashes;
 mod damage;
+mod direct;
 mod installs;
 mod migration;
 mod model;
