@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{
-    block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS},
-    format::{ActiveFormat, Feature, Format},
-};
+use mirrorvol_core::format::{ActiveFormat, Feature, Format};
 
 use crate::{buffer::PAGE_BYTES, log::MAX_OVERLAPPED_BYTES};
 
@@ -34,8 +31,6 @@ pub struct StorageConfig {
     pub max_append_bytes: u64,
     /// A log batch is closed once it has this size.
     pub batch_bytes: u64,
-    /// A write of this size into a hole bypasses the log. It takes two syncs in sequence.
-    pub min_direct_write_bytes: u64,
     /// The cluster's format. The engine writes nothing that needs a later one.
     pub active_format: ActiveFormat,
     /// The most log batches that are written concurrently.
@@ -70,7 +65,6 @@ impl Default for StorageConfig {
             table_cache_bytes: 32 << 20,
             max_append_bytes: 3584 << 10,
             batch_bytes: 1 << 20,
-            min_direct_write_bytes: 192 << 10,
             active_format: ActiveFormat::default(),
             commit_depth: 4,
             apply_window_bytes: 2 << 20,
@@ -94,7 +88,6 @@ impl StorageConfig {
             table_cache_bytes: 16 << 10,
             max_append_bytes: 384 << 10,
             batch_bytes: 16 << 10,
-            min_direct_write_bytes: 4 << 10,
             apply_window_bytes: 256 << 10,
             min_apply_bytes_per_second: 64 << 20,
             idle_timeout: Duration::from_millis(500),
@@ -134,14 +127,8 @@ impl StorageConfig {
         (self.overlay_bytes / 6).min(self.log_bytes / 16)
     }
 
-    /// Returns the most data in a replica's retained direct writes. One further write may need all
-    /// of them logged.
-    pub(crate) fn get_max_unlogged_bytes(&self) -> u64 {
-        self.max_append_bytes.saturating_sub(MAX_MESSAGE_BLOCKS * BLOCK_LENGTH) / 8 * 7
-    }
-
-    /// Returns how much a replica logs for lack of a checkpoint before one starts early, to create
-    /// its image or to allow direct writes.
+    /// Returns how much a resync installs without an image before a checkpoint starts early, to
+    /// create one.
     pub(crate) fn get_early_checkpoint_bytes(&self) -> u64 {
         self.overlay_bytes / 48
     }
@@ -149,12 +136,8 @@ impl StorageConfig {
     /// Returns the most log space that concurrent commits cover. Earlier releases overlapped two
     /// batches of any size.
     pub(crate) fn get_in_flight_bytes(&self) -> u64 {
-        self.batch_bytes + self.max_append_bytes + self.get_max_overlapped_log_bytes()
-    }
-
-    /// Returns the log space of running commits at which no further one starts.
-    pub(crate) fn get_max_overlapped_log_bytes(&self) -> u64 {
-        (self.batch_bytes + self.max_append_bytes).max(MAX_OVERLAPPED_BYTES)
+        let batch_bytes = self.batch_bytes + self.max_append_bytes;
+        batch_bytes + batch_bytes.max(MAX_OVERLAPPED_BYTES)
     }
 
     /// The log space that one checkpoint covers. Two of these leave a quarter of the log for

@@ -35,20 +35,13 @@ struct ClosedBatch {
     /// `None` once submitted.
     write: Option<Operation>,
     is_written: bool,
-    /// Its length without the space of its direct writes.
-    written_bytes: u64,
-    reservations: Reservations,
 }
-
-/// For each direct write, its index and the distance from its space to the end of its batch.
-type Reservations = Vec<(LogIndex, u64)>;
 
 pub struct LogWriter {
     config: StorageConfig,
     hasher: BlockHasher,
     nonce: u64,
     pub open_batch: BatchBuilder,
-    open_reservations: Reservations,
     /// When `open_batch` must be committed. `poll_commit` sets it if all entries are deferrable.
     commit_deadline: Option<Duration>,
     /// `open_batch` waits for at most `MAX_DEFERRAL`.
@@ -78,7 +71,6 @@ impl LogWriter {
             hasher,
             nonce,
             open_batch: BatchBuilder::default(),
-            open_reservations: Vec::new(),
             commit_deadline: None,
             is_deferral_limited: false,
             closed_batches: VecDeque::new(),
@@ -121,10 +113,6 @@ impl LogWriter {
     pub fn append_entry(&mut self, entry: &LogEntry, data: Bytes) {
         self.open_batch.add_entry(&self.hasher, entry, data);
         self.appended_index.0 += u64::from(entry.has_index());
-        if matches!(entry, LogEntry::DirectWrite(..)) {
-            self.open_reservations
-                .push((self.appended_index, self.open_batch.get_reserved_bytes()));
-        }
         self.is_deferral_limited |=
             !matches!(entry, LogEntry::Record(_, ReplicaRecord::Advance { .. }));
         let is_deferrable = matches!(
@@ -177,21 +165,12 @@ impl LogWriter {
         self.commit_deadline.filter(|_| self.closed_batches.is_empty())
     }
 
-    /// Returns the next write to submit, and the end position that identifies it. No write has the
-    /// entry at `blocked_index` or a later one.
-    pub fn poll_commit(
-        &mut self,
-        blocked_index: Option<LogIndex>,
-        now: Duration,
-    ) -> Option<(u64, Operation)> {
-        let mut submitted = self.closed_batches.range(..self.submitted_count);
-        let running_bytes: u64 = submitted.clone().map(|batch| batch.written_bytes).sum();
-        let covered_bytes = submitted
-            .next_back()
-            .map_or(0, |batch| batch.end.position - self.durable_cursor.position);
-        if self.submitted_count >= self.config.commit_depth
-            || running_bytes >= MAX_OVERLAPPED_BYTES
-            || covered_bytes >= self.config.get_max_overlapped_log_bytes()
+    /// Returns the next write to submit, and the end position that identifies it.
+    pub fn poll_commit(&mut self, now: Duration) -> Option<(u64, Operation)> {
+        let last_submitted = self.closed_batches.range(..self.submitted_count).next_back();
+        let running_bytes =
+            last_submitted.map_or(0, |batch| batch.end.position - self.durable_cursor.position);
+        if self.submitted_count >= self.config.commit_depth || running_bytes >= MAX_OVERLAPPED_BYTES
         {
             return None;
         }
@@ -202,37 +181,20 @@ impl LogWriter {
             self.close_batch();
         }
         let batch = self.closed_batches.get_mut(self.submitted_count)?;
-        if batch.end.position - self.tail_position > self.config.log_bytes
-            || blocked_index.is_some_and(|index| index <= batch.last_index)
-        {
+        if batch.end.position - self.tail_position > self.config.log_bytes {
             return None;
         }
         self.submitted_count += 1;
         Some((batch.end.position, batch.write.take().expect("a batch is submitted once")))
     }
 
-    /// Returns a write of `data` to the space of the direct write at `index`, once that is free.
-    pub fn build_reserved_write(&mut self, index: LogIndex, data: &Bytes) -> Option<Operation> {
-        self.close_entries();
-        let batch = self.closed_batches.iter().find(|batch| batch.last_index >= index)?;
-        let reservation = batch.reservations.iter().find(|reservation| reservation.0 == index);
-        let position = batch.end.position - reservation.expect("a direct write has its space").1;
-        let segments = wrap_buffers(position, vec![data.clone()], self.config.log_bytes);
-        (batch.end.position - self.tail_position <= self.config.log_bytes)
-            .then_some(Operation::Write { file: FileId::Log, segments, is_durable: true })
-    }
-
-    /// Returns the written bytes that have become durable.
-    pub fn handle_commit(&mut self, end_position: u64) -> u64 {
-        let mut written_bytes = 0;
+    pub fn handle_commit(&mut self, end_position: u64) {
         let batch = self.closed_batches.iter_mut().find(|batch| batch.end.position == end_position);
         batch.expect("a batch is kept until it is written").is_written = true;
         while let Some(batch) = self.closed_batches.pop_front_if(|batch| batch.is_written) {
             self.submitted_count -= 1;
             (self.durable_cursor, self.durable_index) = (batch.end, batch.last_index);
-            written_bytes += batch.written_bytes;
         }
-        written_bytes
     }
 
     /// Frees the log before `position`, which a durable checkpoint covers.
@@ -249,7 +211,6 @@ impl LogWriter {
 
     fn close_batch(&mut self) {
         let start = self.head;
-        let written_bytes = self.open_batch.get_length() - self.open_batch.get_reserved_bytes();
         let (buffers, end) = self.open_batch.finish_batch(
             &self.hasher,
             start,
@@ -262,8 +223,6 @@ impl LogWriter {
             last_index: self.appended_index,
             write: Some(Operation::Write { file: FileId::Log, segments, is_durable: true }),
             is_written: false,
-            written_bytes,
-            reservations: std::mem::take(&mut self.open_reservations),
         });
         (self.head, self.commit_deadline, self.is_deferral_limited) = (end, None, false);
     }

@@ -68,14 +68,12 @@ pub struct ReplicaState {
     pub charged_bytes: u64,
     /// The data since the newest checkpoint began of the installs that were logged for lack of an image.
     pub bytes_outside_image: u64,
-    /// The data since the newest checkpoint began that was large and went into holes. With any, the
-    /// next checkpoint allows direct writes.
-    pub hole_write_bytes: u64,
     /// The blocks that an unlogged install may still write.
     pub installing_blocks: RangeSet<u64>,
     /// The image has changed since the newest checkpoint began, whatever `active` holds.
     pub has_unsynced_punches: bool,
-    /// The retained writes that the log holds without their data.
+    /// The retained writes that the log holds without their data. Only recovery adds any: earlier
+    /// releases of format 2 wrote clients' large writes directly too.
     pub unlogged_writes: Vec<Arc<Write>>,
     /// Recovery checks that the image has these.
     pub replayed_direct_extents: Vec<Extent>,
@@ -139,9 +137,6 @@ impl ReplicaMap {
         {
             state.assume_files().allows_direct_writes = true;
             state.replayed_direct_extents.extend(extents);
-            // The checkpoint that omitted them from the set may be lost.
-            let mut unpunched = state.table.unpunched_blocks.lock();
-            extents.iter().for_each(|extent| unpunched.remove_range(extent.to_range()));
             self.active_bytes += iterate_blocks(extents).count() as u64 * UNLOGGED_BLOCK_COST_BYTES;
         }
         let data = entry.get_blocks().map(|blocks| self.arena.copy_blocks(&blocks.data));
@@ -158,7 +153,6 @@ impl ReplicaMap {
                 self.retention.remove_replica(*volume);
             }
             LogEntry::Record(volume, record) => self.apply_record(*volume, record, data),
-            LogEntry::DirectWrite(..) => unreachable!("a direct write is applied as a record"),
             LogEntry::UnloggedInstall(volume, extents, checksums) => {
                 self.apply_unlogged_install(*volume, extents, checksums, data);
             }
@@ -191,7 +185,6 @@ impl ReplicaMap {
             table,
             charged_bytes: 0,
             bytes_outside_image,
-            hole_write_bytes: 0,
             installing_blocks,
             has_unsynced_punches: false,
             unlogged_writes,

@@ -67,7 +67,7 @@ impl Checkpoint {
                 block_count,
                 merged_number,
                 table_stamp,
-                allows_direct_writes: std::mem::take(&mut state.hole_write_bytes) > 0,
+                allows_direct_writes: false,
             };
             state.bytes_outside_image = 0;
             self.plan_file(FileId::Image(volume), state, hasher, files);

@@ -27,16 +27,6 @@ impl Engine {
             Some(staged) => staged.data.clone(),
             None => self.replicas.arena.copy_blocks(entry.get_data()),
         };
-        if let LogEntry::Record(volume, record @ ReplicaRecord::Write { write, .. }) = &entry
-            && self.choose_direct_write(*volume, write)
-        {
-            self.replicas.apply_aligned_entry(&entry, data.clone());
-            self.log.append_entry(&LogEntry::DirectWrite(*volume, record.clone()), data.clone());
-            let state = self.replicas.states.get_mut(volume).expect("a write has a replica");
-            state.unlogged_writes.push(write.clone());
-            let index = self.log.get_appended_index();
-            return self.direct_writes.add_write(index, *volume, write.extent, data);
-        }
         self.replicas.apply_aligned_entry(&entry, data.clone());
         self.log.append_entry(&entry, data);
     }

@@ -4,7 +4,6 @@
 //! or is removed under a read that expects its earlier content.
 
 mod appends;
-mod direct;
 mod installs;
 mod operations;
 mod pacing;
@@ -35,7 +34,6 @@ use slab::Slab;
 
 pub(crate) use self::space::Space;
 use self::{
-    direct::DirectWrites,
     installs::Installs,
     operations::{Operations, Purpose},
     pacing::CheckpointPacer,
@@ -107,7 +105,6 @@ pub struct Engine {
     replicas: ReplicaMap,
     space: Space,
     log: LogWriter,
-    direct_writes: DirectWrites,
     installs: Installs,
     punches: Punches,
     applied_blocks: AppliedBlocks,
@@ -153,7 +150,6 @@ impl Engine {
         let hasher = BlockHasher::new(label.digest_key);
         let mut engine = Self {
             log: LogWriter::new(config.clone(), hasher.clone(), nonce, tail_position, head),
-            direct_writes: DirectWrites::default(),
             installs: Installs::new(&config),
             punches: Punches::default(),
             applied_blocks: AppliedBlocks::default(),
@@ -239,9 +235,7 @@ impl Engine {
             self.operations.drop_queue();
             return has_completions || !was_failed;
         }
-        self.submit_direct_writes();
-        let blocked_index = self.direct_writes.get_first_index();
-        while let Some((end_position, write)) = self.log.poll_commit(blocked_index, now) {
+        while let Some((end_position, write)) = self.log.poll_commit(now) {
             self.submit_operation(write, Purpose::Commit { end_position });
         }
         self.continue_installs();
@@ -305,7 +299,7 @@ impl Engine {
         }
         // This creates the missing images, and outdates every copy taken while the node ran.
         for state in self.replicas.states.values_mut() {
-            (state.stamp_policy, state.hole_write_bytes) = (StampPolicy::Always, 0);
+            state.stamp_policy = StampPolicy::Always;
         }
     }
 
@@ -356,9 +350,6 @@ impl Engine {
         }
         match (purpose, result) {
             (Purpose::Read { number, key, .. }, result) => self.handle_read(number, key, result),
-            (Purpose::DirectWrite { file, indexes }, result) => {
-                self.handle_direct_write(file, &indexes, result.err());
-            }
             (Purpose::Install(step), result) => self.handle_install_step(step, result.err()),
             (Purpose::TableJob { job_key, key }, result) => {
                 self.table_jobs[job_key].0.complete_operation(key, result);
@@ -367,9 +358,11 @@ impl Engine {
                 }
             }
             (Purpose::Commit { end_position }, Ok(_)) => {
-                self.statistics.committed_bytes += self.log.handle_commit(end_position);
+                let old_position = self.log.get_durable_position();
+                self.log.handle_commit(end_position);
                 self.pacer.record_commit(now.saturating_sub(start_time), now);
                 self.statistics.commit_count += 1;
+                self.statistics.committed_bytes += self.log.get_durable_position() - old_position;
             }
             (Purpose::Commit { .. }, Err(error)) => {
                 self.health = StoreHealth::Failed(format!("write to {}: {error}", FileId::Log));
@@ -437,10 +430,7 @@ impl Engine {
         uses_cache: bool,
     ) {
         let job = start_block_read(&self.replicas.states[&volume], extents, uses_cache);
-        let blocks = extents.first().zip(extents.last());
-        let blocks =
-            blocks.map(|(first, last)| Extent::from_range(first.first_block..last.get_end()));
-        self.begin_image_read(Some(token), job, blocks.map(|blocks| (volume, blocks)));
+        self.begin_read(Some(token), job);
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use mirrorvol_core::store::LogIndex;
 use slab::Slab;
 
 use super::installs::InstallStep;
@@ -26,11 +25,6 @@ pub enum Purpose {
         is_background: bool,
     },
     Checkpoint(Step),
-    /// It stores the blocks of the entries at `indexes`.
-    DirectWrite {
-        file: FileId,
-        indexes: Vec<LogIndex>,
-    },
     Install(InstallStep),
     TableJob {
         job_key: usize,

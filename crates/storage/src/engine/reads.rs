@@ -1,6 +1,6 @@
 //! Runs the jobs of `read.rs`. Reads are numbered in the order of their start.
 
-use mirrorvol_core::{block::Extent, id::VolumeId, store::ReadToken};
+use mirrorvol_core::store::ReadToken;
 
 use super::{Engine, Purpose};
 use crate::{
@@ -16,22 +16,11 @@ pub(super) struct RunningRead {
     /// A read without a token serves a reservation.
     token: Option<ReadToken>,
     job: ReadJob,
-    /// It covers the blocks that the job reads from an image.
-    image_extent: Option<(VolumeId, Extent)>,
 }
 
 impl Engine {
     pub(super) fn begin_read(&mut self, token: Option<ReadToken>, job: ReadJob) {
-        self.begin_image_read(token, job, None);
-    }
-
-    pub(super) fn begin_image_read(
-        &mut self,
-        token: Option<ReadToken>,
-        job: ReadJob,
-        image_extent: Option<(VolumeId, Extent)>,
-    ) {
-        self.reads.insert(self.next_read_number, RunningRead { token, job, image_extent });
+        self.reads.insert(self.next_read_number, RunningRead { token, job });
         self.next_read_number += 1;
         self.continue_read(self.next_read_number - 1);
     }
@@ -43,12 +32,6 @@ impl Engine {
 
     pub(super) fn has_reads_before(&self, read_number: u64) -> bool {
         self.get_oldest_read_number() < read_number
-    }
-
-    /// Returns whether a running read may expect the present content of the image in `extent`.
-    pub(super) fn has_block_read(&self, volume: VolumeId, extent: Extent) -> bool {
-        let mut extents = self.reads.values().filter_map(|read| read.image_extent);
-        extents.any(|read| read.0 == volume && read.1.overlaps(extent))
     }
 
     pub(super) fn handle_read(&mut self, number: u64, key: usize, result: OperationResult) {

@@ -1,7 +1,6 @@
 //! Log batches: a header frame and the entries, padded to whole pages, then the entries' blocks.
 //!
-//! The blocks come last so that they stay page-aligned and are never copied again. After them
-//! comes the space of the direct writes, the first of them last, which the batch does not write.
+//! The blocks come last so that they stay page-aligned and are never copied again.
 
 use std::sync::Arc;
 
@@ -32,9 +31,9 @@ const ENTRIES_OFFSET: usize = 160;
 pub enum LogEntry {
     Create(Box<Replica>),
     Delete(VolumeId),
-    /// The blocks of a replayed direct write may have no data.
+    /// The blocks of a direct write have no data in the log.
     Record(VolumeId, ReplicaRecord),
-    /// Repeats a direct write with its data. It has no `LogIndex`.
+    /// Repeats a client's write that an earlier release logged without its data. It has no `LogIndex`.
     RetainedWrite(VolumeId, Arc<Write>),
     /// A `ReplicaRecord::Install` whose data is written to the image. Each of its blocks that is not
     /// zero takes effect at one of the next two entries, which have no `LogIndex`.
@@ -42,9 +41,6 @@ pub enum LogEntry {
     /// The data of blocks of an `UnloggedInstall` that must not wait for the image.
     InstallData(VolumeId, Extent, Bytes),
     InstallEnd(VolumeId, Vec<Extent>, InstallOutcome),
-    /// A `ReplicaRecord::Write` whose data is in the image, unless its space in the batch has it.
-    /// It decodes as a `Record`.
-    DirectWrite(VolumeId, ReplicaRecord),
 }
 
 /// What became of the blocks of an unlogged install. Only recovery chooses any but the first.
@@ -84,9 +80,7 @@ impl LogEntry {
     pub fn get_blocks(&self) -> Option<&Blocks> {
         match self {
             Self::Record(_, ReplicaRecord::Install { blocks, .. }) => Some(blocks),
-            Self::Record(_, ReplicaRecord::Write { write, .. })
-            | Self::DirectWrite(_, ReplicaRecord::Write { write, .. })
-            | Self::RetainedWrite(_, write) => {
+            Self::Record(_, ReplicaRecord::Write { write, .. }) | Self::RetainedWrite(_, write) => {
                 let Content::Data(blocks) = &write.content else { return None };
                 Some(blocks)
             }
@@ -108,10 +102,9 @@ impl LogEntry {
 
     fn get_format_version(&self) -> u32 {
         match self {
-            Self::UnloggedInstall(..)
-            | Self::InstallData(..)
-            | Self::InstallEnd(..)
-            | Self::DirectWrite(..) => frame::UNLOGGED_INSTALL_VERSION,
+            Self::UnloggedInstall(..) | Self::InstallData(..) | Self::InstallEnd(..) => {
+                frame::UNLOGGED_INSTALL_VERSION
+            }
             _ => frame::FORMAT_VERSION,
         }
     }
@@ -146,10 +139,6 @@ impl LogEntry {
                 let write = build_write(write, blocks);
                 Some(Self::Record(volume, ReplicaRecord::Write { write, acked_sequence }))
             }
-            Self::DirectWrite(volume, ReplicaRecord::Write { ref write, acked_sequence }) => {
-                let write = build_write(write, blocks);
-                Some(Self::DirectWrite(volume, ReplicaRecord::Write { write, acked_sequence }))
-            }
             Self::RetainedWrite(volume, ref write) => {
                 Some(Self::RetainedWrite(volume, build_write(write, blocks)))
             }
@@ -178,8 +167,6 @@ pub struct BatchBuilder {
     entries: Vec<u8>,
     data: Vec<Bytes>,
     data_bytes: u64,
-    /// The part of `data_bytes` that belongs to direct writes.
-    reserved_bytes: u64,
     /// The format that `entries` need, or 0 without any.
     version: u32,
     /// The blocks that the next entry is expected to have.
@@ -202,16 +189,9 @@ impl BatchBuilder {
         rmp_serde::encode::write(&mut self.entries, &value).expect("log entries have an encoding");
         self.data_bytes += data.len() as u64;
         self.version = self.version.max(entry.get_format_version());
-        if matches!(entry, LogEntry::DirectWrite(..)) {
-            self.reserved_bytes += data.len() as u64;
-        } else if !data.is_empty() {
+        if !data.is_empty() {
             self.data.push(data);
         }
-    }
-
-    /// Returns the distance from the space of the last direct write to the end of the batch.
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.reserved_bytes
     }
 
     pub fn is_empty(&self) -> bool {
@@ -246,7 +226,6 @@ impl BatchBuilder {
         frame.resize(ENTRIES_OFFSET, 0);
         let pages = copy_to_pages(&[&frame, &self.entries]);
         self.entries.clear();
-        self.reserved_bytes = 0;
         let buffers = std::iter::once(pages).chain(self.data.drain(..)).collect();
         (buffers, LogCursor { position, digest })
     }
@@ -292,15 +271,6 @@ impl BatchHeader {
             let (stored, length, digest): (StoredEntry, usize, u128) =
                 frame::take_value(&mut encoded)?;
             let entry = stored.into_domain();
-            if let LogEntry::DirectWrite(volume, record) = entry {
-                let start = data.len().checked_sub(length).ok_or(FrameError::Invalid)?;
-                let reserved =
-                    data.split_off(start..).filter(|it| hasher.compute_digest(it) == digest);
-                let entry = LogEntry::Record(volume, record);
-                let logged = reserved.and_then(|it| entry.replace_data(Bytes::copy_from_slice(it)));
-                entries.push(logged.unwrap_or(entry));
-                continue;
-            }
             let entry_data = data
                 .split_off(..length)
                 .filter(|entry_data| hasher.compute_digest(entry_data) == digest)

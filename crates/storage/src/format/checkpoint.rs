@@ -31,7 +31,7 @@ pub struct FileState {
     /// Set if an earlier checkpoint than `stamp` last changed the table.
     #[serde(default)]
     pub table_stamp: Option<Stamp>,
-    /// The image may hold data in regions that the table says are zero.
+    /// The image may hold data in regions that the table says are zero. Only earlier releases set it.
     #[serde(default)]
     pub allows_direct_writes: bool,
 }

@@ -10,7 +10,7 @@ use crate::buffer::copy_to_pages;
 
 /// The version of every frame that needs no later one.
 pub const FORMAT_VERSION: u32 = 4;
-/// The version of a log batch with a direct write or an entry of an unlogged install.
+/// The version of a log batch with an entry of an unlogged install.
 pub const UNLOGGED_INSTALL_VERSION: u32 = 5;
 pub const MAX_READABLE_VERSION: u32 = UNLOGGED_INSTALL_VERSION;
 /// Digest (16), magic (8), version (4) and payload length (4), all little-endian.

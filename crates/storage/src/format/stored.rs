@@ -35,7 +35,6 @@ define_stored_enum!(StoredEntry for LogEntry {
     UnloggedInstall(volume: u64, extents: Vec<StoredExtent>, checksums: Bytes),
     InstallData(volume: u64, extent: StoredExtent, data: Bytes),
     InstallEnd(volume: u64, extents: Vec<StoredExtent>, outcome: StoredOutcome),
-    DirectWrite(volume: u64, record: StoredRecord),
 });
 
 define_stored_enum!(StoredOutcome for InstallOutcome {

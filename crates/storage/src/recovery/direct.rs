@@ -1,5 +1,5 @@
-//! Recovery of direct writes, whose blocks go into a hole of the image before the log has their
-//! records. `engine/direct.rs` makes them. Earlier releases also wrote installs that way.
+//! Recovery of the direct writes of earlier releases. They put installs and clients' large writes
+//! into holes of the image, and then logged their records without the blocks.
 
 use std::sync::Arc;
 

@@ -10,7 +10,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    Table, TableAccess, get_group_blocks,
+    TableAccess, get_group_blocks,
     group::Group,
     reader::MAX_BATCH_PAGES,
     update::{GroupEdits, PagePart, split_blocks},
@@ -146,22 +146,6 @@ impl TableView {
     fn find_group(&self, index: u64) -> Option<&Group> {
         let position = self.groups.binary_search_by_key(&index, |(found, _)| *found).ok()?;
         Some(&self.groups[position].1)
-    }
-}
-
-impl Table {
-    /// Returns whether memory shows that each region with any of `blocks` is zero.
-    pub fn are_regions_zero(&self, blocks: Range<u64>) -> bool {
-        split_blocks(blocks).all(|PagePart { group, region, .. }| {
-            let group = self.get_group(group);
-            let digest = match (group.find_region(region), &group.digest_page) {
-                (Some(found), _) => Some(found.get_digest()),
-                (None, None) => Some(Checksum::ZERO),
-                (None, Some(blob)) => (self.shared.cache.find_page(blob.address.digest))
-                    .map(|page| page.get_entry(region.into())),
-            };
-            digest == Some(Checksum::ZERO)
-        })
     }
 }
 

@@ -5,7 +5,6 @@ mod capacity;
 mod conformance;
 mod crashes;
 mod damage;
-mod direct;
 mod installs;
 mod migration;
 mod model;
