@@ -8,8 +8,8 @@ use std::time::Duration;
 use crate::checkpoint::FULL;
 
 pub const MAX_PACED_LAG: u64 = FULL * 12 / 100;
-/// Without lag, a checkpoint has this fraction of the writers' rate. So its steady lag is 3%.
-const MIN_RATE_FRACTION: f64 = 0.75;
+/// A checkpoint has the writers' rate until this fraction of `MAX_PACED_LAG` remains.
+const STEADY_HEADROOM: f64 = 0.75;
 /// The time constant of the writers' mean rate.
 const AVERAGING_SECONDS: f64 = 4.0;
 /// A commit that takes longer shows a saturated device. It is half of the default latency target.
@@ -45,7 +45,6 @@ impl CheckpointPacer {
     /// second from then on. `lag` is below `MAX_PACED_LAG`.
     pub fn choose_rate(&self, lag: u64) -> (Duration, f64) {
         let headroom = 1.0 - lag as f64 / MAX_PACED_LAG as f64;
-        let fill_rate = if lag == 0 { 0.0 } else { self.fill_rate * MIN_RATE_FRACTION / headroom };
-        (self.pause_end, fill_rate)
+        (self.pause_end, self.fill_rate * (STEADY_HEADROOM / headroom).max(1.0))
     }
 }

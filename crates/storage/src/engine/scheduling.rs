@@ -1,8 +1,9 @@
 //! When checkpoints start, how fast they run, and when writers must wait for them.
 //!
-//! Changes collect in the active overlays. When those are full, a checkpoint freezes and applies
-//! them while new ones fill. It runs in proportion to that fill, at the rate of `pacing.rs`.
-//! Appends are admitted in proportion to its progress, so overload slows writers evenly too.
+//! Changes collect in the active overlays. When those are half full, a checkpoint freezes and applies
+//! them while new ones fill. It runs in proportion to that fill, at the rate of `pacing.rs`, and may
+//! spend the other half on pauses. Beyond that, appends are admitted in proportion to its progress,
+//! so overload slows writers evenly too.
 //!
 //! Invariant: whenever an append is refused for lack of progress, the checkpoint is behind schedule.
 
@@ -20,6 +21,8 @@ use crate::{
     table::MergeQuota,
 };
 
+/// The fill level at which a checkpoint starts.
+const START_FILL: u64 = FULL / 2;
 /// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
 const MAX_LAG: u64 = FULL * 20 / 100;
 /// The lag at which a checkpoint runs at full speed, and resync waits. The rest is for writers.
@@ -58,7 +61,9 @@ pub(super) struct RunningCheckpoint {
     first_read_number: u64,
     pub last_index: LogIndex,
     pub overlay_bytes: u64,
-    /// The fill level by which it should finish.
+    /// Its schedule starts at this fill level, so it can pause until then without any lag.
+    slack_fill: u64,
+    /// The growth of the fill level during which it should run.
     target_fill: u64,
     /// When its last step was due, and that step's cost.
     last_step: (Duration, u64),
@@ -105,7 +110,7 @@ impl Engine {
     /// Returns how far the fill level is ahead of the checkpoint's progress.
     fn get_lag(&self, running: &RunningCheckpoint) -> u64 {
         let scheduled_fill = running.checkpoint.get_progress() * running.target_fill / FULL;
-        self.get_fill_level().saturating_sub(scheduled_fill)
+        self.get_fill_level().saturating_sub(running.slack_fill + scheduled_fill)
     }
 
     fn get_active_log_bytes(&self) -> u64 {
@@ -179,7 +184,7 @@ impl Engine {
                 self.config.log_bytes
             ));
         } else if self.running.is_none()
-            && (self.get_fill_level() >= FULL
+            && (self.get_fill_level() >= START_FILL
                 || self.replicas.new_replica_bytes >= MAX_NEW_REPLICA_BYTES
                 || is_idle
                 || self.is_checkpoint_requested
@@ -203,6 +208,10 @@ impl Engine {
             true => target_fill.min(MAX_LAG + 2 * self.get_fill_level()),
             false => target_fill,
         };
+        let end_fill = target_fill.saturating_sub(MAX_LAG);
+        // A small checkpoint may still have much work on tables and trims.
+        let target_fill =
+            end_fill.min(self.get_fill_level().max(START_FILL) * (FULL - MAX_LAG) / FULL);
         let stamp = Stamp { number: self.next_checkpoint_number, cursor: self.log.close_entries() };
         let anchor = self.log.append_anchor();
         let watermark =
@@ -229,7 +238,8 @@ impl Engine {
             first_read_number: self.next_read_number,
             last_index: self.log.get_appended_index(),
             overlay_bytes: std::mem::take(&mut self.replicas.active_bytes),
-            target_fill: target_fill.saturating_sub(MAX_LAG),
+            slack_fill: end_fill - target_fill,
+            target_fill,
             last_step: (Duration::ZERO, 0),
             deadline: None,
         });
