@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p mirrorvol-storage --example storage_bench -- --directory DIR`
 
+mod eviction;
 mod target;
 mod usage;
 
@@ -22,6 +23,7 @@ use mirrorvol_storage::{Backend, FileDisk, StorageConfig};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::{
+    eviction::Evictor,
     target::{EngineTarget, InPlaceTarget, Target},
     usage::Usage,
 };
@@ -79,6 +81,8 @@ struct Options {
     overlay_mib: u64,
     #[arg(long, default_value_t = StorageConfig::default().table_backlog_bytes >> 10)]
     table_backlog_kib: u64,
+    #[arg(long, default_value_t = StorageConfig::default().table_cache_bytes >> 10)]
+    table_cache_kib: u64,
     #[arg(long, default_value_t = StorageConfig::default().commit_depth)]
     commit_depth: usize,
     #[arg(long, default_value_t = StorageConfig::default().apply_window_bytes >> 10)]
@@ -89,6 +93,12 @@ struct Options {
     /// Stores the blocks as the target of a resync does.
     #[arg(long)]
     install: bool,
+    /// After the writes, measures verified reads of the same pattern and depth for as long.
+    #[arg(long, conflicts_with = "in_place")]
+    read: bool,
+    /// Evicts the checksum tables and the index from the page cache 50 times per second.
+    #[arg(long)]
+    cold: bool,
 }
 
 impl Options {
@@ -161,6 +171,7 @@ fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<(Histogram<
     if options.prefill {
         prefill_volumes(options, &mut *target, &mut disk)?;
     }
+    let _evictor = options.cold.then(|| Evictor::start(directory.path().into()));
     barrier.wait();
 
     let mut histograms =
@@ -201,6 +212,9 @@ fn run_node(options: &Options, barrier: &Barrier) -> BenchResult<Vec<(Histogram<
     // Deleting one node's files would disturb the other nodes' last second.
     barrier.wait();
     target.verify_content(&mut disk)?;
+    if options.read {
+        target.measure_reads(options, &mut disk)?;
+    }
     Ok(histograms.split_off(options.warmup_seconds as usize))
 }
 

@@ -8,6 +8,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use fastrand::Rng;
+use hdrhistogram::Histogram;
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, BlockHasher, Blocks, ChecksumKey, Extent, MAX_MESSAGE_BLOCKS},
@@ -21,7 +22,7 @@ use mirrorvol_storage::{
     Disk, Engine, FileDisk, FileId, NodeIdentity, Operation, OperationId, Segment, StorageConfig,
 };
 
-use crate::{BenchResult, Options};
+use crate::{BenchResult, Options, usage::Usage};
 
 const CHECKSUM_KEY: ChecksumKey = ChecksumKey(1);
 /// One in this many blocks is read back after the run.
@@ -40,6 +41,10 @@ pub trait Target {
         None
     }
     fn verify_content(&mut self, _disk: &mut FileDisk) -> BenchResult<()> {
+        Ok(())
+    }
+    /// Prints the result.
+    fn measure_reads(&mut self, _options: &Options, _disk: &mut FileDisk) -> BenchResult<()> {
         Ok(())
     }
 }
@@ -82,6 +87,7 @@ impl EngineTarget {
             log_bytes: options.log_mib << 20,
             overlay_bytes: options.overlay_mib << 20,
             table_backlog_bytes: options.table_backlog_kib << 10,
+            table_cache_bytes: options.table_cache_kib << 10,
             commit_depth: options.commit_depth,
             apply_window_bytes: options.apply_window_kib << 10,
             active_format: ActiveFormat::new(Format::NEWEST),
@@ -165,6 +171,43 @@ impl Target for EngineTarget {
 
     fn get_timeout(&self) -> Option<Duration> {
         Some(self.engine.get_deadline()?.saturating_sub(self.origin.elapsed()))
+    }
+
+    fn measure_reads(&mut self, options: &Options, disk: &mut FileDisk) -> BenchResult<()> {
+        // The last checkpoint must not compete with the reads.
+        self.engine.shut_down(disk)?;
+        let (mut histogram, mut random, mut read_count) =
+            (Histogram::<u64>::new(3)?, Rng::new(), 0);
+        let (start_usage, origin) = (Usage::measure_usage(&options.directory)?, Instant::now());
+        let get_micros = || origin.elapsed().as_micros() as u64;
+        while origin.elapsed().as_secs() < options.seconds {
+            while read_count - histogram.len() < options.depth as u64 {
+                let (volume_index, extent) = options.choose_extent(read_count, &mut random);
+                self.engine.read_blocks(ReadToken(get_micros()), VolumeId(volume_index), &[extent]);
+                read_count += 1;
+            }
+            let old_count = histogram.len();
+            self.drive(disk)?;
+            while let Some((ReadToken(start_micros), result)) = self.engine.poll_read() {
+                if !matches!(result, ReadResult::Blocks { corrupt_blocks, .. } if corrupt_blocks.is_empty())
+                {
+                    return Err("a read found a corrupt block".into());
+                }
+                histogram.record(get_micros() - start_micros)?;
+            }
+            if histogram.len() == old_count {
+                disk.wait_for_completion();
+            }
+        }
+        println!(
+            "{} reads/s; latency in us: p50 {}, p99 {}; per read: {}",
+            histogram.len() / options.seconds,
+            histogram.value_at_quantile(0.5),
+            histogram.value_at_quantile(0.99),
+            Usage::measure_usage(&options.directory)?
+                .format_increase(&start_usage, histogram.len())
+        );
+        Ok(())
     }
 
     fn verify_content(&mut self, disk: &mut FileDisk) -> BenchResult<()> {

@@ -30,6 +30,7 @@ impl Usage {
                 read_numbers(&format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)))?;
             counters.extend([
                 ("blocks written", io[6] * SECTOR_BLOCKS),
+                ("blocks read", io[2] * SECTOR_BLOCKS),
                 ("writes", io[4]),
                 ("reads", io[0]),
                 ("flushes", io[15]),
