@@ -17,7 +17,8 @@ const MIN_RESERVE_BYTES: u64 = 1 << 20;
 pub struct StorageConfig {
     /// The size of the log in a newly formatted directory. An existing log keeps its size.
     pub log_bytes: u64,
-    /// The memory for blocks that are not yet in their images. A checkpoint applies half of it.
+    /// The memory for blocks that are not yet in their images. A checkpoint applies a quarter of
+    /// it, or up to half after it has yielded to commits.
     pub overlay_bytes: u64,
     /// The memory for checksums that are not yet in their table files. The more there are, the
     /// more of them share each write of a table page.
@@ -59,7 +60,7 @@ impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             log_bytes: 512 << 20,
-            overlay_bytes: 192 << 20,
+            overlay_bytes: 320 << 20,
             table_backlog_bytes: 96 << 20,
             max_excess_backlog_bytes: 32 << 20,
             table_cache_bytes: 32 << 20,

@@ -11,7 +11,10 @@ use std::time::Duration;
 
 use mirrorvol_core::store::{LogIndex, StoreHealth};
 
-use super::{Engine, Purpose, pacing::MAX_PACED_LAG};
+use super::{
+    Engine, Purpose,
+    pacing::{MAX_PACED_LAG, Rate},
+};
 use crate::{
     checkpoint::{Checkpoint, FULL, FrameWriter, Step, Work},
     config::StorageConfig,
@@ -366,11 +369,11 @@ impl Engine {
         if lag >= MAX_PACED_LAG {
             return Pace { window_bytes, ..unlimited };
         }
-        let (pause_end, fill_rate) = self.pacer.choose_rate(lag);
+        let Rate { pause_end, fill_rate, share } = self.pacer.choose_rate(lag);
         let cost_bytes = running.checkpoint.get_total_cost_bytes() as f64;
         let bytes_per_second = (fill_rate * cost_bytes / running.target_fill as f64)
             .max(self.config.min_apply_bytes_per_second as f64);
-        Pace { window_bytes, bytes_per_second, pause_end }
+        Pace { window_bytes, bytes_per_second: bytes_per_second * share, pause_end }
     }
 
     pub(super) fn drop_applied_blocks(&mut self) {

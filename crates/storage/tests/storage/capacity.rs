@@ -191,7 +191,8 @@ fn first_checkpoint_of_a_replica_starts_early() {
 #[test]
 fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
     const OVERLAY_BYTES: u64 = 64 << 20;
-    const FROZEN_BYTES: u64 = OVERLAY_BYTES / 2;
+    const FROZEN_BYTES: u64 = OVERLAY_BYTES / 4;
+    const ACTIVE_BYTES: u64 = OVERLAY_BYTES / 2;
     const WRITE_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_BYTES as u64;
     let config =
         StorageConfig { overlay_bytes: OVERLAY_BYTES, log_bytes: 96 << 20, ..Default::default() };
@@ -201,18 +202,19 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
     store.complete_operations();
     finish_checkpoints(&mut store, 1);
     let start_time = store.now;
-    for index in 0..FROZEN_BYTES * 3 / 2 / WRITE_BYTES {
+    for index in 0..(FROZEN_BYTES + ACTIVE_BYTES * 3 / 4) / WRITE_BYTES {
         store.write_blocks(VOLUME, index * MAX_MESSAGE_BLOCKS..(index + 1) * MAX_MESSAGE_BLOCKS);
         store.complete_operations();
         let written_bytes = ((index + 1) * WRITE_BYTES).saturating_sub(FROZEN_BYTES);
         let applied_bytes = store.engine.get_statistics().applied_bytes;
         // No time passes, so these writes are one burst, which the checkpoint follows at a distance.
-        let scheduled_bytes = written_bytes.saturating_sub(FROZEN_BYTES * 12 / 100) * 100 / 80;
+        let scheduled_bytes =
+            written_bytes.saturating_sub(ACTIVE_BYTES * (40 + 12) / 100) * 100 / 80;
         assert!(applied_bytes.abs_diff(scheduled_bytes) < 2 << 20, "write {index}");
     }
     finish_checkpoints(&mut store, 2);
     let seconds = (store.now - start_time).as_secs_f64();
-    assert!((1.0..3.0).contains(&seconds), "the last 12 MiB took {seconds} s at 8 MiB/s");
+    assert!((0.3..0.9).contains(&seconds), "the last 7 MiB took {seconds} s at the mean rate");
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn burst_of_writes_causes_no_burst_of_image_writes() {
 #[test]
 fn slow_commits_pause_a_checkpoint_but_never_make_writers_wait() {
     let mut store = create_busy_store();
-    let old_statistics = store.engine.get_statistics();
+    let mut old_statistics = store.engine.get_statistics();
     for index in 0..1200 {
         assert!(store.engine.has_capacity() && store.engine.has_background_capacity(), "{index}");
         let first_block = store.random.u64(0..1 << 16) * WRITE_BLOCKS;
@@ -68,9 +68,27 @@ fn slow_commits_pause_a_checkpoint_but_never_make_writers_wait() {
         store.drive();
         store.now += Duration::from_millis(25);
         store.complete_operations();
-        if index == 40 {
+        // The first slow commit has only now ended.
+        if index == 0 {
+            old_statistics = store.engine.get_statistics();
+        }
+        if index == 300 {
             assert_eq!(store.engine.get_statistics().applied_bytes, old_statistics.applied_bytes);
         }
     }
     assert!(store.engine.get_statistics().checkpoint_count > old_statistics.checkpoint_count);
+}
+
+#[test]
+fn checkpoint_returns_to_its_rate_slowly_after_a_stall() {
+    let mut store = create_busy_store();
+    let run_second = |store: &mut TestStore| (0..10).map(|_| run_interval(store, 4)).sum::<u64>();
+    let steady_bytes = run_second(&mut store);
+    store.write_blocks(VOLUME, 0..1);
+    store.drive();
+    store.now += Duration::from_millis(50);
+    store.complete_operations();
+    let later_bytes = [(); 9].map(|()| run_second(&mut store));
+    assert!(later_bytes[1] <= steady_bytes / 3, "{later_bytes:?} after {steady_bytes}");
+    assert!(later_bytes[8] >= steady_bytes * 3 / 4, "{later_bytes:?} after {steady_bytes}");
 }

@@ -88,7 +88,14 @@ fn old_image_that_lacks_a_released_direct_write_is_detected() {
     let write = build_write(&store, WRITES.len() + 1, (0, 1)).into();
     let acked_sequence = Sequence(WRITES.len() as u64);
     store.engine.append_record(VOLUME, ReplicaRecord::Write { write, acked_sequence });
-    store.complete_operations();
+    // No checkpoint may finish, since it would cover the direct write.
+    store.drive();
+    while store.engine.get_durable_index() < store.engine.get_appended_index() {
+        let is_commit = |operation: &Operation| operation.get_file() == Some(FileId::Log);
+        let index = store.disk.list_pending_operations().position(is_commit);
+        store.disk.complete_operation(index.expect("a commit is running"));
+        store.drive();
+    }
     let (mut directory, file) = (store.crash_copy(), FileId::Image(VOLUME));
     let offset = 5 * REGION_BLOCKS * BLOCK_BYTES as u64;
     let range = offset..offset + 2 * BLOCK_BYTES as u64;
