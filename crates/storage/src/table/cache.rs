@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mirrorvol_core::digest::Page;
+use mirrorvol_core::digest::{DigestLevel, Page};
 use parking_lot::Mutex;
 
 /// Each digest can be in this many slots. The least recently used one is replaced.
@@ -30,12 +30,18 @@ impl PageCache {
         set[0].as_ref().map(|(_, page)| page.clone())
     }
 
-    pub fn insert_page(&self, digest: u128, page: Arc<Page>) {
+    /// `level` is that of `digest`. A table page counts as the least recently used until its second
+    /// use. So scattered reads do not evict the digest pages, each of which 256 table pages need.
+    pub fn insert_page(&self, digest: u128, page: Arc<Page>, level: DigestLevel) {
         let Some(index) = self.choose_set(digest) else { return };
         let mut sets = self.sets.lock();
         sets.resize(self.set_count, Default::default());
-        sets[index].rotate_right(1);
-        sets[index][0] = Some((digest, page));
+        let set = &mut sets[index];
+        let slot = set.iter().flatten().count().min(SET_SLOTS - 1);
+        set[slot] = Some((digest, page));
+        if level == DigestLevel::Group {
+            set[..=slot].rotate_right(1);
+        }
     }
 
     pub fn release_pages(&self) {
@@ -44,5 +50,22 @@ impl PageCache {
 
     fn choose_set(&self, digest: u128) -> Option<usize> {
         ((digest >> 64) as usize).checked_rem(self.set_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_pages_that_are_used_once_evict_no_other_page() {
+        let cache = PageCache::new((SET_SLOTS * size_of::<Page>()) as u64);
+        cache.insert_page(0, Arc::new(Page::ZERO), DigestLevel::Group);
+        for digest in 1..100 {
+            cache.insert_page(digest, Arc::new(Page::ZERO), DigestLevel::Region);
+            assert!(digest != 50 || cache.find_page(digest).is_some());
+        }
+        assert!([0, 50, 99].into_iter().all(|digest| cache.find_page(digest).is_some()));
+        assert!(cache.find_page(98).is_none());
     }
 }

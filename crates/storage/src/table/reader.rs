@@ -69,7 +69,11 @@ impl GroupReader<'_> {
             Some(bytes) => {
                 let loaded = LoadedPage::new(Page::from_bytes(&bytes), PageSource::Stored);
                 if self.access.uses_cache {
-                    table.shared.cache.insert_page(blob.address.digest, loaded.page.clone());
+                    table.shared.cache.insert_page(
+                        blob.address.digest,
+                        loaded.page.clone(),
+                        DigestLevel::Group,
+                    );
                 }
                 loaded
             }
@@ -96,7 +100,8 @@ impl GroupReader<'_> {
                 let loaded = self.verify_page(merged_digests, region, stored).await;
                 let digest = self.get_digest(merged_digests, region);
                 if should_cache && loaded.source == PageSource::Stored && digest != Checksum::LOST {
-                    self.access.table.shared.cache.insert_page(digest.0, loaded.page.clone());
+                    let cache = &self.access.table.shared.cache;
+                    cache.insert_page(digest.0, loaded.page.clone(), DigestLevel::Region);
                 }
                 *slot = Some(loaded);
             }
