@@ -92,8 +92,6 @@ define_features! {
     GroupSnapshots = 6, "group snapshots";
     /// A volume reads its unset blocks from a snapshot of another.
     Clones = 6, "clones";
-    /// A node writes a large first write to its image only, and logs it without its blocks.
-    DirectWrites = 6, "direct writes";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
