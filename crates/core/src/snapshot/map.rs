@@ -42,7 +42,8 @@ impl SavedBlock {
 }
 
 /// Its methods take the volume's block indexes, which must belong to this page.
-#[derive(Clone, Hash)]
+/// The default has no entries, and only stands in for a page that was moved.
+#[derive(Clone, Default, Hash)]
 pub struct MapPage(Vec<u32>);
 
 impl MapPage {

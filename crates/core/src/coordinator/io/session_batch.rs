@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::snapshots::Contents;
 use crate::{
     block::{BlockHasher, Extent, MAX_MESSAGE_BLOCKS},
     coordinator::{
@@ -11,6 +10,9 @@ use crate::{
     counter::Sequence,
     message::{MIN_BATCH_REQUEST_ID, OwnerReply, OwnerRequest, SessionId},
 };
+
+/// The content of each requested block, or `None` if no asked replica has a valid copy of it.
+pub type Contents = Vec<Option<bytes::Bytes>>;
 
 /// After this, a node that has neither answered nor deferred a request is presumed to have a hung disk.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);

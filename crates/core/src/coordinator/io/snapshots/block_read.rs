@@ -3,14 +3,12 @@
 use bytes::Bytes;
 
 use super::operations::SnapshotIo;
+pub use crate::coordinator::io::session_batch::Contents;
 use crate::{
     block::{BLOCK_BYTES, Extent},
     coordinator::{interface::IoError, window::Serial},
     id::Name,
 };
-
-/// The content of each requested block, or `None` if no member has a valid copy of it.
-pub type Contents = Vec<Option<Bytes>>;
 
 /// No member has supplied `block`, but the disk of `node` has failed its read. That may be transient,
 /// so nothing may replace the block or record its loss.

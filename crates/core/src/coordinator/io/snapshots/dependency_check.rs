@@ -9,7 +9,7 @@ use std::{ops::Range, time::Duration};
 use super::{
     directory_check::DirectoryCheck,
     operations::SnapshotIo,
-    restorer::{Restorer, WriteAccess, is_kept},
+    restorer::{Restorer, WriteAccess},
 };
 use crate::{
     bitmap::BlockSet,
@@ -131,7 +131,7 @@ impl DependencyCheck {
             Stage::Restoring(restorer) => {
                 match restorer.poll_permission(io, index, &self.changed_blocks, access) {
                     Some(()) => (self.endangered_snapshots.iter().copied())
-                        .find(|&id| io.may_inherit_writes() && is_kept(io, id))
+                        .find(|&id| io.may_inherit_writes() && io.is_snapshot_kept(id))
                         .map_or(Dependencies::Readable, Dependencies::UnsettledLoss),
                     None => match restorer.list_blocking_snapshots() {
                         [] => Dependencies::Checking,

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{
-    operations::SnapshotIo, replica_read::BlockMap, restorer::is_kept, source_read::SourceRead,
+    operations::SnapshotIo, replica_read::BlockMap, source_read::SourceRead,
     source_repair::SourceRepair,
 };
 use crate::{
@@ -78,7 +78,7 @@ fn find_blocking_snapshots(
     Vec::from_iter(ids.into_iter().filter(|&id| {
         directory.is_none_or(|it| it.find_layers(id).is_some())
             && (list.is_unconfirmed || list.published.iter().any(|it| it.id == id))
-            && is_kept(io, id)
+            && io.is_snapshot_kept(id)
             && may_lose_snapshot(source_directory, |it| it == id)
     }))
 }

@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use super::{
-    copier::MAX_COPY_BLOCKS,
-    operations::{Allocation, SnapshotIo},
-};
+use super::operations::{Allocation, SnapshotIo};
 use crate::{
     bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
@@ -16,6 +13,10 @@ use crate::{
     },
 };
 
+/// The most blocks in one copy. A longer write of zeros first searches for holes.
+pub const MAX_COPY_BLOCKS: u64 = 256;
+/// Precedes the next copy for a write that waits for a replica.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Only the oldest short writes are examined, which bounds the work of one pass. Long and retried
 /// writes do not count, so that no other one waits for them.
 const MAX_EXAMINED_COUNT: usize = 128;
@@ -157,6 +158,12 @@ impl HeldWrites {
     pub fn restart_writes(&mut self) {
         for write in self.0.values_mut() {
             *write = HeldWrite::new(write.request.clone());
+        }
+    }
+
+    pub fn postpone_write(&mut self, io: &SnapshotIo, serial: Serial) {
+        if let Some(write) = self.find_write(serial) {
+            (write.is_claimed, write.retry_time) = (false, io.volume.get_time() + RETRY_DELAY);
         }
     }
 

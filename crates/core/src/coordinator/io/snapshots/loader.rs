@@ -4,7 +4,6 @@ use super::{
     block_read::{BlockRead, Contents, ReadError},
     catalog::{Catalog, Source},
     operations::SnapshotIo,
-    restorer::is_kept,
 };
 use crate::{
     block::ZERO_BLOCK,
@@ -57,7 +56,7 @@ impl Loader {
     /// read's `contents` lack, and no operator has accepted that by deleting every snapshot.
     fn needs_missing_block(&self, io: &SnapshotIo, contents: &Contents) -> bool {
         let published = &io.volume.get_record().snapshots.published;
-        if !published.is_empty() && published.iter().all(|it| !is_kept(io, it.id)) {
+        if !published.is_empty() && published.iter().all(|it| !io.is_snapshot_kept(it.id)) {
             return false;
         }
         let Some(blocks) = &self.directory_blocks else {

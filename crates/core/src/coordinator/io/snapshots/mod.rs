@@ -12,7 +12,8 @@
 mod block_read;
 mod catalog;
 mod copier;
-
+mod copy_obstacles;
+mod copy_stage;
 mod dependency_check;
 mod directory_check;
 mod group_member;
@@ -26,12 +27,13 @@ mod replica_read;
 mod restorer;
 mod revert_control;
 mod reverter;
+mod saved_blocks;
 mod source_read;
 mod source_repair;
 
 use std::time::Duration;
 
-pub use self::{block_read::Contents, operations::SnapshotIo};
+pub use self::operations::SnapshotIo;
 use self::{
     catalog::{Catalog, Change, Source},
     copier::Copier,
@@ -171,7 +173,7 @@ impl Snapshots {
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
         list.read_error_node =
-            self.read_error_node.as_ref().or(self.copier.get_read_error_node()).cloned();
+            self.read_error_node.as_ref().or(self.copier.obstacles.get_read_error_node()).cloned();
         match &self.state {
             State::Provisional(catalog) => {
                 catalog.publish_snapshots(list);
@@ -187,8 +189,8 @@ impl Snapshots {
                 catalog.remove_answered_requests(list);
                 list.is_reclaiming = catalog.directory.0.iter().any(|entry| entry.is_deleted)
                     || self.reclaimer.as_ref().is_some_and(|it| !it.is_finished());
-                list.blocking_snapshots = self.copier.list_blocking_snapshots();
-                list.is_pool_unreadable = self.copier.is_pool_unreadable();
+                list.blocking_snapshots = self.copier.obstacles.list_blocking_snapshots();
+                list.is_pool_unreadable = self.copier.obstacles.is_pool_unreadable();
                 let has_creation = list.list_requested_names().next().is_some();
                 list.reclaim_progress = (self.reclaimer.as_ref().map(Reclaimer::get_progress))
                     .filter(|&progress| progress > 0 && has_creation && list.is_reclaiming);
@@ -207,6 +209,7 @@ impl Snapshots {
     }
 
     pub fn note_write(&mut self, extent: Extent) {
+        self.copier.saved.note_write(extent);
         self.dependency_checks.iter_mut().for_each(|check| check.note_write(extent));
     }
 
@@ -317,7 +320,7 @@ impl Snapshots {
         // The stream would replace the directory of a resync target, which may be the only valid one.
         let is_target = |it: ReplicaView| it.is_resyncing() && it.get_last_epoch().is_some();
         let has_writes = !held.is_empty() && !io.volume.list_replicas().any(is_target);
-        let has_loss_intent = copier.poll_loss_intent(held);
+        let has_loss_intent = copier.obstacles.poll_loss_intent(held);
         let change = group_change.or_else(|| {
             catalog.choose_change(
                 &record.snapshots,

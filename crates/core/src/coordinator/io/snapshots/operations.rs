@@ -19,8 +19,8 @@ use crate::{
         volume_access::VolumeAccess,
         window::Serial,
     },
-    id::Name,
-    snapshot::SnapshotArea,
+    id::{Name, SnapshotId},
+    snapshot::{SnapshotArea, SnapshotRequest},
 };
 
 /// The answer to an allocation query.
@@ -74,6 +74,7 @@ impl SnapshotIo<'_, '_> {
     /// Returns the blocks of all extents, concatenated.
     pub fn poll_read(&mut self, serial: Serial) -> Option<Result<Bytes, IoError>> {
         Some(self.requests.take_own_result(serial)?.map(|reply| match reply {
+            IoReply::Data(mut parts) if parts.len() == 1 => parts.remove(0),
             IoReply::Data(parts) => parts.concat().into(),
             reply => unreachable!("a read completed with {reply:?}"),
         }))
@@ -139,6 +140,11 @@ impl SnapshotIo<'_, '_> {
         let mut assignments = self.volume.get_record().assignments.iter();
         let node = &assignments.find(|assignment| assignment.has_replaced_disk)?.node;
         self.are_all_replicas_readable().then(|| node.clone())
+    }
+
+    /// Returns whether no operator has requested the deletion of `snapshot`.
+    pub fn is_snapshot_kept(&self, snapshot: SnapshotId) -> bool {
+        !self.volume.get_record().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
     }
 
     /// Returns whether a replica may still supply writes of an earlier owner.

@@ -21,7 +21,8 @@ use std::{
 
 use super::{
     block_read::Contents,
-    copier::{Copier, MAX_COPY_BLOCKS},
+    copier::Copier,
+    held_writes::MAX_COPY_BLOCKS,
     operations::SnapshotIo,
     replica_read::{BlockMap, ReplicaRead},
     source_read::SourceRead,
@@ -33,7 +34,7 @@ use crate::{
     coordinator::io::session_batch::SessionBatch,
     id::SnapshotId,
     message::{OwnerReply, SessionId},
-    snapshot::{Directory, LayerPages, SavedBlock, SnapshotRequest},
+    snapshot::{Directory, LayerPages, SavedBlock},
 };
 
 /// Follows each attempt and each failed read.
@@ -137,11 +138,6 @@ fn start_source_read(
 fn start_pool_read(io: &mut SnapshotIo, plan: Plan) -> Step {
     let addresses = Vec::from_iter(plan.blocks.values().flatten().copied());
     start_source_read(io, addresses, |read| Step::ReadingSourcePool(plan, read))
-}
-
-/// Returns whether no operator has requested the deletion of `snapshot`.
-pub fn is_kept(io: &SnapshotIo, snapshot: SnapshotId) -> bool {
-    !io.volume.get_record().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
 }
 
 /// Returns whether each source has been sent every issued write to `extent`.
@@ -346,7 +342,7 @@ impl Restorer {
                     false => Step::Writing(plan, restored),
                 }
             }
-            Step::Writing(plan, _) if !is_kept(io, plan.snapshot) => RESUME,
+            Step::Writing(plan, _) if !io.is_snapshot_kept(plan.snapshot) => RESUME,
             Step::Writing(plan, restored) => {
                 if let Some(WriteAccess { directory, copier, merged_page }) = access {
                     if copier.is_using_page(page_index) || *merged_page == Some(page_index) {
@@ -456,7 +452,8 @@ impl Restorer {
             page.update_lost_blocks(page_index, &mut lost_blocks, |it| {
                 io.losses.has_suspect_block(it..it + 1)
             });
-            let is_needed = directory.find_layers(entry.id).is_some() && is_kept(io, entry.id);
+            let is_needed =
+                directory.find_layers(entry.id).is_some() && io.is_snapshot_kept(entry.id);
             let may_be_held = self.is_replica_directory_unknown
                 || self.replica_directory.as_ref()?.find_layers(entry.id).is_some();
             if !is_needed || !may_be_held || self.postponed_snapshots.contains(&entry.id) {
