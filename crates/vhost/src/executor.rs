@@ -1,7 +1,7 @@
 //! The requests of a device, from their heads in its rings until their answers.
 //!
-//! A request that is interrupted, or fails for a reason that can end, starts again from its head. It
-//! does so only after all its segments have returned, so no old segment overwrites a later write.
+//! A request that is interrupted, or fails for a reason that can end, starts again once all its
+//! segments have returned. It continues at the first segment that has not succeeded.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
@@ -14,6 +14,7 @@ use crate::{
     device::Device,
     error::GuestError,
     protocol::{VIRTIO_BLK_S_IOERR, VIRTIO_BLK_S_OK, VIRTIO_BLK_S_UNSUPP},
+    repetition::RepeatedWrites,
     replies::TaggedResult,
     request::{Command, DescriptorChain, DiskProperties, Operation},
     ring::SplitRing,
@@ -21,13 +22,17 @@ use crate::{
 
 /// A full node refuses a write at once.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Bounds the time for which one batch keeps the shard's other volumes waiting.
-const MAX_BATCH_STEPS: usize = 256;
+/// Small batches let the nodes work while the next is prepared. See `journal/vhost-user-blk.md`.
+const MAX_BATCH_STEPS: usize = 32;
 
 #[derive(Clone, Copy)]
 struct RequestKey {
     queue_index: usize,
     head: u16,
+    /// Numbers the requests of all queues in the order of their arrival.
+    serial: u64,
+    /// The length of the prefix that earlier attempts have finished.
+    finished_bytes: u64,
 }
 
 /// A request has the highest outcome of its segments.
@@ -46,6 +51,8 @@ struct ActiveRequest {
     range: Range<u64>,
     /// Where the next segment starts.
     next_offset: u64,
+    /// Where the next attempt starts, if there is one.
+    retry_offset: u64,
     /// Its outstanding segments, and one more until it has no further ones.
     reference_count: usize,
     outcome: Outcome,
@@ -65,6 +72,8 @@ pub struct Executor<'a> {
     /// These join `waiting` at `retry_time`.
     delayed: Vec<RequestKey>,
     pub retry_time: Option<Instant>,
+    repeated_writes: RepeatedWrites,
+    next_serial: u64,
     requests: Slab<ActiveRequest>,
     /// By tag.
     segments: Slab<Segment>,
@@ -82,6 +91,8 @@ impl<'a> Executor<'a> {
             waiting: VecDeque::new(),
             delayed: Vec::new(),
             retry_time: None,
+            repeated_writes: RepeatedWrites::default(),
+            next_serial: 0,
             requests: Slab::new(),
             segments: Slab::new(),
             divided_request: None,
@@ -106,7 +117,9 @@ impl<'a> Executor<'a> {
             let was_running = queue.ring.is_some();
             let mut add_request = |head| {
                 *may_have_migrated &= !was_running;
-                self.waiting.push_back(RequestKey { queue_index, head });
+                let serial = self.next_serial;
+                self.next_serial += 1;
+                self.waiting.push_back(RequestKey { queue_index, head, serial, finished_bytes: 0 });
             };
             if queue.ring.is_none()
                 && !queue.is_broken
@@ -124,6 +137,7 @@ impl<'a> Executor<'a> {
             }
         }
         if self.retry_time.take_if(|time| *time <= Instant::now()).is_some() {
+            self.delayed.sort_by_key(|key| key.serial);
             self.waiting.extend(self.delayed.drain(..));
         }
         Ok(())
@@ -155,16 +169,24 @@ impl<'a> Executor<'a> {
         let chain = device.queues[key.queue_index].access_ring(|ring| {
             DescriptorChain::read_chain(&device.memory, &ring.layout, key.head)
         });
-        let Some(chain) = chain? else { return Ok(()) };
+        let Some(chain) = chain? else {
+            self.repeated_writes.remove_write(key.serial);
+            return Ok(());
+        };
         let (status, data_bytes) = match chain.decode_command(&device.memory, &self.disk) {
             Ok(Command::Transfer(operation, range)) => {
-                let (next_offset, outcome) = (range.start, Outcome::Succeeded);
+                // The guest may have changed the request since the last attempt.
+                let next_offset =
+                    Some(range.start + key.finished_bytes).filter(|it| range.contains(it));
+                let (next_offset, retry_offset) = (next_offset.unwrap_or(range.start), range.end);
+                let outcome = Outcome::Succeeded;
                 let request = ActiveRequest {
                     key,
                     chain,
                     operation,
                     range,
                     next_offset,
+                    retry_offset,
                     reference_count: 1,
                     outcome,
                 };
@@ -178,7 +200,7 @@ impl<'a> Executor<'a> {
                 (VIRTIO_BLK_S_IOERR, 0)
             }
         };
-        answer_request(device, key, &chain, status, data_bytes)
+        self.answer_request(device, key, &chain, status, data_bytes)
     }
 
     /// Returns the memory that it has reserved.
@@ -235,14 +257,15 @@ impl<'a> Executor<'a> {
         device: &mut Device,
         (tag, result): TaggedResult,
     ) -> Result<(), GuestError> {
+        let Segment { request_index, data_offset, .. } = self.segments[tag as usize];
+        let ActiveRequest { key, chain, operation, range, .. } = &self.requests[request_index];
+        let is_read = *operation == Operation::Read;
         let outcome = match result {
+            Ok(_) if !self.repeated_writes.accepts_result(key.serial, range, is_read) => {
+                Outcome::Delayed
+            }
             Ok(IoReply::Data(parts)) => {
-                let Segment { request_index, data_offset, .. } = self.segments[tag as usize];
-                match self.requests[request_index].chain.store_output(
-                    &device.memory,
-                    data_offset,
-                    &parts,
-                ) {
+                match chain.store_output(&device.memory, data_offset, &parts) {
                     Ok(()) => Outcome::Succeeded,
                     Err(error) => error.require_recoverable().map(|_| Outcome::Failed)?,
                 }
@@ -263,38 +286,47 @@ impl<'a> Executor<'a> {
         tag: usize,
         outcome: Outcome,
     ) -> Result<(), GuestError> {
-        let Segment { request_index, charged_bytes, .. } = self.segments.remove(tag);
+        let Segment { request_index, data_offset, charged_bytes } = self.segments.remove(tag);
         self.window.release_bytes(charged_bytes);
         self.is_window_full = false;
-        self.release_request(device, request_index, outcome)
+        self.release_request(device, request_index, data_offset, outcome)
     }
 
+    /// `outcome` applies to the data from `data_offset` on.
     fn release_request(
         &mut self,
         device: &mut Device,
         index: usize,
+        data_offset: u64,
         outcome: Outcome,
     ) -> Result<(), GuestError> {
         let request = &mut self.requests[index];
         request.outcome = request.outcome.max(outcome);
+        if outcome != Outcome::Succeeded {
+            request.retry_offset = request.retry_offset.min(request.range.start + data_offset);
+            if request.operation != Operation::Read {
+                self.repeated_writes.add_write(request.key.serial, request.range.clone());
+            }
+        }
         request.reference_count -= 1;
         if request.reference_count > 0 {
             return Ok(());
         }
-        let ActiveRequest { key, chain, operation, range, outcome, .. } =
+        let ActiveRequest { mut key, chain, operation, range, retry_offset, outcome, .. } =
             self.requests.remove(index);
+        key.finished_bytes = retry_offset - range.start;
         match outcome {
             Outcome::Succeeded => {
                 let data_bytes =
                     if operation == Operation::Read { range.end - range.start } else { 0 };
-                answer_request(device, key, &chain, VIRTIO_BLK_S_OK, data_bytes as u32)?;
+                self.answer_request(device, key, &chain, VIRTIO_BLK_S_OK, data_bytes as u32)?;
             }
             Outcome::Interrupted => self.waiting.push_front(key),
             Outcome::Delayed => {
                 self.delayed.push(key);
                 self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_DELAY);
             }
-            Outcome::Failed => answer_request(device, key, &chain, VIRTIO_BLK_S_IOERR, 0)?,
+            Outcome::Failed => self.answer_request(device, key, &chain, VIRTIO_BLK_S_IOERR, 0)?,
         }
         Ok(())
     }
@@ -306,7 +338,8 @@ impl<'a> Executor<'a> {
         batch: &mut Vec<Submission>,
     ) -> Result<(), GuestError> {
         if let Some(index) = self.divided_request.take() {
-            self.release_request(device, index, Outcome::Interrupted)?;
+            let ActiveRequest { next_offset, range, .. } = &self.requests[index];
+            self.release_request(device, index, next_offset - range.start, Outcome::Interrupted)?;
         }
         let mut tags = batch.drain(..).rev().map(|submission| submission.tag as usize);
         tags.try_for_each(|tag| self.finish_segment(device, tag, Outcome::Interrupted))
@@ -315,21 +348,29 @@ impl<'a> Executor<'a> {
     /// Forgets the requests of a ring that has stopped. Requires that no segment is outstanding.
     pub fn remove_queue(&mut self, queue_index: usize) {
         assert!(self.requests.is_empty(), "queue {queue_index} stops beside an active request");
-        self.waiting.retain(|key| key.queue_index != queue_index);
-        self.delayed.retain(|key| key.queue_index != queue_index);
+        let mut keep_request = |key: &RequestKey| {
+            if key.queue_index == queue_index {
+                self.repeated_writes.remove_write(key.serial);
+            }
+            key.queue_index != queue_index
+        };
+        self.waiting.retain(&mut keep_request);
+        self.delayed.retain(keep_request);
     }
-}
 
-fn answer_request(
-    Device { queues, memory, .. }: &mut Device,
-    key: RequestKey,
-    chain: &DescriptorChain,
-    status: u32,
-    data_bytes: u32,
-) -> Result<(), GuestError> {
-    let answer = |ring: &mut SplitRing| {
-        memory.store_value(chain.status_address, status as u8)?;
-        ring.answer_request(memory, key.head, data_bytes + 1)
-    };
-    queues[key.queue_index].access_ring(answer).map(drop)
+    fn answer_request(
+        &mut self,
+        Device { queues, memory, .. }: &mut Device,
+        key: RequestKey,
+        chain: &DescriptorChain,
+        status: u32,
+        data_bytes: u32,
+    ) -> Result<(), GuestError> {
+        self.repeated_writes.remove_write(key.serial);
+        let answer = |ring: &mut SplitRing| {
+            memory.store_value(chain.status_address, status as u8)?;
+            ring.answer_request(memory, key.head, data_bytes + 1)
+        };
+        queues[key.queue_index].access_ring(answer).map(drop)
+    }
 }

@@ -14,18 +14,19 @@ mod channel;
 mod device;
 mod error;
 mod executor;
-#[cfg(test)]
-mod fuzz;
 mod mapping;
 mod memory;
 mod notifier;
 pub mod protocol;
 mod queue;
+mod repetition;
 mod replies;
 mod request;
 mod ring;
 mod service;
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub use device::Device;
 pub use error::DeviceError;

@@ -1,43 +1,20 @@
 //! Random messages and random guest memory cause no panic, and no invalid request to the export.
 
-use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
+use std::{fs::File, os::unix::fs::FileExt};
 
 use fastrand::Rng;
 use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
 use mirrorvol_session::{MemoryPool, SEGMENT_BYTES, Submission};
-use rustix::{
-    event::{EventfdFlags, eventfd},
-    fs::{MemfdFlags, memfd_create},
-};
-use tokio::net::UnixStream;
-use vhost::vhost_user::message::{FrontendReq, VhostUserMemoryRegion};
+use vhost::vhost_user::message::FrontendReq;
 use zerocopy::IntoBytes;
 
+use super::*;
 use crate::{
-    Device,
     channel::{Message, decode_request},
     error::GuestError,
     executor::Executor,
-    notifier::Notifier,
-    protocol::*,
-    queue::Queue,
     request::DiskProperties,
 };
-
-const MEMORY_BYTES: u64 = 1 << 20;
-const DISK_BYTES: u64 = 2 << 20;
-const LAYOUT: RingLayout = RingLayout { size: 8, descriptors: 0, available: 0x100, used: 0x200 };
-const HEADERS_ADDRESS: u64 = 0x300;
-
-fn create_memory_file() -> Arc<File> {
-    let file = File::from(memfd_create("fuzz", MemfdFlags::CLOEXEC).unwrap());
-    file.set_len(MEMORY_BYTES).unwrap();
-    file.into()
-}
-
-fn create_notifier_file() -> Arc<File> {
-    File::from(eventfd(0, EventfdFlags::CLOEXEC).unwrap()).into()
-}
 
 /// Returns `usual` most of the time, and otherwise a boundary value.
 fn distort_number(random: &mut Rng, usual: u64) -> u64 {
@@ -83,20 +60,7 @@ fn write_request(file: &File, random: &mut Rng, position: u16) {
 /// Returns the number of requests that have reached the export.
 fn run_guest(random: &mut Rng) -> Result<usize, GuestError> {
     let (file, is_read_only) = (create_memory_file(), random.u8(..4) == 0);
-    let mut device = Device::new(UnixStream::pair().unwrap().0, is_read_only);
-    // Buffers cross the boundary between the two regions.
-    for start in [0, MEMORY_BYTES / 2] {
-        let region = VhostUserMemoryRegion::new(start, MEMORY_BYTES / 2, start, start);
-        device.memory.add_region(region, file.clone()).unwrap();
-    }
-    device.has_event_index = random.bool();
-    device.queues.push(Queue {
-        size: Some(LAYOUT.size),
-        addresses: Some([LAYOUT.descriptors, LAYOUT.available, LAYOUT.used]),
-        kick: Some(Notifier::from_file(create_notifier_file()).unwrap()),
-        is_enabled: true,
-        ..Queue::default()
-    });
+    let mut device = create_device(&file, random.bool());
     let pool = MemoryPool::default();
     let window = pool.open_window("fuzz");
     let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only, serial: [1; _] };

@@ -1,0 +1,80 @@
+//! The order of overlapping requests while a write is repeated.
+
+use std::{os::unix::fs::FileExt, time::Duration};
+
+use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
+use mirrorvol_session::{MemoryPool, SEGMENT_BYTES};
+use zerocopy::IntoBytes;
+
+use super::*;
+use crate::{executor::Executor, request::DiskProperties};
+
+/// Makes requests available, each with its type, its offset and its length.
+fn write_requests(file: &File, requests: &[(u32, u64, u64)]) {
+    for (position, &(request_type, offset_bytes, length_bytes)) in (0..).zip(requests) {
+        let (head, header_address) = (3 * position, HEADERS_ADDRESS + 16 * u64::from(position));
+        let header = [request_type.into(), offset_bytes / SECTOR_BYTES].map(u64::to_le);
+        file.write_all_at(header.as_bytes(), header_address).unwrap();
+        let direction = if request_type == VIRTIO_BLK_T_IN { VRING_DESC_F_WRITE } else { 0 };
+        let buffers = [
+            (header_address, 16, VRING_DESC_F_NEXT),
+            (4096, length_bytes as u32, direction | VRING_DESC_F_NEXT),
+            (0x400, 1, VRING_DESC_F_WRITE),
+        ];
+        for (index, (address, length, flags)) in (head..).zip(buffers) {
+            let (flags, next) = ((flags as u16).into(), (index + 1_u16).into());
+            let descriptor =
+                Descriptor { address: address.into(), length: length.into(), flags, next };
+            file.write_all_at(descriptor.as_bytes(), u64::from(index) * 16).unwrap();
+        }
+        file.write_all_at(&head.to_le_bytes(), LAYOUT.locate_available_entry(position)).unwrap();
+        file.write_all_at(&(position + 1).to_le_bytes(), LAYOUT.locate_available_index()).unwrap();
+    }
+}
+
+/// Returns the offsets of each attempt's segments. The first attempt's segment `failed_index` times out.
+async fn list_attempts(requests: &[(u32, u64, u64)], failed_index: usize) -> Vec<Vec<u64>> {
+    let (file, pool) = (create_memory_file(), MemoryPool::default());
+    let (mut device, window) = (create_device(&file, true), pool.open_window("test"));
+    let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
+    let (mut executor, mut attempts) = (Executor::new(disk, &window), Vec::new());
+    write_requests(&file, requests);
+    loop {
+        let mut batch = Vec::new();
+        executor.take_heads(&mut device).unwrap();
+        executor.fill_batch(&mut device, &mut batch).unwrap();
+        if batch.is_empty() {
+            assert!(!device.queues[0].ring.as_ref().unwrap().has_unanswered_requests());
+            return attempts;
+        }
+        for (index, submission) in batch.iter().enumerate() {
+            let result = match submission.request {
+                _ if attempts.is_empty() && index == failed_index => Err(IoError::Timeout),
+                IoRequest::Read { .. } => Ok(IoReply::Data(Vec::new())),
+                _ => Ok(IoReply::Written),
+            };
+            executor.handle_result(&mut device, (submission.tag, result)).unwrap();
+        }
+        attempts.push(batch.iter().map(|it| it.request.get_bytes().start).collect());
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_overlap_a_repeated_write_follow_it() {
+    let requests = [
+        (VIRTIO_BLK_T_OUT, 0, 1024),
+        (VIRTIO_BLK_T_OUT, 512, 1024),
+        // It overlaps only the second write.
+        (VIRTIO_BLK_T_IN, 1024, 512),
+        (VIRTIO_BLK_T_OUT, 1536, 512),
+    ];
+    assert_eq!(list_attempts(&requests, 0).await, [&[0, 512, 1024, 1536][..], &[0, 512, 1024]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_write_repeats_no_segment_before_the_failed_one() {
+    let offsets = [0, SEGMENT_BYTES, 2 * SEGMENT_BYTES];
+    let attempts = list_attempts(&[(VIRTIO_BLK_T_OUT, 0, 3 * SEGMENT_BYTES)], 1).await;
+    assert_eq!(attempts, [&offsets[..], &offsets[1..]]);
+}
