@@ -9,19 +9,55 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
+    format::Feature,
     id::Name,
     message::ReplicaDetails,
-    record::{Availability, VolumeRecord},
+    record::{Availability, IoLimits, VolumeRecord},
 };
+use mirrorvol_policy::assessment::is_marked_outdated;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{context::Context, failure::Failure, ownership::Ownership, replicas::query_replica};
+use crate::{
+    context::Context, failure::Failure, ownership::Ownership, reconciler::MAX_CONCURRENT_WRITES,
+    replicas::query_replica,
+};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Gives the replicas the I/O limits that were set in format 5. A volume whose replicas do not answer
+/// gets them from its next owner.
+pub async fn store_former_limits(context: &Arc<Context>) -> Result<(), Failure> {
+    let active_format = context.metadata.get_active_format();
+    let has_former_limits = |record: &VolumeRecord| {
+        record.properties.is_none()
+            && record.limits != IoLimits::default()
+            && !is_marked_outdated(record)
+    };
+    let mut volumes = Vec::from_iter(context.watcher.read_state().view.volumes.values().cloned());
+    volumes.retain(|it| {
+        active_format.is_enabled(Feature::VolumeSettings) && has_former_limits(&it.record)
+    });
+    let updates = stream::iter(volumes).map(|stored| async move {
+        let change = |record: &mut VolumeRecord| {
+            if has_former_limits(record) {
+                record.edit_properties(active_format)?;
+            }
+            Ok::<_, Failure>(())
+        };
+        if let Some(stored) = context.metadata.update_record(&stored.record.name, change).await? {
+            wait_for_stored_settings(context, &stored.record).await.ok();
+        }
+        Ok(())
+    });
+    updates.buffer_unordered(MAX_CONCURRENT_WRITES).try_collect().await
+}
 
 /// Waits until the replicas have the settings of `record`, or later ones. Format 5 stores none.
 pub async fn wait_for_stored_settings(

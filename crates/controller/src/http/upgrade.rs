@@ -16,7 +16,7 @@ use mirrorvol_metadata::{Error, Version};
 use mirrorvol_policy::view::View;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{ApiRouter, Reply, replica_settings::store_former_limits};
 use crate::{context::Context, failure::Failure, watcher::WatchedState};
 
 /// Longer than a dead daemon stays registered.
@@ -58,6 +58,7 @@ async fn finalize_upgrade(
         !state.daemon_versions.values().any(|version| is_pending(version, active_format))
     };
     context.watcher.wait_until(ACTIVATION_TIMEOUT, is_activated).await;
+    store_former_limits(&context).await?;
     Ok(Json(describe_upgrade(active_format, &context.watcher.read_state())))
 }
 

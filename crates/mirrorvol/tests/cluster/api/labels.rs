@@ -115,3 +115,12 @@ fn settings_survive_a_restore_and_a_loss_of_etcd() {
         assert_eq!(read_settings(), expected, "backup={backup:?}");
     }
 }
+
+#[test]
+fn limits_from_format_5_survive_a_loss_of_etcd_after_the_finalization() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--cluster-format=5"]);
+    cluster.run(&["volume", "create", "vm", "--size=1MiB", "--iops=100"]);
+    cluster.run(&["cluster", "upgrade", "finalize", "--yes"]);
+    rebuild_metadata(&cluster, None);
+    assert_eq!(cluster.get_status("vm").limits.requests_per_second, Some(100));
+}

@@ -92,19 +92,25 @@ fn cursor_returns_each_event_once_and_skips_none_after_a_restore() {
             volumes.sort();
         }
     };
-    let backup = back_up_etcd(&cluster, "etcd-0");
     // The events of one request share their time, their message and a transaction.
     let names = Vec::from_iter((10..40).map(|index| format!("vm-{index}")));
     api.execute(Request::new("POST", "/v1/volumes", json!({"names": names, "size_bytes": MIB})));
     assert_eq!(follow_events("created"), names);
+    // The restored etcd then has a lower revision than the cursor.
+    let backup = back_up_etcd(&cluster, "etcd-0");
     for name in &names {
-        api.execute(Request::for_volume("DELETE", name, "", Value::Null));
+        api.execute(Request::for_volume(
+            "PUT",
+            name,
+            "/write-quorum",
+            json!({"write_quorum": "all"}),
+        ));
     }
-    assert_eq!(follow_events("deleted"), names);
+    assert_eq!(follow_events("write quorum set: all"), names);
 
     rebuild_metadata(&cluster, Some(&backup));
     cluster.create_volume("later", MIB);
-    assert_eq!(follow_events("created"), ["later"]);
+    assert_eq!(follow_events("created"), [vec!["later".into()], names].concat());
     assert_eq!(api.query("/v1/cluster/events?after=1")["code"], "invalid_request");
 }
 
