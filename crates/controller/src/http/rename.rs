@@ -61,7 +61,7 @@ async fn rename_volume(
     context.synchronize_view().await?;
     let record = context.read_volume(&new_name).await?.record;
     wait_for_stored_settings(&context, &record).await.map_err(|mut failure| {
-        failure.0.message += &format!(" as `mirrorvol volume rename {new_name} {new_name}`");
+        failure.0.message += &format!(". It has its new name, so the command is now `mirrorvol volume rename {new_name} {new_name}`");
         failure
     })?;
     read_status(&context, &new_name).await

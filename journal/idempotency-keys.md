@@ -1,0 +1,56 @@
+# Idempotency keys
+
+## Problem
+
+A control plane could not repeat a request. A repeated creation, snapshot or writable attachment got 409, a repeated read-only attachment made a second one,
+and the CLI ended with "the change may have been applied". A handler is not one write: it writes a record, waits for an owner and for replicas, and may write again or undo.
+The controller can crash after any of these.
+
+## Options
+
+| design | why not |
+| --- | --- |
+| Store the response, and run the handler again after a crash | A crash between the effect and the response repeats the effect. "Detach all" then ends a later attachment, and a revert erases what the guest has written since |
+| Also derive ids from the key, so that handlers recognize their effects | It covers creations only while they exist. A volume that was deleted meanwhile returns with an id that has a tombstone |
+| Mark "has written" in the effect's transaction, and refuse to continue after that | It is safe, but each crash then leaves an error and unfinished waits, which is what the key should resolve |
+| Number the handler's writes, and skip the first N | Loops and changes that write nothing shift the numbers between attempts. A skipped closure also leaves its results unset |
+| **Store the replaced value with each write, and evaluate the closure on it again** | chosen |
+
+The first four were rejected on these counterexamples, and not built. With the chosen design's replay switched off, which gives the second, 7 of the 9 crash tests fail.
+The two that pass take snapshots, which their request's time identifies.
+
+## Design
+
+- One attempt owns the request's record, and each of its writes requires that record. A successor first replaces the record and then lists the writes, so it misses none.
+  Without that condition, a controller that was paused for 7 s reverted a later change in the test. Liveness only decides when a successor may start.
+- Recording and replay are in `update_entry`, `create_entry` and the deletions, through a task-local. A takeover's first swap runs on another task, so it gets a client that carries the write.
+  It uses that client only if the swap has the change: a takeover omits it after an etcd restart, and a recorded detach that never happened would be reported as done.
+- A failed handler that has undone its write calls `forget_writes`. The first design lacked that, and a retryable error would have been replayed for a day.
+- A rebuild can revert a write whose record survives, so a request from before it ends as `interrupted`.
+- Final errors are stored too. Otherwise a delayed duplicate of a refused deletion succeeds later.
+- Ages come from the elected controller's monotonic clock. A lease for each record was rejected: an expired lease fails every other operation of a batch.
+
+A handler that starts a takeover with a change must ask `has_earlier_writes`, since no closure can be replayed there. If it does not, the takeover omits the change.
+
+## Cost
+
+A key adds two sequential writes. These are medians of 30 alternating requests, on 10 nodes and 3 etcd members on tmpfs, with a release build without LTO.
+The 32 cores had a load average of about 50, so only the differences mean much.
+
+| request | without a key | with one |
+| --- | --- | --- |
+| create | 59 ms | 57 ms |
+| label | 52 ms | 61 ms |
+| attach | 53 ms | 61 ms |
+| rename | 69 ms | 77 ms |
+| delete | 24 ms | 33 ms |
+| create 2,000, three runs | 2.5, 1.4, 1.7 s | 4.1, 2.7, 2.2 s |
+| delete 2,000, three runs | 1.5, 0.8, 0.6 s | 1.5, 0.7, 1.0 s |
+
+A creation with a key writes each record twice. Storing only its id would save most of that, but needs a second kind of replay.
+Deleting the 2,000 with six parallel commands took 47 s in one run on that cluster. One command with all names took 1.1 to 1.4 s.
+
+## Open
+
+- An event is stored after the response. A crash in between leaves only "has started", and an attempt that continues after a retryable error repeats its event.
+- A promotion's swap is not recorded. Its preview prevents a second one, and the repetition answers `interrupted`.
