@@ -27,8 +27,9 @@ The record's key, the gateways' indexes, each host's table of processes and the 
 The wrong guess was that the replicas' name would suffice for a rebuild. A restored record kept its former name, so a client of that name reached the wrong volume,
 and the name's new holder got its id appended. The rebuild now repeats the renames first, through unique names, since volumes may have exchanged theirs.
 
+A gateway also keeps its saved acked positions by name. A rename needs a clean release, so none is pending, unless an operator has given up a dead gateway's.
+That gateway, on its return, found neither a record nor a tombstone, and the rolled-back volume stayed in service. It now searches the records for the id.
+
 ## Open
 
-- If the replicas never store a rename, because its request fails and is not repeated, a restore reverts it.
-- A gateway publishes its saved acked positions by name. A rename needs a clean release, so none is pending, unless an operator has given up a dead gateway's.
-  If that gateway returns after the rename, it does not report a position that the replicas lack.
+If the replicas never store a rename, because its request fails and is not repeated, a restore reverts it.

@@ -4,7 +4,7 @@ use std::{borrow::Cow, time::Duration};
 
 use mirrorvol_core::{
     continuity::needs_continuity,
-    id::Name,
+    id::{Name, VolumeId},
     record::{Availability, Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use tokio::time::{Instant, sleep};
@@ -33,6 +33,12 @@ impl Client {
         let prefix = format_entry_prefix::<VolumeRecord>();
         let (pairs, _) = self.list_prefix(&prefix, true).await?;
         Ok(pairs.iter().map(|pair| pair.key[prefix.len()..].to_owned()).collect())
+    }
+
+    /// Transfers every record, since no key has the id.
+    pub async fn find_volume_name(&self, id: VolumeId) -> Result<Option<Name>, Error> {
+        let mut records = self.list_entries::<VolumeRecord>().await?.into_iter();
+        Ok(records.find(|stored| stored.value.volume.id == id).map(|stored| stored.value.name))
     }
 
     pub async fn read_record(&self, name: &Name) -> Result<Option<StoredRecord>, Error> {

@@ -216,7 +216,7 @@ impl OwnerProcess {
 
     /// Removes what this process keeps for the volumes named `name`, except for `current_id`. An
     /// acked position that no record has included needs a tombstone, since a restore of etcd also
-    /// removes records.
+    /// removes records. That of a renamed volume is published under the new name.
     async fn forget_deleted_volumes(
         &self,
         name: &Name,
@@ -231,6 +231,9 @@ impl OwnerProcess {
                     || self.metadata.find_deletion_epoch(id).await? >= Some(acked_position.epoch)
                 {
                     acked_positions.remove_acked_position(id, acked_position);
+                } else if let Some(new_name) = self.metadata.find_volume_name(id).await? {
+                    acked_positions.rename_volume(id, new_name.clone());
+                    self.ended_owners.lock().unchecked_volumes.insert(new_name);
                 }
             }
         }

@@ -306,6 +306,14 @@ impl SavedAckedPositions {
         }
     }
 
+    pub(crate) fn rename_volume(&self, volume: VolumeId, name: Name) {
+        let table = &mut *self.table.lock();
+        if let Some(entry) = table.find_entry(volume) {
+            table.max_version += 1;
+            table.save_entry(&Entry { version: table.max_version, name, ..entry });
+        }
+    }
+
     /// Returns the acked positions of the volumes named `name`.
     pub(crate) fn list_acked_positions(&self, name: &Name) -> Vec<(VolumeId, SavedAckedPosition)> {
         // The digests take too long to verify while the shards wait for the lock.

@@ -257,6 +257,18 @@ fn acked_position_of_a_gateway_without_clients_makes_another_gateway_refuse_the_
 }
 
 #[test]
+fn acked_position_follows_a_rename_during_the_absence_of_its_gateway() {
+    let cluster = start_with_rollback_of_every_disk(false);
+    continue_without_gateway(&cluster);
+    cluster.run(&["volume", "detach", VOLUME]);
+    cluster.run(&["volume", "rename", VOLUME, "renamed"]);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.start_processes(&["gateway-0"]);
+    cluster.wait_for_state("renamed", VolumeState::Unavailable);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+}
+
+#[test]
 fn saved_acked_position_outlasts_a_loss_of_etcd_and_a_rebuild() {
     let cluster = start_with_rollback_of_every_disk(false);
     continue_without_gateway(&cluster);
