@@ -28,6 +28,7 @@ use crate::{
     Identity, MovableSocket,
     credentials::CertificateSummary,
     frame::{Batch, FrameDecoder, FrameEncoder, FrameError},
+    movable_socket::record_write,
     queue::{QueueReceiver, QueuedMessage},
 };
 
@@ -265,11 +266,11 @@ struct SocketWriter<'a>(&'a TcpStream);
 
 impl Write for SocketWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
+        self.0.try_write(bytes).map(record_write)
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        self.0.try_write_vectored(slices)
+        self.0.try_write_vectored(slices).map(record_write)
     }
 
     fn flush(&mut self) -> io::Result<()> {

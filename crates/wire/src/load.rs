@@ -15,8 +15,12 @@ const MAX_LOAD: f64 = 0.8;
 const TARGET_LOAD: f64 = 0.6;
 /// A move must lower the load of the busier thread by this much.
 const MIN_LOAD_GAIN: f64 = 0.1;
-/// A move adds wake-ups to each batch, which cost more than a shorter poll saves its thread. On a
-/// saturated thread the batches grow until their polls are this long.
+/// A move adds wake-ups to each batch, which cost more than a small batch saves its thread. On a
+/// saturated thread with deep queues, a poll transfers this much.
+const MIN_BATCH_BYTES: usize = 96 << 10;
+/// An offloaded task keeps up with its input, so its batches are smaller.
+const MIN_OFFLOADED_BATCH_BYTES: usize = 32 << 10;
+/// A poll of this length counts too, since a task may transfer its data through shared memory.
 const MIN_BATCH_DURATION: Duration = Duration::from_micros(200);
 /// The load in such polls with which a task may leave. With less than half of it, the task returns.
 const MIN_BATCH_LOAD: f64 = 0.08;
@@ -145,10 +149,19 @@ pub(crate) fn select_destination(
     can_start_thread.then_some(Destination::NewThread)
 }
 
+/// The work of one poll of a task.
+#[derive(Clone, Copy)]
+pub(crate) struct PollWork {
+    pub duration: Duration,
+    /// Through its sockets, in both directions.
+    pub transferred_bytes: usize,
+    pub is_on_shard: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct TaskLoad {
     meter: LoadMeter,
-    /// Counts only the polls of `MIN_BATCH_DURATION` or more.
+    /// Counts only the polls with large batches.
     batch_meter: LoadMeter,
     /// When the task last needed another thread than its shard.
     last_excess_time: Instant,
@@ -166,9 +179,11 @@ impl TaskLoad {
     }
 
     /// Returns the load in large batches.
-    pub fn record_poll(&mut self, duration: Duration, now: Instant) -> f64 {
+    pub fn record_poll(&mut self, work: PollWork, now: Instant) -> f64 {
+        let PollWork { duration, transferred_bytes, is_on_shard } = work;
         self.meter.record_poll(duration, now);
-        let is_large = duration >= MIN_BATCH_DURATION;
+        let min_bytes = if is_on_shard { MIN_BATCH_BYTES } else { MIN_OFFLOADED_BATCH_BYTES };
+        let is_large = transferred_bytes >= min_bytes || duration >= MIN_BATCH_DURATION;
         self.batch_meter.record_poll(if is_large { duration } else { Duration::ZERO }, now);
         self.batch_meter.load
     }
@@ -219,7 +234,8 @@ mod tests {
                 }
                 let duration = PERIOD.mul_f64(task_loads[index]);
                 cpu_time += duration.mul_f64(cpu_share);
-                let batch_load = task.record_poll(duration, now);
+                let work = PollWork { duration, transferred_bytes: 0, is_on_shard: true };
+                let batch_load = task.record_poll(work, now);
                 thread.record_poll(duration, batch_load, now, || cpu_time);
                 if thread.should_leave(task) {
                     thread.add_load(-task.get_load(now), now);
@@ -279,9 +295,22 @@ mod tests {
         let start_time = Instant::now();
         let mut task = TaskLoad::new(start_time);
         (1..=duration.as_millis() as u32).map(|index| start_time + PERIOD * index).any(|now| {
-            task.record_poll(Duration::from_micros(poll_micros), now);
+            let duration = Duration::from_micros(poll_micros);
+            task.record_poll(PollWork { duration, transferred_bytes: 0, is_on_shard: false }, now);
             task.should_return(now, || shard_load)
         })
+    }
+
+    #[test]
+    fn short_polls_of_a_fast_processor_count_by_their_bytes() {
+        for (transferred_kib, is_on_shard, expected) in
+            [(128, true, true), (48, true, false), (48, false, true), (16, false, false)]
+        {
+            let (now, duration) = (Instant::now(), Duration::from_micros(80));
+            let work = PollWork { duration, transferred_bytes: transferred_kib << 10, is_on_shard };
+            let batch_load = TaskLoad::new(now).record_poll(work, now + duration);
+            assert_eq!(batch_load > 0.0, expected, "transferred_kib={transferred_kib}");
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ use tokio::{
     net::{TcpStream, UnixStream},
 };
 
-use crate::shard::access_current;
+use crate::{offload::record_transfer, shard::access_current};
 
 pub trait RegisteredSocket:
     AsyncRead + AsyncWrite + AsFd + Send + Sync + Unpin + Sized + 'static
@@ -73,8 +73,16 @@ impl<S: RegisteredSocket> AsyncRead for MovableSocket<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(self.get_local()).poll_read(context, buffer)
+        let old_length = buffer.filled().len();
+        let result = Pin::new(self.get_local()).poll_read(context, buffer);
+        record_transfer(buffer.filled().len() - old_length);
+        result
     }
+}
+
+pub(crate) fn record_write(byte_count: usize) -> usize {
+    record_transfer(byte_count);
+    byte_count
 }
 
 impl<S: RegisteredSocket> AsyncWrite for MovableSocket<S> {
@@ -83,7 +91,7 @@ impl<S: RegisteredSocket> AsyncWrite for MovableSocket<S> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.get_local()).poll_write(context, bytes)
+        Pin::new(self.get_local()).poll_write(context, bytes).map_ok(record_write)
     }
 
     fn poll_write_vectored(
@@ -91,7 +99,7 @@ impl<S: RegisteredSocket> AsyncWrite for MovableSocket<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.get_local()).poll_write_vectored(context, slices)
+        Pin::new(self.get_local()).poll_write_vectored(context, slices).map_ok(record_write)
     }
 
     fn is_write_vectored(&self) -> bool {

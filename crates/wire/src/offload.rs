@@ -4,6 +4,7 @@
 //! changes no order of requests or replies. See `journal/offload-threads.md`.
 
 use std::{
+    cell::Cell,
     future::poll_fn,
     panic::resume_unwind,
     pin::Pin,
@@ -16,9 +17,18 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    load::{Destination, TaskLoad, select_destination},
+    load::{Destination, PollWork, TaskLoad, select_destination},
     shard::{ThreadState, access_current},
 };
+
+thread_local! {
+    /// What the sockets have transferred in the present poll of a movable task.
+    static TRANSFERRED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+pub(crate) fn record_transfer(byte_count: usize) {
+    TRANSFERRED_BYTES.set(TRANSFERRED_BYTES.get().wrapping_add(byte_count));
+}
 
 fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
@@ -93,11 +103,17 @@ impl<F: Future> MovableTask<F> {
         context: &mut Context,
     ) -> Poll<Outcome<F::Output>> {
         let start_time = Instant::now();
+        TRANSFERRED_BYTES.set(0);
         if let Poll::Ready(output) = self.future.as_mut().poll(context) {
             return Poll::Ready(Outcome::Finished(output));
         }
         let now = Instant::now();
-        let batch_load = self.load.record_poll(now - start_time, now);
+        let work = PollWork {
+            duration: now - start_time,
+            transferred_bytes: TRANSFERRED_BYTES.get(),
+            is_on_shard: thread.is_shard,
+        };
+        let batch_load = self.load.record_poll(work, now);
         let mut thread_load = thread.load.lock();
         thread_load.record_poll(now - start_time, batch_load, now, read_thread_cpu_time);
         let should_leave = thread_load.should_leave(&self.load);
