@@ -29,3 +29,43 @@ The rate is met. **The p99 grows 2.6 to 5.5 times, so that goal is missed.**
 I guessed that the parts' own commits kept both of the log's commit slots busy, and that a small write waited for one. The second variant tested that, was no
 better, and was dropped. What remains is probably the device: 140 MiB/s in three logs and three images is 840 MiB/s, 40% of its sequential limit. No trace
 confirms that, and nodes with a disk each were not measured.
+
+## A rate from the latency
+
+The floor of 140 MiB/s ignored the latency: beside two bulk writers on a saturated disk the small writers had a p99 of 168 ms, and the resync starved. Requests of 128 KiB were not paced at all.
+
+| option | result |
+| --- | --- |
+| A delay-based window in the owner, as in LEDBAT | Not built. It needs no message, but knows neither the node's latency target nor whether the bulk writer is the cause |
+| The resync's own `Feedback` for both, with a split of its rate | Not built. The split needs each side's demand |
+| **A second `Feedback` in the node, whose rate goes to the owner** | Chosen. It reuses the probes and the model's tuning. A target of 90% offsets its 16 times higher rates, so both converge to similar ones |
+
+The runs had three nodes on one loop device with a cgroup's limit, 500 small writes/s, and a loaded machine on which they had a higher CPU weight. Cells have the small writes' p99 in ms and the bulk writer's MiB/s.
+
+| case | before | after |
+| --- | --- | --- |
+| 1 MiB at depth 8, 410 MiB/s, 12 s; "after" is a debug build | 81; 66 | 25; 45 |
+| the same, 20 s | 80; 65 | 12; 32 |
+| 128 KiB at 125 MiB/s, 700 MiB/s | 80; 126 | 8.8; 126 |
+| 1 MiB at depth 8, no limit; "after" is a debug build | 4.9; 144 | 7.7; 121 |
+
+- The first second keeps a p99 of 66 to 85 ms on the throttled disk: the rate starts at 128 MiB/s, twice what that disk allows.
+- The third row's rate is the same, so its gain is from the parts, not from the rate. It was not traced.
+- A contended bulk writer's own latencies no longer reach either `Feedback`: 2,000 fast parts per second would outweigh the small writers.
+- A small write passes its own volume's paced parts. At 16 MiB/s it would otherwise wait 2 s behind a guest's 32 MiB of writeback. The owner's own writes pass nothing and are not passed, since snapshots rely on their position.
+- Small writes still do not pass bulk data inside a node's log, which commits in order. The parts bound that wait.
+
+### Other traffic
+
+One run of each case of `scripts/measure-rack-outage`, with volumes of 64 MiB on the loop device and all 32 cores busy with other work. Cells have the write p99 in ms when healthy and in the resync.
+
+| case | the volumes | the probe |
+| --- | --- | --- |
+| `plain` | 9.7; 11.4 | 9.5; 10.5 |
+| `database` | 10.1; 10.1 | 7.6; 7.2 |
+| `misaligned` | 10.2; 11.3 | 10.0; 7.9 |
+| `trim` | 11.4; 11.8 | 8.6; 7.0 |
+| `boot-storm` | 16.9; 14.8 | 9.9; 9.2 |
+| `snapshots` | 13.4; 18.9 | 9.1; 9.5 |
+
+The last two are the worst that remain. Bulk reads have no pacer, and the storm took three cores of the gateways. The resync with snapshots had not finished after 8 s.

@@ -57,3 +57,35 @@ Guests wait longer, and the volumes keep their three replicas. The run with 900 
 ## Cost
 
 A node that falls silent under overload is ejected after three times the queue's delay, up to 12 s. Without a queue the timeouts are unchanged.
+
+## The onset of an overload, and silence within one
+
+A disk that was capped at 410 MiB/s still caused 38 false ejections, and a silent node took up to 12 s to eject. Every measure of overload needed answers, so it came after the first stall,
+and the gateway could not tell a queue from silence.
+
+| option | result |
+| --- | --- |
+| A busy node sends heartbeats | Not built. It needs a message, adds packets to an overload, and says nothing on a congested link, where the node is idle |
+| The wait that a third of the nodes share | Not built. Too few nodes have a write in the first 20 ms |
+| **The wait that all replicas of one volume share, while it lasts** | Chosen. No failed rack causes it, and one write shows it. It replaces the rule that stalled no node while all replicas of one of its volumes were overdue |
+| A ping in the session, or `TCP_INFO` | Not built. A node under backpressure reads no request, and a paused process still acknowledges segments |
+| **A ping on a new connection, which the node closes** | Chosen. It needs no new message, so older nodes answer it too |
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| the shared wait | nine nodes on a disk below the load: false ejections in two pairs of runs | 14; 17 | 1; 0 |
+| the same | the model's overloaded fleet: generations in 30 s | 6 to 10 | 0 |
+| pings | time to eject a paused node: that disk; a link of 150 Mbit/s; the model with a queue of 2 s | 6.5; 2.7; 10.0 s | 1.9; 1.4; 5.1 s |
+| ticks at an eighth of the timeout, from 5 to 40 ms | the model: ticks for each write at a median latency of 90 ms; of 2.5 s | 3.3; 56 | 1.0; 7.3 |
+
+The real runs were on a loaded machine. The remaining ejection came at a timeout of 22 ms, before any write had waited for all replicas.
+
+- **Counting every shared wait of 10 ms** made the heavy-tailed fleet eject a silent rack in 123 to 147 ms, against 92 to 136. A wait now counts only above the fleet's usual lag, and the pings
+  fill the second half of the timeout instead of following it: 91 to 154 ms over 12 seeds.
+- **One pause extended a slow node's hold time by all of it.** A seed of the model then kept a node out for 53 s, although it paused for under 1% of the time: 3.9% of the volumes were degraded.
+  That now takes two pauses in close succession. The full-size run had replicas out for 76 s at the 90th percentile, probably in part for this reason.
+
+## A guest that outruns a resync's target
+
+A guest at depth 128 saturated its two members with 4 KiB writes, and an equal target joined at its fifth attempt, after 18 s. With 1 MiB writes it joined at the second, after 4 s. Each attempt keeps its copy, so a later one is short enough.
+A target that is always slower never joins. Only slowing the guest would change that, which the design forbids, and a larger backlog would let ten such volumes overflow a link's queue.
