@@ -89,3 +89,10 @@ The real runs were on a loaded machine. The remaining ejection came at a timeout
 
 A guest at depth 128 saturated its two members with 4 KiB writes, and an equal target joined at its fifth attempt, after 18 s. With 1 MiB writes it joined at the second, after 4 s. Each attempt keeps its copy, so a later one is short enough.
 A target that is always slower never joins. Only slowing the guest would change that, which the design forbids, and a larger backlog would let ten such volumes overflow a link's queue.
+
+## A resync that made no progress under overload
+
+Writers may keep a checkpoint up to 20% behind its schedule, and installs waited from 14% on. So sustained overload stopped every resync, even an urgent one, whatever the pacer allowed.
+Installs now earn a quarter of the written bytes as a credit, and get their turn before the waiting requests when backpressure ends. The work in flight also covers two round trips at the minimum rate.
+
+Nine nodes on a disk below the guests' load copied 6 MiB in 25 s, 9 MiB with that window, and 23 MiB with the credit, in one run each. That is near the pacer's minimum, which the latency target still imposes.

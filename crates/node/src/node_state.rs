@@ -143,7 +143,11 @@ impl NodeState {
             self.node.advance(now);
             self.dispatch_actions(&mut step.wakers);
             let has_progressed = self.node.get_store_mut().drive_batch(&mut step.disk, now);
-            if !(has_progressed || was_backpressured && self.node.can_accept()) {
+            let has_resumed = was_backpressured && self.node.can_accept();
+            if has_resumed {
+                // The waiting requests would otherwise take all capacity from the resyncs.
+                self.node.advance(now);
+            } else if !has_progressed {
                 break;
             }
         }

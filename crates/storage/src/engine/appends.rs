@@ -18,6 +18,7 @@ impl Engine {
     pub(super) fn append_entry(&mut self, entry: LogEntry) {
         self.log_overwritten_writes(&entry);
         self.end_installs_before(&entry);
+        self.installs.update_credit(&entry);
         if let LogEntry::Record(volume, ReplicaRecord::Install { extents, blocks }) = &entry
             && self.choose_unlogged_install(*volume, extents, blocks)
         {

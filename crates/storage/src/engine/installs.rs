@@ -40,6 +40,8 @@ use crate::{
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// They are closed earlier once they hold this fraction of the install window.
 const BATCHES_PER_WINDOW: u64 = 8;
+const WRITTEN_BYTES_PER_CREDIT: i64 = 4;
+const MAX_CREDIT_BYTES: i64 = 256 << 10;
 
 /// Consecutive blocks, none of them zero, in aligned memory.
 struct Run {
@@ -90,6 +92,8 @@ pub(super) struct Installs {
     /// The install watermark covers the entries up to here.
     watermark_index: LogIndex,
     is_raising_watermark: bool,
+    /// While it is positive, installs continue although writers keep a checkpoint behind its schedule.
+    pub credit_bytes: i64,
 }
 
 impl Installs {
@@ -105,7 +109,21 @@ impl Installs {
             in_flight_cost_bytes: 0,
             watermark_index: LogIndex(0),
             is_raising_watermark: false,
+            credit_bytes: 0,
         }
+    }
+
+    /// Gives installs a share of the written bytes. Overload would otherwise stop every resync.
+    pub fn update_credit(&mut self, entry: &LogEntry) {
+        let data_bytes = entry.get_data().len() as i64;
+        let change = match entry {
+            LogEntry::Record(_, ReplicaRecord::Write { .. }) => {
+                data_bytes / WRITTEN_BYTES_PER_CREDIT
+            }
+            LogEntry::Record(_, ReplicaRecord::Install { .. }) => -data_bytes,
+            _ => 0,
+        };
+        self.credit_bytes = (self.credit_bytes + change).clamp(-MAX_CREDIT_BYTES, MAX_CREDIT_BYTES);
     }
 
     /// Returns the log space that the unfinished installs take if their data is logged.

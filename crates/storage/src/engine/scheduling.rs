@@ -28,7 +28,7 @@ use crate::{
 const START_FILL: u64 = FULL / 2;
 /// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
 const MAX_LAG: u64 = FULL * 20 / 100;
-/// The lag at which a checkpoint runs at full speed, and resync waits. The rest is for writers.
+/// The lag at which a checkpoint runs at full speed, and a resync gets only its credit.
 const MAX_BACKGROUND_LAG: u64 = FULL * 14 / 100;
 /// A late step shortens the next pause by at most this, the resolution of a timer.
 const MAX_STEP_CREDIT: Duration = Duration::from_millis(2);
@@ -98,15 +98,18 @@ impl Engine {
                     <= log_bytes - log_bytes / DELETION_LOG_DIVISOR)
     }
 
+    /// Returns whether installs need no credit, because no checkpoint lags far behind the writers.
+    pub fn is_on_schedule(&self) -> bool {
+        self.running.as_ref().is_none_or(|running| self.get_lag(running) < MAX_BACKGROUND_LAG)
+    }
+
     pub(super) fn can_admit_install(&self) -> bool {
-        let is_on_schedule =
-            self.running.as_ref().is_none_or(|running| self.get_lag(running) < MAX_BACKGROUND_LAG);
         // A resync must not clear a damage mark that the next recovery would set again.
         let are_stamps_valid = self.restamp_checkpoint_count == 0;
         self.health == StoreHealth::Ready
             && self.can_admit_record()
             && self.installs.unfinished_bytes <= self.config.get_install_window_bytes()
-            && is_on_schedule
+            && (self.is_on_schedule() || self.installs.credit_bytes > 0)
             && are_stamps_valid
     }
 

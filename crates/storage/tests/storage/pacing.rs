@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::{block::BLOCK_LENGTH, id::VolumeId, store::Store};
+use mirrorvol_core::{
+    block::{BLOCK_LENGTH, Extent},
+    id::VolumeId,
+    replica::ReplicaRecord,
+    store::Store,
+};
 use mirrorvol_storage::{SimulatedDisk, StorageConfig};
 
 use crate::model::TestStore;
@@ -63,6 +68,7 @@ fn slow_commits_pause_a_checkpoint_but_never_make_writers_wait() {
     let mut old_statistics = store.engine.get_statistics();
     for index in 0..1200 {
         assert!(store.engine.has_capacity() && store.engine.has_background_capacity(), "{index}");
+        assert!(store.engine.is_on_schedule(), "{index}");
         let first_block = store.random.u64(0..1 << 16) * WRITE_BLOCKS;
         store.write_blocks(VOLUME, first_block..first_block + WRITE_BLOCKS);
         store.drive();
@@ -91,4 +97,36 @@ fn checkpoint_returns_to_its_rate_slowly_after_a_stall() {
     let later_bytes = [(); 9].map(|()| run_second(&mut store));
     assert!(later_bytes[1] <= steady_bytes / 3, "{later_bytes:?} after {steady_bytes}");
     assert!(later_bytes[8] >= steady_bytes * 3 / 4, "{later_bytes:?} after {steady_bytes}");
+}
+
+#[test]
+fn installs_get_a_share_of_the_writes_while_a_checkpoint_is_behind_its_schedule() {
+    let mut store = create_busy_store();
+    let extent = Extent { first_block: 0, block_count: WRITE_BLOCKS };
+    let stream_start = store.get_state()[&VOLUME].replica.stream_sequence;
+    store.append_record(VOLUME, ReplicaRecord::BeginResync { stream_start, generation: None });
+    while store.engine.is_on_schedule() {
+        store.write_blocks(VOLUME, extent.to_range());
+    }
+    let mut install_counts = Vec::new();
+    for _ in 0..2 {
+        let mut install_count = 0;
+        for _ in 0..12 {
+            store.write_blocks(VOLUME, extent.to_range());
+            while store.engine.has_background_capacity() {
+                let blocks = store.generate_blocks(VOLUME, &[extent], 0);
+                store.append_record(
+                    VOLUME,
+                    ReplicaRecord::Install { extents: vec![extent], blocks },
+                );
+                install_count += 1;
+            }
+        }
+        install_counts.push(install_count);
+    }
+    // The first round also spends the earlier credit.
+    assert!(
+        store.engine.has_capacity() && (2..=4).contains(&install_counts[1]),
+        "{install_counts:?}"
+    );
 }
