@@ -64,6 +64,9 @@ pub fn explain_revert(record: &VolumeRecord, status: &mut VolumeStatus) {
     } + ", so it accepts no client";
     match find_obstacle(record) {
         None => {}
+        Some(RevertObstacle::FailedRequest) => {
+            reason += "; a read or write of the revert has failed"
+        }
         Some(RevertObstacle::NoSpace) => {
             reason += "; the revert waits for space on its nodes";
             status.options.push(format!(

@@ -164,7 +164,7 @@ pub fn describe_record(record: &VolumeRecord) -> String {
         record.report.replicas.iter().map(|entry| (&entry.node, entry.state)).collect();
     format!(
         "v{} epoch {}, owned {}, head {:?} [{members}], assigned [{assigned}], acked_position {:?}:{}, \
-         cleanly_released {}, {:?} {states:?}",
+         cleanly_released {}, {:?} {states:?}{}",
         record.volume.id.0,
         record.epoch,
         record.owner.is_some(),
@@ -173,5 +173,10 @@ pub fn describe_record(record: &VolumeRecord) -> String {
         record.acked_position.position.sequence,
         record.acked_position.is_clean_release,
         record.report.availability,
+        record
+            .snapshots
+            .revert
+            .as_ref()
+            .map_or_else(String::new, |it| format!(", revert {} {:?}", it.id, it.stage)),
     )
 }

@@ -25,6 +25,8 @@ pub enum Check {
     ContentMismatch,
     /// A snapshot has wrong content, is lost, returns after its deletion, or keeps its space.
     WrongSnapshot,
+    /// A revert or an import was seen half done, or has ended with other content than it reports.
+    WrongRevert,
     /// A client reached a volume that it had lost, or a second volume through one name.
     ForeignAccess,
     /// A node logged a write for which its checkpoint finds no space.

@@ -12,6 +12,8 @@ use mirrorvol_core::{
     attachment::{ClientConnection, ConnectionId},
     block::BLOCK_LENGTH,
     coordinator::{IoError, IoReply, IoRequest},
+    record::VolumeRecord,
+    snapshot::RevertStage,
 };
 use mirrorvol_owner::OwnedVolumeHandle;
 use tokio::{sync::mpsc, time::timeout};
@@ -97,6 +99,10 @@ fn build_request(BlockRun { extent, data }: BlockRun) -> (u64, IoRequest) {
     (extent.block_count, request)
 }
 
+fn is_importing(record: &VolumeRecord) -> bool {
+    record.snapshots.find_active_revert().is_some_and(|it| it.stage == RevertStage::Importing)
+}
+
 fn explain_write_error(error: IoError) -> Failure {
     let code = if error == IoError::NoSpace {
         ErrorCode::InsufficientCapacity
@@ -138,7 +144,9 @@ pub async fn write_blocks(
     };
     let result = tokio::select! {
         result = transfer => result,
-        reason = volume.wait_until_closed() => Err(reason.into()),
+        end = volume.wait_until(|status| !is_importing(&status.record)) => Err(end.map_or_else(Failure::from, |_| {
+            Failure::new(ErrorCode::SnapshotDamaged, "the delta's base has become damaged")
+        })),
     };
     clients.remove_connection(CONNECTION_ID);
     result

@@ -52,6 +52,7 @@ define_stored_enum!(StoredRevertObstacle for RevertObstacle {
     NoSpace,
     LostBlock(block: u64),
     DamagedSnapshot,
+    FailedRequest,
 });
 
 define_stored_enum!(StoredRevertOutcome for RevertOutcome {

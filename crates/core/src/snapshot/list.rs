@@ -291,7 +291,7 @@ pub fn request_deletion(
     name: &Name,
 ) -> Result<SnapshotId, SnapshotError> {
     let id = record.snapshots.find_snapshot(name)?.id;
-    if record.snapshots.conflicts_with_revert(&SnapshotRequest::Delete(id)) {
+    if record.refuses_deletion(id) {
         return Err(SnapshotError::RevertRunning);
     }
     if !record.snapshots.requests.contains(&SnapshotRequest::Delete(id)) {

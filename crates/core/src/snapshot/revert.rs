@@ -18,7 +18,7 @@ use crate::{
     counter::Epoch,
     format::{ActiveFormat, Feature, FeatureDisabled},
     id::{Name, SnapshotId},
-    record::VolumeRecord,
+    record::{Availability, VolumeRecord},
 };
 
 /// The intent's position in the directory's block, after the last possible entry.
@@ -85,6 +85,8 @@ pub enum RevertObstacle {
     /// No member can read this block of the snapshot.
     LostBlock(u64),
     DamagedSnapshot,
+    /// A read or write has failed as a client's would, for a cause that the record has elsewhere.
+    FailedRequest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -187,6 +189,13 @@ impl SnapshotList {
 }
 
 impl VolumeRecord {
+    /// Returns whether a revert needs the snapshot `id`. Without a write quorum, the request for its
+    /// deletion may be what lets a resync start. The owner then executes it after the revert.
+    pub fn refuses_deletion(&self, id: SnapshotId) -> bool {
+        self.snapshots.conflicts_with_revert(&SnapshotRequest::Delete(id))
+            && self.report.availability != Availability::ReadOnly
+    }
+
     /// Returns the record that `Coordinator::with_record_change` must write to start a revert. It
     /// replaces one that is rewriting blocks, which may be unable to finish.
     pub fn request_revert(
@@ -210,9 +219,8 @@ impl VolumeRecord {
         if !self.attachments.is_empty() {
             return Err(RevertError::Attached);
         }
-        if list.group.is_some()
-            || list.requests.iter().any(|it| record.snapshots.conflicts_with_revert(it))
-        {
+        let is_conflicting = |request| record.snapshots.conflicts_with_revert(request);
+        if !is_replacement && (list.group.is_some() || list.requests.iter().any(is_conflicting)) {
             return Err(RevertError::SnapshotRequestPending);
         }
         if let Some(snapshot_id) = goal.get_snapshot_id() {

@@ -15,7 +15,7 @@ use mirrorvol_core::{
     lineage::Position,
     message::{OwnerRequest, Reply, Request},
     metadata_trust::filter_watch_event,
-    record::{Availability, Owner, OwnerKind, SwapOutcome},
+    record::{Availability, Owner, OwnerKind, SwapOutcome, VolumeRecord},
     saved_acked_position::SavedAckedPosition,
     store::Store,
 };
@@ -44,6 +44,8 @@ struct ActiveOwner {
     /// `Term::rebuilt_at_ms` at its start, or at its last successful swap.
     last_rebuild_ms: u64,
     is_releasing: bool,
+    /// The version from which its first swap's change derives, if it has one.
+    changed_version: Option<u64>,
     awaited_calls: BTreeMap<u32, CallKind>,
     requests: BTreeSet<RequestId>,
     /// Clients that have left. The coordinator may still complete their requests.
@@ -172,6 +174,24 @@ impl<S: Store> Cluster<S> {
         host: HostIndex,
         promoted_node: Option<NodeIndex>,
     ) -> CheckResult {
+        self.create_owner(host, promoted_node);
+        self.flush_host(host)
+    }
+
+    /// Starts a takeover whose first swap writes `changed`, which derives from the stored record.
+    pub fn start_owner_with_change(
+        &mut self,
+        host: HostIndex,
+        changed: VolumeRecord,
+    ) -> CheckResult {
+        self.create_owner(host, None);
+        let owner = self.hosts[host].owner.as_mut().expect("the host has a coordinator");
+        owner.changed_version = Some(changed.version);
+        owner.coordinator = owner.coordinator.clone().with_record_change(changed.into());
+        self.flush_host(host)
+    }
+
+    fn create_owner(&mut self, host: HostIndex, promoted_node: Option<NodeIndex>) {
         let (stored, continuity) =
             (self.read_record(self.hosts[host].volume), self.check_continuity());
         let state = &mut self.hosts[host];
@@ -198,12 +218,12 @@ impl<S: Store> Cluster<S> {
             first_term: self.continuity.terms.last,
             last_rebuild_ms: self.continuity.terms.last.rebuilt_at_ms,
             is_releasing: false,
+            changed_version: None,
             awaited_calls: BTreeMap::new(),
             requests: BTreeSet::new(),
             departed_clients: BTreeSet::new(),
             knowledge: OwnerKnowledge::default(),
         });
-        self.flush_host(host)
     }
 
     pub fn release_owner(&mut self, host: HostIndex) -> CheckResult {
@@ -480,7 +500,9 @@ impl<S: Store> Cluster<S> {
                     }
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => {
-                        outdated_record.as_ref().unwrap_or(oracle.get_record()).epoch >= owner.epoch
+                        let record = outdated_record.as_ref().unwrap_or(oracle.get_record());
+                        record.epoch >= owner.epoch
+                            || owner.changed_version.is_some_and(|it| it < record.version)
                     }
                     CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,

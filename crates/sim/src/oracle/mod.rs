@@ -335,6 +335,7 @@ impl Oracle {
                 self.recovered_epoch.get_or_insert(head.epoch);
             }
         }
+        self.check_revert_stage(&previous)?;
         let mut states = record.report.replicas.iter().map(|report| report.state);
         let has_quarantine = !record.quarantined.is_empty()
             || states.any(|state| state == ReplicaState::Quarantined);

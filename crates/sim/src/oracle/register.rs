@@ -55,6 +55,13 @@ impl Register {
         });
     }
 
+    /// For a write that several replicas show.
+    pub fn start_write_once(&mut self, write: Stamp, value: Stamp, now: Instant) {
+        if self.versions.iter().all(|version| (version.write, version.value) != (write, value)) {
+            self.start_write(write, value, now);
+        }
+    }
+
     /// Makes `value` the only acknowledged one. The unfinished writes, and those of `later_values`,
     /// may still take effect.
     pub fn reset_value(

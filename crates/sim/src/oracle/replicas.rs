@@ -256,6 +256,7 @@ impl Oracle {
             && !after.replica.summary.is_damaged;
         if let ReplicaRecord::Write { write, .. } = &record {
             self.record_snapshot_write(write, &after);
+            self.check_revert_write(write, &after)?;
         }
         if let ReplicaRecord::Write { write, .. } = &record
             && before.replica.summary.resync_epoch.is_some()

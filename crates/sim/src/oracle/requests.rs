@@ -123,6 +123,7 @@ impl Oracle {
             self.abandon_request(id);
             return Ok(());
         };
+        self.check_revert_reply(request.epoch)?;
         self.requests.remove(&stamp);
         let now = self.advance_clock();
         match reply {

@@ -4,6 +4,8 @@
 //! It is damaged exactly in the histories that promoted a partly resynced replica after its creation,
 //! and may be if the directory is lost. A block of it is lost only if faults explain that.
 
+mod reverts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
@@ -87,6 +89,7 @@ pub(super) struct SnapshotModel {
     /// A write to these failed, was in flight at a creation, or is missing from a later head. So
     /// they may have been saved for a snapshot without changing before the next one.
     uncertain_blocks: BlockSet,
+    reverts: reverts::RevertModel,
 }
 
 impl SnapshotModel {
@@ -484,12 +487,13 @@ impl Oracle {
             let Some((before, after)) = self.get_snapshot_block(old, block).zip(after) else {
                 continue;
             };
-            // Stamps are unique, so only a zero sector can return to an earlier value.
+            // Stamps are unique, so without a revert only a zero sector can return to an earlier value.
             let is_valid = match found.contains(block) {
                 true => {
                     before != after
                         || before.contains(&Stamp::ZERO)
                         || self.snapshots.uncertain_blocks.contains(block)
+                        || self.has_seen_revert()
                         || self.may_be_lost(block)
                         || self.may_have_lost_page(block)
                 }

@@ -42,6 +42,16 @@ impl Simulation {
         self.cluster.start_owner(host, promoted_node)
     }
 
+    pub fn start_owner_with_change(
+        &mut self,
+        host: HostIndex,
+        changed: VolumeRecord,
+    ) -> CheckResult {
+        let line = format_args!("host{host} starts a takeover with {:?}", changed.snapshots.revert);
+        self.trace.record_line(self.cluster.now, line);
+        self.cluster.start_owner_with_change(host, changed)
+    }
+
     pub fn release_owner(&mut self, host: HostIndex) -> CheckResult {
         self.trace.record_line(self.cluster.now, format_args!("host{host} releases"));
         self.cluster.release_owner(host)

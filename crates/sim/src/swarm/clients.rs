@@ -34,6 +34,9 @@ impl Run {
         self.set_timer(gap + Duration::from_micros(100), Timer::Client(index));
         let Client { volume, connection, .. } = self.clients[index];
         let Some((host, client)) = connection else {
+            if self.simulation.get_time() < self.attach_time {
+                return Ok(());
+            }
             let gateway = self.choose_gateway(volume);
             return self.connect_client(index, gateway, false);
         };

@@ -163,7 +163,7 @@ impl Run {
         }
     }
 
-    fn detach_volume(&mut self, volume: VolumeIndex) -> CheckResult {
+    pub(super) fn detach_volume(&mut self, volume: VolumeIndex) -> CheckResult {
         for index in self.list_clients(volume) {
             self.disconnect_client(index, true)?;
         }
@@ -306,6 +306,7 @@ impl Run {
                     self.run_for(POLL_INTERVAL)?;
                 }
                 self.delete_blocking_snapshots(volume)?;
+                self.unblock_revert(volume)?;
             }
             if is_attached {
                 self.connect_clients(volume)?;
@@ -389,6 +390,7 @@ impl Run {
                 "the recorded owner has ended",
             ),
             (!is_unavailable, "the volume is unavailable"),
+            (record.snapshots.find_active_revert().is_none(), "a revert has not ended"),
             (record.quarantined.is_empty(), "a replica is quarantined"),
             (record.scrub_request == record.last_scrub.request, "a scrub is pending"),
             (!record.lost_blocks.is_check_pending, "the check of lost blocks is pending"),

@@ -33,6 +33,8 @@ pub enum Focus {
     PowerCut,
     /// Resyncs whose targets fall behind their streams, with takeovers and old disks.
     SlowTargets,
+    /// Reverts and imports, with crashes, full disks, corruption, promotions and restores of etcd.
+    Reverts,
 }
 
 impl Focus {
@@ -62,6 +64,18 @@ impl Focus {
                 &[SlowNode, KillNode],
                 &[StallLink, WipeDisk, DrainNode, CrashOwner, RollBackMembers, CutPowerEverywhere],
             ),
+            Self::Reverts => (
+                &[CrashOwner],
+                &[
+                    CutPowerEverywhere,
+                    FillDisk,
+                    IsolateLastCopy,
+                    ForcePromote,
+                    RestoreMetadata,
+                    LoseMetadata,
+                    Resize,
+                ],
+            ),
             Self::Witnesses => (
                 &[RestoreMetadata, DrainNode, RestoreDisk],
                 &[ForcePromote, RestartMetadata, CutPowerEverywhere, KillNode, WipeDisk],
@@ -90,6 +104,10 @@ impl Focus {
         profile.disruptions.extend(focused.repeat(weight));
         if self == Self::Witnesses {
             config.node_count = rng.usize(7..=9);
+        }
+        if self == Self::Reverts {
+            // That check requires service, and a blocked revert refuses it until an operator acts.
+            profile.keeps_one_fault = false;
         }
         if self == Self::SlowTargets {
             config.coordinator.max_target_lag_count = rng.u64(1..=8);

@@ -15,6 +15,7 @@ mod profile;
 mod rebuild;
 mod registry;
 mod restore;
+mod reverts;
 mod runner;
 mod schedule;
 mod snapshot_dependencies;
@@ -69,6 +70,7 @@ enum Timer {
     RebuildMetadata,
     RollBackMembers(VolumeIndex),
     SnapshotUsers,
+    RevertOperator,
 }
 
 /// The reserve file covers unacknowledged writes only with 85 MiB for each replica, and a node has up to two.
@@ -87,6 +89,8 @@ struct Run {
     map_cache: SharedMapCache,
     takes_group_snapshots: bool,
     group_command: Option<GroupCreation>,
+    /// No client connects before this time.
+    attach_time: Duration,
     connection_count: u64,
     request_count: usize,
     /// Keyed by time, then by the order of insertion.
@@ -138,6 +142,7 @@ impl Run {
             group_command: None,
             simulation,
             refused_volumes: BTreeSet::new(),
+            attach_time: Duration::ZERO,
             connection_count: 0,
             request_count: 0,
             timers: BTreeMap::new(),
@@ -147,6 +152,9 @@ impl Run {
             trigger: None,
             profile,
         };
+        if workload.focus == Focus::Reverts {
+            run.set_timer(Duration::ZERO, Timer::RevertOperator);
+        }
         if workload.has_snapshots {
             run.set_timer(Duration::ZERO, Timer::SnapshotUsers);
         }
@@ -261,6 +269,7 @@ impl Run {
                 if self.remaining_disruption_count == 0 { Ok(()) } else { self.inject_disruption() }
             }
             Timer::SnapshotUsers => self.run_snapshot_users(),
+            Timer::RevertOperator => self.run_revert_operator(),
             Timer::Inject(fault) => self.simulation.inject_fault(fault),
             Timer::DestroyData(node, fault) => self.destroy_data(node, fault),
             Timer::ReturnNode(node) => self.return_node(node),

@@ -166,7 +166,9 @@ impl Run {
     ) -> CheckResult<bool> {
         let list = &self.simulation.cluster.get_record(volume).snapshots;
         let is_blocking = |it: &&Snapshot| {
-            !list.requests.contains(&SnapshotRequest::Delete(it.id)) && is_selected(self, it)
+            !list.requests.contains(&SnapshotRequest::Delete(it.id))
+                && !self.simulation.cluster.get_record(volume).refuses_deletion(it.id)
+                && is_selected(self, it)
         };
         let snapshots = Vec::from_iter(list.published.iter().filter(is_blocking).cloned());
         for snapshot in &snapshots {

@@ -116,9 +116,11 @@ impl Run {
         let Some(Snapshot { name, .. }) = self.simulation.rng.choice(published).cloned() else {
             return Ok(());
         };
-        self.simulation.update_record(volume, &format!("delete {name}"), |record| {
-            request_deletion(record, &name).expect("the snapshot is published");
-        })
+        let mut record = self.simulation.cluster.get_record(volume).clone();
+        if request_deletion(&mut record, &name).is_err() {
+            return Ok(());
+        }
+        self.simulation.update_record(volume, &format!("delete {name}"), |stored| *stored = record)
     }
 
     /// Lists every read of tracked blocks, and every scan, of the readable snapshots.

@@ -42,6 +42,7 @@ mod resolution_scenarios;
 mod restored_promotion_scenarios;
 mod restored_record_scenarios;
 mod resync_scenarios;
+mod revert_scenarios;
 mod rollback_scenarios;
 mod script;
 mod scrub_scenarios;

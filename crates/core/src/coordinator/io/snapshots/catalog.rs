@@ -152,13 +152,15 @@ impl Catalog {
         }
     }
 
-    /// After a rebuild, the record lacks the revert until this catalog is published.
+    /// After a rebuild or a promotion, `list` may lack the revert, or show damage that this history lacks.
     fn awaits_revert(&self, list: &SnapshotList, request: &SnapshotRequest) -> bool {
-        let listed_id = list.find_active_revert().map(|revert| revert.id);
+        let is_needed = |RevertIntent { revert_id, snapshot_id, .. }| {
+            list.find_active_revert().is_none_or(|revert| revert.id != revert_id)
+                || (*request == SnapshotRequest::Delete(snapshot_id)
+                    && self.directory.find_layers(snapshot_id).is_some())
+        };
         list.conflicts_with_revert(request)
-            || self
-                .revert_intent
-                .is_some_and(|it| it.is_active() && Some(it.revert_id) != listed_id)
+            || self.revert_intent.filter(RevertIntent::is_active).is_some_and(is_needed)
     }
 
     fn list_damaged(&self) -> impl Iterator<Item = SnapshotId> {

@@ -18,8 +18,8 @@ use crate::{
     id::SnapshotId,
     record::VolumeRecord,
     snapshot::{
-        ImportedSnapshot, IntentState, Revert, RevertGoal, RevertIntent, RevertObstacle,
-        RevertOutcome, RevertProgress, RevertStage, SnapshotList,
+        DirectoryEntry, ImportedSnapshot, IntentState, Revert, RevertGoal, RevertIntent,
+        RevertObstacle, RevertOutcome, RevertProgress, RevertStage, SnapshotList,
     },
 };
 
@@ -44,15 +44,12 @@ enum Step {
     AwaitQuorum,
     CompareWithBase(SnapshotId),
     Change(RevertChange),
-    /// The importer may write up to this offset.
-    Import {
-        end_bytes: u64,
-    },
+    Import,
     Rewrite(RevertIntent),
     /// The snapshot is damaged. The intent may have been lost with the directory.
     AwaitOperator,
     /// Only a takeover adds a request, so this owner starts no other.
-    Serve(Option<RevertOutcome>),
+    Serve,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -60,9 +57,13 @@ pub struct RevertControl {
     step: Step,
     /// This owner may have sequenced a write for its own request.
     has_started: bool,
+    /// The offset up to which the importer may write, or 0 if this owner has started no import.
+    import_end_bytes: u64,
     reverter: Option<Reverter>,
     /// The result of the last pass for `step`.
     result: Option<PassResult>,
+    /// The comparison has found that this block differs from the import's base.
+    changed_block: Option<u64>,
     retry_time: Duration,
     progress: RevertProgress,
     progress_time: Duration,
@@ -72,27 +73,23 @@ fn find_own_request(record: &VolumeRecord) -> Option<&Revert> {
     record.snapshots.find_active_revert().filter(|revert| revert.epoch == record.epoch)
 }
 
-fn is_damaged(catalog: &Catalog, id: SnapshotId) -> bool {
-    catalog.directory.0.iter().any(|entry| entry.id == id && entry.is_damaged && !entry.is_deleted)
-}
-
 fn choose_import_step(request: &Revert, import: &ImportedSnapshot) -> Step {
     match request.stage {
         RevertStage::Committing => {
             Step::Change(RevertChange::CommitImport(request.id, import.clone()))
         }
-        _ => Step::Import { end_bytes: import.size_bytes.next_multiple_of(BLOCK_LENGTH) },
+        _ => Step::Import,
     }
 }
 
 impl RevertControl {
+    /// The importer is the only client of its owner, and none of its writes may follow the import.
     pub fn admits_clients(&self) -> bool {
-        matches!(self.step, Step::Serve(_) | Step::Import { .. })
+        self.step == if self.import_end_bytes > 0 { Step::Import } else { Step::Serve }
     }
 
-    /// Returns the offset up to which an importer may write, or 0.
     pub fn get_import_end_bytes(&self) -> u64 {
-        if let Step::Import { end_bytes } = self.step { end_bytes } else { 0 }
+        self.import_end_bytes
     }
 
     pub fn get_change(&self) -> Option<&RevertChange> {
@@ -123,7 +120,7 @@ impl RevertControl {
     pub fn follow_record(&mut self, record: &VolumeRecord) {
         let list = &record.snapshots;
         if self.step == Step::Load && !list.is_unconfirmed && list.find_active_revert().is_none() {
-            self.step = Step::Serve(None);
+            self.step = Step::Serve;
         }
     }
 
@@ -132,7 +129,7 @@ impl RevertControl {
         if self.step == Step::Load {
             let is_active = catalog.revert_intent.is_some_and(|intent| intent.is_active())
                 || io.volume.get_record().snapshots.find_active_revert().is_some();
-            self.step = if is_active { Step::AwaitQuorum } else { Step::Serve(None) };
+            self.step = if is_active { Step::AwaitQuorum } else { Step::Serve };
             io.volume.get_context().request_io();
         }
     }
@@ -145,7 +142,7 @@ impl RevertControl {
         reclaimer: Option<&Reclaimer>,
         may_start: bool,
     ) {
-        if matches!(self.step, Step::Serve(_)) {
+        if self.step == Step::Serve {
             if !catalog.revert_intent.is_some_and(|intent| intent.is_active()) {
                 return;
             }
@@ -161,12 +158,18 @@ impl RevertControl {
             if result.is_none() {
                 return;
             }
+            self.changed_block = result.as_ref().and_then(|result| result.changed_block);
             (self.reverter, self.result) = (None, result);
             self.retry_time = io.volume.get_time() + RETRY_DELAY;
         }
         let step = self.choose_step(io.volume.get_record(), catalog);
         if step != self.step {
-            self.has_started |= matches!(step, Step::Change(_) | Step::Import { .. });
+            self.has_started |= matches!(step, Step::Change(_) | Step::Import);
+            if let (Step::Import, Some(Revert { goal: RevertGoal::Import(import), .. })) =
+                (&step, find_own_request(io.volume.get_record()))
+            {
+                self.import_end_bytes = import.size_bytes.next_multiple_of(BLOCK_LENGTH);
+            }
             (self.step, self.result) = (step, None);
             io.volume.get_context().request_control();
             io.volume.get_context().request_io();
@@ -201,9 +204,8 @@ impl RevertControl {
         }
     }
 
-    /// Returns the result of the present step's passes, unless they must be repeated.
-    fn find_final_result(&self) -> Option<&PassResult> {
-        self.result.as_ref().filter(|it| it.changed_block.is_some() || it.failed_pages.is_empty())
+    fn is_pass_complete(&self) -> bool {
+        self.result.as_ref().is_some_and(|result| result.failed_pages.is_empty())
     }
 
     fn choose_step(&self, record: &VolumeRecord, catalog: &Catalog) -> Step {
@@ -228,25 +230,47 @@ impl RevertControl {
                     _ => IntentState::Completed,
                 };
                 let end = Step::Change(RevertChange::SetIntent(RevertIntent { state, ..intent }));
-                let is_rewritten =
-                    self.step == Step::Rewrite(intent) && self.find_final_result().is_some();
+                let is_rewritten = self.step == Step::Rewrite(intent) && self.is_pass_complete();
                 if is_rewritten || self.step == end { end } else { Step::Rewrite(intent) }
             }
-            (None, None) => Step::Serve(None),
-            (None, Some(revert)) => {
-                let ended = intent.filter(|intent| intent.revert_id == revert.id);
-                let is_new = revert.stage == RevertStage::Requested { is_replacement: false };
-                let is_unstarted = is_new && revert.epoch == record.epoch && !self.has_started;
-                let is_damaged =
-                    revert.goal.get_snapshot_id().is_some_and(|it| is_damaged(catalog, it));
-                Step::Serve(Some(match (ended.map(|intent| intent.state), revert.stage) {
-                    (Some(IntentState::Completed), _) => RevertOutcome::Completed,
-                    (Some(_), _) => RevertOutcome::Cancelled,
-                    (None, _) if is_damaged && !is_unstarted => return Step::AwaitOperator,
-                    (None, RevertStage::Requested { .. }) => RevertOutcome::Cancelled,
-                    (None, _) => RevertOutcome::Abandoned,
-                }))
+            (None, Some(revert)) if self.may_have_lost_intent(record, revert, catalog) => {
+                Step::AwaitOperator
             }
+            (None, _) => Step::Serve,
+        }
+    }
+
+    fn may_have_lost_intent(
+        &self,
+        record: &VolumeRecord,
+        revert: &Revert,
+        catalog: &Catalog,
+    ) -> bool {
+        let is_damaged = |entry: &DirectoryEntry| {
+            Some(entry.id) == revert.goal.get_snapshot_id() && entry.is_damaged && !entry.is_deleted
+        };
+        catalog.directory.0.iter().any(is_damaged)
+            && catalog.revert_intent.is_none_or(|intent| intent.revert_id != revert.id)
+            && !self.is_unstarted(record.epoch, revert)
+    }
+
+    /// Returns whether `revert` is the request of this owner, of `epoch`, and no block can have changed.
+    fn is_unstarted(&self, epoch: Epoch, revert: &Revert) -> bool {
+        revert.stage == (RevertStage::Requested { is_replacement: false })
+            && revert.epoch == epoch
+            && !self.has_started
+    }
+
+    /// The record may have gained `revert` after this owner found the directory without an active intent.
+    fn find_outcome(&self, revert: &Revert, catalog: &Catalog) -> RevertOutcome {
+        let intent = catalog.revert_intent.filter(|intent| intent.revert_id == revert.id);
+        match (intent.map(|intent| intent.state), revert.stage) {
+            (Some(IntentState::Completed), _) => RevertOutcome::Completed,
+            (Some(_), _) => RevertOutcome::Cancelled,
+            (None, RevertStage::Requested { .. }) => {
+                self.changed_block.map_or(RevertOutcome::Cancelled, RevertOutcome::BaseChanged)
+            }
+            (None, _) => RevertOutcome::Abandoned,
         }
     }
 
@@ -272,14 +296,11 @@ impl RevertControl {
                 set_intent(IntentState::Reverting)
             }
             (RevertGoal::Snapshot { .. }, None) => set_intent(IntentState::RevertingWithZeros),
-            (RevertGoal::Import(_), None) if self.has_started => set_intent(IntentState::Importing),
-            (RevertGoal::Import(_), None) => match self.find_final_result() {
-                None => Step::CompareWithBase(snapshot_id),
-                Some(PassResult { changed_block: None, .. }) => set_intent(IntentState::Importing),
-                Some(&PassResult { changed_block: Some(block), .. }) => {
-                    Step::Serve(Some(RevertOutcome::BaseChanged(block)))
-                }
-            },
+            (RevertGoal::Import(_), None) if self.changed_block.is_some() => return None,
+            (RevertGoal::Import(_), None) if self.has_started || self.is_pass_complete() => {
+                set_intent(IntentState::Importing)
+            }
+            (RevertGoal::Import(_), None) => Step::CompareWithBase(snapshot_id),
         })
     }
 
@@ -299,16 +320,16 @@ impl RevertControl {
                 stage: RevertStage::Reverting(RevertProgress::default()),
             }));
         }
-        let Some(Revert { stage, .. }) = list.revert.as_deref_mut() else { return };
-        *stage = match (&self.step, *stage) {
+        let Some(revert) = list.revert.as_deref_mut() else { return };
+        revert.stage = match (&self.step, revert.stage) {
             (_, RevertStage::Ended(_)) => return,
-            (Step::Import { .. }, RevertStage::Requested { .. }) => RevertStage::Importing,
+            (Step::Import, RevertStage::Requested { .. }) => RevertStage::Importing,
             (Step::Rewrite(_), _) => RevertStage::Reverting(self.progress),
             (Step::AwaitOperator, _) => RevertStage::Reverting(RevertProgress {
                 obstacle: Some(RevertObstacle::DamagedSnapshot),
                 ..self.progress
             }),
-            (&Step::Serve(Some(outcome)), _) => RevertStage::Ended(outcome),
+            (Step::Serve, _) => RevertStage::Ended(self.find_outcome(revert, catalog)),
             _ => return,
         };
     }
@@ -317,9 +338,7 @@ impl RevertControl {
     /// writable successor could tell that, and clients would wait for one.
     pub fn withdraw_request(&self, record: &mut VolumeRecord) {
         if let Some(revert) = record.snapshots.revert.as_deref_mut()
-            && revert.stage == (RevertStage::Requested { is_replacement: false })
-            && revert.epoch == record.epoch
-            && !self.has_started
+            && self.is_unstarted(record.epoch, revert)
         {
             revert.stage = RevertStage::Ended(RevertOutcome::Cancelled);
         }

@@ -195,9 +195,9 @@ impl Reverter {
         Some(pages)
     }
 
-    fn fail_page(&mut self, page_index: u64, obstacle: Option<RevertObstacle>) {
+    fn fail_page(&mut self, page_index: u64, obstacle: RevertObstacle) {
         self.result.failed_pages.insert_range(page_index..page_index + 1);
-        self.result.obstacle = self.result.obstacle.or(obstacle);
+        self.result.obstacle.get_or_insert(obstacle);
     }
 
     /// Returns whether the volume gets zeros for `block`, which the snapshot has lost. A disk's read
@@ -206,7 +206,7 @@ impl Reverter {
         match self.mode {
             PassMode::Rewrite { skips_lost_blocks: true } if !has_read_error => return true,
             PassMode::Rewrite { .. } => {
-                self.fail_page(block / MAP_PAGE_ENTRIES, Some(RevertObstacle::LostBlock(block)))
+                self.fail_page(block / MAP_PAGE_ENTRIES, RevertObstacle::LostBlock(block))
             }
             PassMode::Compare => _ = self.result.changed_block.get_or_insert(block),
         }
@@ -230,7 +230,7 @@ impl Reverter {
                                 (LayerPages::from_blocks(&pages), read.get_read_error().is_some());
                             *blocks = self.list_saved_blocks(io, *page_index, &pages, has_error);
                         }
-                        Err(_) => self.fail_page(*page_index, None),
+                        Err(_) => self.fail_page(*page_index, RevertObstacle::FailedRequest),
                     }
                     Stage::Idle
                 }
@@ -251,16 +251,19 @@ impl Reverter {
                             Stage::Writing(writes.collect())
                         }
                         _ => {
-                            self.fail_page(*page_index, None);
+                            self.fail_page(*page_index, RevertObstacle::FailedRequest);
                             Stage::Idle
                         }
                     }
                 }
                 Stage::Writing(serials) => {
                     while let Some(&serial) = serials.last() {
-                        if let Err(error) = io.poll_writes(serial)? {
-                            let is_full = error == IoError::NoSpace;
-                            self.fail_page(*page_index, is_full.then_some(RevertObstacle::NoSpace));
+                        match io.poll_writes(serial)? {
+                            Ok(()) => {}
+                            Err(IoError::NoSpace) => {
+                                self.fail_page(*page_index, RevertObstacle::NoSpace)
+                            }
+                            Err(_) => self.fail_page(*page_index, RevertObstacle::FailedRequest),
                         }
                         serials.pop();
                     }
@@ -290,15 +293,16 @@ impl Reverter {
         (first_block..first_block + MAP_PAGE_ENTRIES).filter_map(locate_block).collect()
     }
 
-    /// A trim needs no comparison. The trims go first, since they may free the space for the others.
+    /// The trims go first, since they may free the space for the others. They need no comparison,
+    /// except in a clone: a lost map page also covers unset blocks, which no snapshot may save.
     fn start_batch(
         &mut self,
         io: &mut SnapshotIo,
         held: &mut HeldWrites,
         blocks: &mut Vec<(u64, Option<u64>)>,
     ) -> Stage {
-        let is_trimmed =
-            |it: &mut (u64, Option<u64>)| it.1.is_none() && self.mode != PassMode::Compare;
+        let may_trim = self.mode != PassMode::Compare && !io.volume.get_record().needs_parent();
+        let is_trimmed = |it: &mut (u64, Option<u64>)| may_trim && it.1.is_none();
         let trims = Extent::merge_blocks(blocks.extract_if(.., is_trimmed).map(|it| it.0));
         if !trims.is_empty() {
             let writes = trims.into_iter().map(|it| start_write(io, held, build_trim(it)));

@@ -1,0 +1,251 @@
+//! The specification of reverts and imports.
+//!
+//! An intent ends only when the volume equals its snapshot, and an import starts only then. No client
+//! but the importer gets a reply between the first change under an intent and its end. To the
+//! registers, a revert is one write of every sector.
+
+use mirrorvol_core::{
+    counter::{Epoch, Sequence},
+    lineage::GenerationId,
+    record::VolumeRecord,
+    replica::{Content, Fence, Write},
+    snapshot::{
+        IntentState, RevertIntent, RevertObstacle, RevertOutcome, RevertStage, SnapshotRequest,
+    },
+};
+
+use super::{Oracle, ReplicaSnapshot};
+use crate::{
+    content::{BLOCK_SECTORS, Stamp},
+    violation::{CheckResult, ensure},
+};
+
+/// No client's write has a stamp from this one on.
+const FIRST_REVERT_STAMP: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Event {
+    Directory(Option<RevertIntent>),
+    /// A write to the volume's own blocks, under an intent that the owner of `epoch` has stored.
+    Change {
+        intent: RevertIntent,
+        epoch: Epoch,
+    },
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct RevertModel {
+    /// Empty until the first intent. A replayed write has an item for each fence.
+    events: Vec<(Sequence, Fence, Event)>,
+}
+
+fn get_stamp(revert_id: u64) -> Stamp {
+    Stamp(FIRST_REVERT_STAMP + u32::try_from(revert_id).expect("the simulator's ids are small"))
+}
+
+impl Event {
+    fn find_active_intent(self) -> Option<RevertIntent> {
+        let Self::Directory(intent) = self else { return None };
+        intent.filter(|it| !matches!(it.state, IntentState::Completed | IntentState::Undone))
+    }
+}
+
+impl Oracle {
+    pub fn has_seen_revert(&self) -> bool {
+        !self.snapshots.reverts.events.is_empty()
+    }
+
+    /// Returns the events in the history of `head` before `end`, newest first.
+    fn list_revert_events(&self, head: GenerationId, end: Sequence) -> Vec<(Epoch, Event)> {
+        let mut events = self.snapshots.reverts.events.clone();
+        events.retain(|&(sequence, fence, _)| {
+            sequence < end && self.snapshots.has_write(head, (fence, sequence))
+        });
+        events.sort_by_key(|&(sequence, fence, _)| std::cmp::Reverse((sequence, fence.epoch)));
+        events.into_iter().map(|(_, fence, event)| (fence.epoch, event)).collect()
+    }
+
+    /// `after` is the replica that has just stored `write`.
+    pub(in crate::oracle) fn check_revert_write(
+        &mut self,
+        write: &Write,
+        after: &ReplicaSnapshot,
+    ) -> CheckResult {
+        let Some(area) = after.replica.volume.snapshot_area else { return Ok(()) };
+        let is_directory = write.extent.first_block == area.get_directory_block();
+        let stored = match &write.content {
+            Content::Data(blocks) if is_directory => {
+                RevertIntent::from_directory_block(&blocks.to_data())
+            }
+            Content::ConflictMark => return Ok(()),
+            _ => None,
+        };
+        if (self.snapshots.reverts.events.is_empty() && stored.is_none())
+            || (write.extent.first_block >= area.first_block && !is_directory)
+        {
+            return Ok(());
+        }
+        let (fence, summary) = (after.replica.fence, &after.replica.summary);
+        let is_mixed = summary.resync_epoch.is_some();
+        let head = if is_mixed { self.record.get_head_id() } else { summary.lineage.get_last_id() };
+        let earlier = self.list_revert_events(head, write.sequence);
+        let mut directories =
+            earlier.iter().filter(|(_, event)| matches!(event, Event::Directory(_)));
+        let previous =
+            directories.next().and_then(|&(epoch, it)| Some((epoch, it.find_active_intent()?)));
+        let event = match (is_directory, previous) {
+            (true, _) => Event::Directory(stored),
+            (false, Some((epoch, intent))) => {
+                let same = directories.take_while(|it| it.1 == Event::Directory(Some(intent)));
+                Event::Change { intent, epoch: same.last().map_or(epoch, |it| it.0) }
+            }
+            (false, None) => return Ok(()),
+        };
+        if !self.snapshots.reverts.events.contains(&(write.sequence, fence, event)) {
+            self.snapshots.reverts.events.push((write.sequence, fence, event));
+        }
+        match (event, previous.map(|it| it.1)) {
+            (Event::Change { intent, epoch }, _)
+                if intent.state != IntentState::Importing || epoch != fence.epoch =>
+            {
+                let blocks = write.extent.to_range();
+                let sectors = blocks.start * BLOCK_SECTORS..blocks.end * BLOCK_SECTORS;
+                self.register_revert(intent, after, self.layout.find_indexes(sectors));
+            }
+            _ if is_mixed => {}
+            (Event::Directory(Some(new)), previous)
+                if new.state == IntentState::Importing && previous != Some(new) =>
+            {
+                self.check_equal_content(new, after)?;
+            }
+            (Event::Directory(Some(new)), Some(previous))
+                if event.find_active_intent().is_none()
+                    && (new.revert_id, new.snapshot_id)
+                        == (previous.revert_id, previous.snapshot_id) =>
+            {
+                self.check_equal_content(previous, after)?;
+                self.register_revert(previous, after, 0..self.registers.len());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn register_revert(
+        &mut self,
+        intent: RevertIntent,
+        after: &ReplicaSnapshot,
+        indexes: std::ops::Range<usize>,
+    ) {
+        // A rebuilt record accepts a creation before it shows the revert, which then precedes that.
+        for request in &self.record.snapshots.requests {
+            if let SnapshotRequest::Create { created_millis, .. } = request {
+                self.snapshots.requests.entry(*created_millis).and_modify(|it| it.1.clear());
+            }
+        }
+        let now = self.advance_clock();
+        let (stamp, image) =
+            (get_stamp(intent.revert_id), &self.snapshots.creations[&intent.snapshot_id].1);
+        for index in indexes {
+            let stored = after.image[index];
+            let is_unset = self.parent.resolve_stamp(index, stored).0 != stored;
+            // In a clone, zeros without a mark stand for the parent's content.
+            let values = match is_unset {
+                true if intent.state == IntentState::RevertingWithZeros => {
+                    self.parent.record_zeroing(index..index + 1);
+                    vec![Stamp::ZERO, Stamp::PARENT]
+                }
+                true => vec![image[index]],
+                false => vec![stored],
+            };
+            values
+                .into_iter()
+                .for_each(|it| self.registers[index].start_write_once(stamp, it, now));
+        }
+    }
+
+    fn check_equal_content(&self, intent: RevertIntent, after: &ReplicaSnapshot) -> CheckResult {
+        let (id, (_, image)) = (intent.snapshot_id, &self.snapshots.creations[&intent.snapshot_id]);
+        for (index, (&actual, &expected)) in after.image.iter().zip(image).enumerate() {
+            ensure!(
+                actual.matches(expected)
+                    || self.parent.resolve_stamp(index, actual).0 == expected
+                    || intent.state == IntentState::RevertingWithZeros
+                        && actual == Stamp::ZERO
+                        && self.may_lose_snapshot_block(id, self.layout.get_block(index)),
+                WrongRevert,
+                "{intent:?} finds {actual:?}, not {expected:?}, in {}",
+                self.layout.describe_sector(index)
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the last change in the head's history, unless the end of its intent follows it.
+    fn find_unfinished_change(&self) -> Option<(Epoch, Event)> {
+        let mut events =
+            self.list_revert_events(self.record.get_head_id(), Sequence::MAX).into_iter();
+        let last = events.find(|(_, event)| event.find_active_intent().is_none());
+        last.filter(|(_, event)| matches!(event, Event::Change { .. }))
+    }
+
+    /// Checks the successful reply to a request that the owner of `request_epoch` received.
+    pub(in crate::oracle) fn check_revert_reply(&self, request_epoch: Epoch) -> CheckResult {
+        let Some((_, Event::Change { intent, epoch })) = self.find_unfinished_change() else {
+            return Ok(());
+        };
+        let is_importer = intent.state == IntentState::Importing && request_epoch == epoch;
+        // Without both the record and the directory, nothing shows the revert.
+        let has_no_trace = self.record.snapshots.find_active_revert().is_none()
+            && (self.may_be_damaged(intent.snapshot_id));
+        ensure!(
+            request_epoch < epoch || is_importer || has_no_trace,
+            WrongRevert,
+            "a client of {request_epoch:?} was served during {intent:?}"
+        );
+        Ok(())
+    }
+
+    /// Checks what an owner has published, and acknowledges a revert that has ended.
+    pub(in crate::oracle) fn check_revert_stage(&mut self, previous: &VolumeRecord) -> CheckResult {
+        let (old, new) =
+            (previous.snapshots.revert.as_deref(), self.record.snapshots.revert.as_deref());
+        let is_published = self.record.owner.is_some()
+            && previous.epoch == self.record.epoch
+            && previous.version < self.record.version;
+        let Some(revert) = new.filter(|_| old != new && is_published).cloned() else {
+            return Ok(());
+        };
+        let events = self.list_revert_events(self.record.get_head_id(), Sequence::MAX);
+        let state = events.iter().find_map(|&(_, event)| match event {
+            Event::Directory(Some(intent)) if intent.revert_id == revert.id => Some(intent.state),
+            _ => None,
+        });
+        let has_changes = events.iter().any(|(_, event)| matches!(event, Event::Change { intent, .. } if intent.revert_id == revert.id));
+        let target = revert.goal.get_snapshot_id().expect("the simulator imports only deltas");
+        let is_valid = match revert.stage {
+            RevertStage::Ended(RevertOutcome::Completed) => state == Some(IntentState::Completed),
+            RevertStage::Ended(RevertOutcome::Cancelled | RevertOutcome::BaseChanged(_)) => {
+                !has_changes || state == Some(IntentState::Undone) || self.is_restored()
+            }
+            RevertStage::Reverting(progress) => match progress.obstacle {
+                Some(RevertObstacle::LostBlock(block)) => {
+                    self.may_lose_snapshot_block(target, block) || self.has_corruption()
+                }
+                Some(RevertObstacle::DamagedSnapshot) => self.may_be_damaged(target),
+                _ => true,
+            },
+            _ => true,
+        };
+        ensure!(is_valid, WrongRevert, "{revert:?} is published, and its intent is {state:?}");
+        if matches!(revert.stage, RevertStage::Ended(_))
+            && matches!(state, Some(IntentState::Completed | IntentState::Undone))
+        {
+            let now = self.advance_clock();
+            self.registers
+                .iter_mut()
+                .for_each(|it| it.acknowledge_write(get_stamp(revert.id), 0, now));
+        }
+        Ok(())
+    }
+}
