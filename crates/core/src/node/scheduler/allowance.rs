@@ -7,8 +7,10 @@
 //! - The geometric mean latency is near its value without background I/O. That covers links and CPUs.
 
 /// The change of the allowance's logarithm per second, for an error of 1.
-const GAIN: f64 = 2.5;
+const GAIN: f64 = 2.0;
 const MIN_ERROR: f64 = -4.0;
+/// Without work the allowance rises to this multiple of the minimum, since a source's work has gaps.
+const IDLE_RATE_MULTIPLE: f64 = 8.0;
 /// A write waits for three nodes, so equal disks that cause the whole tail have a share of a third.
 const MAX_LOCAL_SHARE: f64 = 0.12;
 const TAIL_SECONDS: f64 = 1.0;
@@ -19,7 +21,7 @@ const MIN_TAIL_LOAD: f64 = 0.4;
 /// The geometric mean may exceed its reference by this logarithm, which is 25%.
 const MAX_LOG_EXCESS: f64 = 0.22;
 /// An interval that exceeds it by this one suspends the allowance.
-const OVERLOAD_LOG_EXCESS: f64 = 0.6;
+const OVERLOAD_LOG_EXCESS: f64 = 0.45;
 const MEAN_SECONDS: f64 = 0.1;
 /// A queue that background I/O has left must not become the reference.
 const DRAIN_SECONDS: f64 = 0.3;
@@ -37,8 +39,8 @@ pub struct Observation {
     /// Of the time that requests spent in this node, if it has completed any.
     pub local_tail_load: Option<f64>,
     pub has_demand: bool,
-    /// Background I/O was too slow to affect the latency.
-    pub is_unloaded: bool,
+    /// The rate that `Feedback` has chosen is too low to affect the latency.
+    pub is_own_rate_minimal: bool,
 }
 
 #[derive(Clone, Default)]
@@ -67,7 +69,7 @@ impl Allowance {
         if self.is_suspended { self.min_rate } else { self.rate }
     }
 
-    /// Returns the recent geometric mean latency, or twice its reference if that is less.
+    /// Returns the recent geometric mean latency, which counts only up to 1.6 times its reference.
     pub fn get_typical_seconds(&self) -> f64 {
         self.log_latencies.map_or(0.0, |(recent, _)| recent.exp())
     }
@@ -75,7 +77,8 @@ impl Allowance {
     pub fn adjust_rate(&mut self, observation: Observation) {
         let Observation { seconds, tail_load, .. } = observation;
         update_average(&mut self.tail_load, tail_load, seconds, TAIL_SECONDS);
-        let is_unloaded = observation.is_unloaded && self.rate < 2.0 * self.min_rate;
+        let is_unloaded = !observation.has_demand
+            || (observation.is_own_rate_minimal && self.rate < 2.0 * self.min_rate);
         self.unloaded_seconds = if is_unloaded { self.unloaded_seconds + seconds } else { 0.0 };
         self.is_suspended = false;
         if let Some(local_load) = observation.local_tail_load {
@@ -86,16 +89,18 @@ impl Allowance {
             self.record_log_latency(log_latency, seconds);
         }
         let error = match self.log_latencies {
-            Some((recent, reference))
-                if observation.has_demand && self.tail_load > MIN_TAIL_LOAD =>
-            {
+            Some((recent, reference)) if self.tail_load > MIN_TAIL_LOAD => {
                 let local_share = self.local_tail_load / self.tail_load;
                 1.0 - ((recent - reference) / MAX_LOG_EXCESS).max(local_share / MAX_LOCAL_SHARE)
             }
             _ => MIN_ERROR,
         };
         let step = GAIN * error.clamp(MIN_ERROR, 1.0) * seconds;
-        self.rate = (self.rate * step.exp()).clamp(self.min_rate, self.max_rate);
+        let max_rate = match observation.has_demand {
+            true => self.max_rate,
+            false => self.max_rate.min(self.min_rate * IDLE_RATE_MULTIPLE),
+        };
+        self.rate = (self.rate * step.exp()).clamp(self.min_rate, max_rate);
     }
 
     fn record_log_latency(&mut self, log_latency: f64, seconds: f64) {

@@ -298,7 +298,7 @@ impl Feedback {
             local_tail_load: (local_latencies.count > 0.0)
                 .then(|| local_latencies.get_mean_tail_load()),
             has_demand,
-            is_unloaded: !has_demand || self.get_rate() <= PROBE_RATE,
+            is_own_rate_minimal: self.get_own_rate() <= PROBE_RATE,
         });
     }
 

@@ -238,3 +238,11 @@ fn resync_beside_a_noisy_network_yields_to_a_link_or_a_disk_that_it_saturates() 
         }
     }
 }
+
+#[test]
+fn resync_beside_a_noisy_network_starts_above_the_minimum_rate() {
+    let mut model = Model::new(TARGET_COUNT, 0);
+    model.run_load(5.0, NOISY_NETWORK, false);
+    let first = model.run_load(1.0, NOISY_NETWORK, true);
+    assert!(first.total_mib_per_second > 100.0, "{first:?}");
+}
