@@ -79,3 +79,20 @@ Three nodes gain only if all move at once, so their trials would miss each other
 
 A build in which every task changed its thread in one of ten polls passed 108 cluster tests of clients, crashes, takeovers, migrations and restarts.
 The suite itself moves tasks only where a test saturates a thread.
+
+## Batches by their bytes
+
+The rule of 200 us kept every task on its shard on a fast host: a link's batch ends at 128 KiB, which takes less. One build with adjustable thresholds ran three times on an otherwise idle machine, on tmpfs.
+Cells have thousands of requests/s. The host stole much time in the third run. The thresholds are for leaving the shard and for staying away, and counted all bytes of a task's sockets.
+
+| KiB in a poll | writes, one connection | writes, four connections | reads, four connections | reads, 8 volumes |
+| --- | --- | --- | --- | --- |
+| only the 200 us | 57, 65, 12 | 64, 76, 50 | 137, 155, 29 | 176, 178, 56 |
+| 192; 64 | 89, 81, 90 | 116, 65, 68 | 147, 109, 121 | 186, 145, 151 |
+| 96; 32 | 78, 78, 75 | 146, 148, 120 | 147, 113, 107 | 172, 153, 150 |
+| **48; 16** | 96, 85, 76 | 144, 141, 140 | 139, 124, 126 | 167, 166, 149 |
+
+Reads lose up to a fifth with any threshold. So only write data counts now, and reads have the first row's rule. A write then takes 59 to 61 us of CPU time, against 48 to 53 us on one thread.
+
+**400,000 reads/s is out of reach of this design.** With its tasks offloaded, the gateway's shard still sequences, verifies and completes each read. Its profile is flat: allocation 11%, the checksum 7%, and the request tables about 7%.
+It would need reads that bypass the coordinator's thread. The rebuild of one blank replica on tmpfs ran at 920 MiB/s on the busy machine. The target's shard took 35% of the samples, and spinning on the image's inode lock at least 13%.

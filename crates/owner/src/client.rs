@@ -6,7 +6,7 @@ use mirrorvol_core::{
     attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable},
     coordinator::IoRequest,
 };
-use mirrorvol_wire::is_offload_thread;
+use mirrorvol_wire::{is_offload_thread, record_written_bytes};
 use parking_lot::Mutex;
 
 use crate::{OwnedVolumeHandle, driver::Driver, metrics::RequestSample, pool::PoolState};
@@ -46,6 +46,11 @@ impl VolumeClients {
         id: ConnectionId,
         batch: impl Iterator<Item = (u64, IoRequest)>,
     ) -> bool {
+        let batch = batch.inspect(|(_, request)| {
+            if let IoRequest::Write { data, .. } = request {
+                record_written_bytes(data.len());
+            }
+        });
         if is_offload_thread()
             && let Location::Owned(driver) = &*self.location.lock()
         {

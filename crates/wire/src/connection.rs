@@ -28,7 +28,6 @@ use crate::{
     Identity, MovableSocket,
     credentials::CertificateSummary,
     frame::{Batch, FrameDecoder, FrameEncoder, FrameError},
-    movable_socket::record_write,
     queue::{QueueReceiver, QueuedMessage},
 };
 
@@ -266,11 +265,11 @@ struct SocketWriter<'a>(&'a TcpStream);
 
 impl Write for SocketWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes).map(record_write)
+        self.0.try_write(bytes)
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        self.0.try_write_vectored(slices).map(record_write)
+        self.0.try_write_vectored(slices)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -22,7 +22,7 @@ pub use credentials::{Authority, Credentials, CredentialsError, Identity, Role};
 pub use dialer::add_jitter;
 pub use listener::{Listener, ListenerError, ListenerEvent, ReplySender};
 pub use movable_socket::{MovableSocket, RegisteredSocket};
-pub use offload::{is_offload_thread, measure_load, run_movable};
+pub use offload::{is_offload_thread, measure_load, record_written_bytes, run_movable};
 pub use polling::PollingPolicy;
 pub use pool::{AdminError, LinkConfig, LinkEvent, LinkPool};
 pub use shard::{Shard, ShardError, ShardSet, count_cores};

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use mirrorvol_core::{
     id::{Name, VolumeId},
     message::{AdminReply, OwnerReply, OwnerRequest, PeerReply, Reply, Request, SessionId},
@@ -20,9 +21,9 @@ use crate::{
     connection::{Connection, configure_socket},
     dialer::{Dialer, add_jitter, limit_duration},
     frame::Batch,
-    offload::run_movable,
+    offload::{record_written_bytes, run_movable},
     pool::{AdminCalls, LinkContext},
-    queue::QueueReceiver,
+    queue::{QueueReceiver, QueuedMessage},
     shard::run_on_worker,
 };
 
@@ -143,7 +144,10 @@ impl Link {
             batch.messages.iter().for_each(|reply| usage.record_reply(reply));
             self.deliver_replies(batch);
         }
-        connection.transmit_batch(context, &mut self.queue, |request| usage.record_request(request))
+        connection.transmit_batch(context, &mut self.queue, |request| {
+            record_written_bytes(request.get_payload().map_or(0, Bytes::len));
+            usage.record_request(request);
+        })
     }
 
     fn deliver_replies(&self, Batch { messages: mut replies, frame_bytes }: Batch<Reply>) {

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use mirrorvol_core::{
     message::{AdminRequest, Reply, Request},
     node::ConnectionId,
@@ -32,8 +33,8 @@ use crate::{
     dialer::limit_duration,
     frame::Batch,
     list_protocol_names,
-    offload::run_movable,
-    queue::{QueueReceiver, QueueSender, create_queue},
+    offload::{record_written_bytes, run_movable},
+    queue::{QueueReceiver, QueueSender, QueuedMessage, create_queue},
     shard::run_on_worker,
 };
 
@@ -254,6 +255,8 @@ impl<T: Send + 'static> AcceptedConnection<T> {
             if !batch.messages.iter().all(|request| is_permitted(self.peer.role, request)) {
                 return Err(LinkError::Forbidden(self.peer.clone()));
             }
+            let payloads = batch.messages.iter().filter_map(Request::get_payload);
+            record_written_bytes(payloads.map(Bytes::len).sum());
             self.undelivered_batch = (!batch.messages.is_empty()).then_some((batch, permit));
             let _ = self.poll_deliver(context)?;
         }

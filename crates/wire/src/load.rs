@@ -16,11 +16,12 @@ const TARGET_LOAD: f64 = 0.6;
 /// A move must lower the load of the busier thread by this much.
 const MIN_LOAD_GAIN: f64 = 0.1;
 /// A move adds wake-ups to each batch, which cost more than a small batch saves its thread. On a
-/// saturated thread with deep queues, a poll transfers this much.
-const MIN_BATCH_BYTES: usize = 96 << 10;
+/// saturated thread with deep queues, a poll passes on this much write data. Reads do not count: their
+/// limit is the shard's own work, and a move made them slower.
+const MIN_BATCH_BYTES: usize = 48 << 10;
 /// An offloaded task keeps up with its input, so its batches are smaller.
-const MIN_OFFLOADED_BATCH_BYTES: usize = 32 << 10;
-/// A poll of this length counts too, since a task may transfer its data through shared memory.
+const MIN_OFFLOADED_BATCH_BYTES: usize = 16 << 10;
+/// A poll of this length counts too, whatever its work is.
 const MIN_BATCH_DURATION: Duration = Duration::from_micros(200);
 /// The load in such polls with which a task may leave. With less than half of it, the task returns.
 const MIN_BATCH_LOAD: f64 = 0.08;
@@ -153,8 +154,7 @@ pub(crate) fn select_destination(
 #[derive(Clone, Copy)]
 pub(crate) struct PollWork {
     pub duration: Duration,
-    /// Through its sockets, in both directions.
-    pub transferred_bytes: usize,
+    pub written_bytes: usize,
     pub is_on_shard: bool,
 }
 
@@ -180,10 +180,10 @@ impl TaskLoad {
 
     /// Returns the load in large batches.
     pub fn record_poll(&mut self, work: PollWork, now: Instant) -> f64 {
-        let PollWork { duration, transferred_bytes, is_on_shard } = work;
+        let PollWork { duration, written_bytes, is_on_shard } = work;
         self.meter.record_poll(duration, now);
         let min_bytes = if is_on_shard { MIN_BATCH_BYTES } else { MIN_OFFLOADED_BATCH_BYTES };
-        let is_large = transferred_bytes >= min_bytes || duration >= MIN_BATCH_DURATION;
+        let is_large = written_bytes >= min_bytes || duration >= MIN_BATCH_DURATION;
         self.batch_meter.record_poll(if is_large { duration } else { Duration::ZERO }, now);
         self.batch_meter.load
     }
@@ -234,7 +234,7 @@ mod tests {
                 }
                 let duration = PERIOD.mul_f64(task_loads[index]);
                 cpu_time += duration.mul_f64(cpu_share);
-                let work = PollWork { duration, transferred_bytes: 0, is_on_shard: true };
+                let work = PollWork { duration, written_bytes: 0, is_on_shard: true };
                 let batch_load = task.record_poll(work, now);
                 thread.record_poll(duration, batch_load, now, || cpu_time);
                 if thread.should_leave(task) {
@@ -296,20 +296,20 @@ mod tests {
         let mut task = TaskLoad::new(start_time);
         (1..=duration.as_millis() as u32).map(|index| start_time + PERIOD * index).any(|now| {
             let duration = Duration::from_micros(poll_micros);
-            task.record_poll(PollWork { duration, transferred_bytes: 0, is_on_shard: false }, now);
+            task.record_poll(PollWork { duration, written_bytes: 0, is_on_shard: false }, now);
             task.should_return(now, || shard_load)
         })
     }
 
     #[test]
     fn short_polls_of_a_fast_processor_count_by_their_bytes() {
-        for (transferred_kib, is_on_shard, expected) in
-            [(128, true, true), (48, true, false), (48, false, true), (16, false, false)]
+        for (written_kib, is_on_shard, expected) in
+            [(64, true, true), (24, true, false), (24, false, true), (8, false, false)]
         {
             let (now, duration) = (Instant::now(), Duration::from_micros(80));
-            let work = PollWork { duration, transferred_bytes: transferred_kib << 10, is_on_shard };
+            let work = PollWork { duration, written_bytes: written_kib << 10, is_on_shard };
             let batch_load = TaskLoad::new(now).record_poll(work, now + duration);
-            assert_eq!(batch_load > 0.0, expected, "transferred_kib={transferred_kib}");
+            assert_eq!(batch_load > 0.0, expected, "written_kib={written_kib}");
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::{
     net::{TcpStream, UnixStream},
 };
 
-use crate::{offload::record_transfer, shard::access_current};
+use crate::shard::access_current;
 
 pub trait RegisteredSocket:
     AsyncRead + AsyncWrite + AsFd + Send + Sync + Unpin + Sized + 'static
@@ -73,16 +73,8 @@ impl<S: RegisteredSocket> AsyncRead for MovableSocket<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let old_length = buffer.filled().len();
-        let result = Pin::new(self.get_local()).poll_read(context, buffer);
-        record_transfer(buffer.filled().len() - old_length);
-        result
+        Pin::new(self.get_local()).poll_read(context, buffer)
     }
-}
-
-pub(crate) fn record_write(byte_count: usize) -> usize {
-    record_transfer(byte_count);
-    byte_count
 }
 
 impl<S: RegisteredSocket> AsyncWrite for MovableSocket<S> {
@@ -91,7 +83,7 @@ impl<S: RegisteredSocket> AsyncWrite for MovableSocket<S> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.get_local()).poll_write(context, bytes).map_ok(record_write)
+        Pin::new(self.get_local()).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -99,7 +91,7 @@ impl<S: RegisteredSocket> AsyncWrite for MovableSocket<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.get_local()).poll_write_vectored(context, slices).map_ok(record_write)
+        Pin::new(self.get_local()).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -22,12 +22,13 @@ use crate::{
 };
 
 thread_local! {
-    /// What the sockets have transferred in the present poll of a movable task.
-    static TRANSFERRED_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// The write data that the present poll of a movable task has passed on.
+    static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-pub(crate) fn record_transfer(byte_count: usize) {
-    TRANSFERRED_BYTES.set(TRANSFERRED_BYTES.get().wrapping_add(byte_count));
+/// Counts the data of write requests toward the batch of the calling task.
+pub fn record_written_bytes(byte_count: usize) {
+    WRITTEN_BYTES.set(WRITTEN_BYTES.get().wrapping_add(byte_count));
 }
 
 fn read_thread_cpu_time() -> Duration {
@@ -103,14 +104,14 @@ impl<F: Future> MovableTask<F> {
         context: &mut Context,
     ) -> Poll<Outcome<F::Output>> {
         let start_time = Instant::now();
-        TRANSFERRED_BYTES.set(0);
+        WRITTEN_BYTES.set(0);
         if let Poll::Ready(output) = self.future.as_mut().poll(context) {
             return Poll::Ready(Outcome::Finished(output));
         }
         let now = Instant::now();
         let work = PollWork {
             duration: now - start_time,
-            transferred_bytes: TRANSFERRED_BYTES.get(),
+            written_bytes: WRITTEN_BYTES.get(),
             is_on_shard: thread.is_shard,
         };
         let batch_load = self.load.record_poll(work, now);
