@@ -69,4 +69,4 @@ No request failed or returned wrong data, with 99.5 GiB read back. 5,990 volumes
 
 One run, with one core for each node and 3,333 writes/s. The probe alone had a p99 of 30 ms for three answers and 11 ms for two, with 17 to 33% steal in that phase.
 The writes' p50 and p99 were 3.3 and 13.5 ms when healthy, and 3.0 and 9.5 ms in the resync. The resync took 22 s, a catch-up ratio of 2.7.
-Here the pacer allowed 80 to 440 MiB/s, and a node copied 3 to 14 MiB/s with 25% of its core: the resync waits for round trips of 3 ms, not for the pacer or the disk.
+A returning node's pacer allowed 80 to 440 MiB/s, and it copied 3 to 14 MiB/s with 25% of its core. The first guess was round trips. It was wrong: the sources' pacers were at 1 to 20 MiB/s, for the same reason as at full size.

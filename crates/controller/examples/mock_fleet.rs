@@ -60,11 +60,15 @@ async fn create_volumes(client: &Client, rack_count: usize) -> Result<()> {
     let gateway: GatewayRegistration = read_template(client, "gateway-0").await?;
     let gateway_count = rack_count * GATEWAYS_PER_RACK;
     let gateways = (0..gateway_count).map(|index| {
-        Ok(GatewayRegistration { name: format!("mock-gateway-{index}").parse()?, ..gateway.clone() })
+        Ok(GatewayRegistration {
+            name: format!("mock-gateway-{index}").parse()?,
+            ..gateway.clone()
+        })
     });
     create_entries(client, gateways).await?;
 
-    let template = serde_json::to_string(&read_template::<VolumeRecord>(client, "template").await?)?;
+    let template =
+        serde_json::to_string(&read_template::<VolumeRecord>(client, "template").await?)?;
     let records = (0..rack_count * VOLUMES_PER_RACK).map(|index| {
         let mut text = template
             .replace("\"template\"", &format!("\"vm-{index}\""))

@@ -35,26 +35,29 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
             && query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
             && query.gateway.as_ref().is_none_or(|gateway| record.attachments.has_gateway(gateway))
             && has_labels(record.get_labels(), &query.label)
-            && record.name.as_str().to_ascii_lowercase().contains(&search)
+            && (search.is_empty() || record.name.as_str().to_ascii_lowercase().contains(&search))
+            && (!query.needs_attention || Assessment::new(view, record).needs_attention(view))
     });
-    let mut assessments: Vec<_> = (records.map(|record| Assessment::new(view, record)))
-        .filter(|assessment| !query.needs_attention || assessment.needs_attention(view))
-        .collect();
+    // An assessment of every match would make a listing in pages quadratic in the volumes.
+    let mut records: Vec<_> = records.collect();
     if query.after.is_none() {
-        assessments.sort_by_cached_key(|entry| {
-            let urgency = (
-                entry.state != VolumeState::Unavailable,
-                !entry.has_lost_blocks(),
-                entry.record.discarded_writes.is_empty(),
-                !entry.has_quarantined_replica(),
-                entry.state,
-            );
-            let is_exact_match = entry.record.name.as_str().eq_ignore_ascii_case(&search);
-            (!is_exact_match, query.needs_attention.then_some(urgency))
+        records.sort_by_cached_key(|record| {
+            let urgency = query.needs_attention.then(|| {
+                let assessment = Assessment::new(view, record);
+                (
+                    assessment.state != VolumeState::Unavailable,
+                    !assessment.has_lost_blocks(),
+                    record.discarded_writes.is_empty(),
+                    !assessment.has_quarantined_replica(),
+                    assessment.state,
+                )
+            });
+            (!record.name.as_str().eq_ignore_ascii_case(&search), urgency)
         });
     }
-    let page = assessments.iter().take(query.limit.unwrap_or(usize::MAX));
-    (page.map(|assessment| describe_volume(view, assessment)).collect(), assessments.len())
+    let page = records.iter().take(query.limit.unwrap_or(usize::MAX));
+    let statuses = page.map(|record| describe_volume(view, &Assessment::new(view, record)));
+    (statuses.collect(), records.len())
 }
 
 pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {

@@ -10,7 +10,7 @@ use mirrorvol_api::{
     ResyncSummary, VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
-    id::{Name, join_names},
+    id::Name,
     record::{self, REPLICA_COUNT, Slowness, VolumeRecord},
     store::space::SpaceThreshold,
 };
@@ -233,6 +233,15 @@ fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
     counts.moving += usize::from(assessment.is_moving());
 }
 
+/// Joins the first few of `names`, and counts the others.
+pub fn abbreviate_names<'a>(mut names: impl Iterator<Item = &'a str>) -> String {
+    let listed = names.by_ref().take(MAX_NAMES_PER_WARNING).collect::<Vec<_>>().join(", ");
+    match names.count() {
+        0 => listed,
+        omitted_count => format!("{listed} and {omitted_count} more"),
+    }
+}
+
 fn list_warnings<'a>(
     view: &'a View,
     racks: &[RackStatus],
@@ -299,11 +308,7 @@ fn list_warnings<'a>(
     let findings = findings.into_iter().filter(|(names, _)| !names.is_empty());
     let mut warnings: Vec<_> = findings
         .map(|(names, text)| {
-            let listed = join_names(names.iter().copied().take(MAX_NAMES_PER_WARNING));
-            match names.len().saturating_sub(MAX_NAMES_PER_WARNING) {
-                0 => format!("{text}: {listed}."),
-                omitted_count => format!("{text}: {listed} and {omitted_count} more."),
-            }
+            format!("{text}: {}.", abbreviate_names(names.iter().map(|it| it.as_str())))
         })
         .collect();
     let slow_nodes = find_slow_nodes(view);

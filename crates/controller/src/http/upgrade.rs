@@ -13,7 +13,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::format::{Feature, Format};
 use mirrorvol_metadata::{Error, Version};
-use mirrorvol_policy::view::View;
+use mirrorvol_policy::{summary::abbreviate_names, view::View};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, Reply, replica_settings::store_former_limits};
@@ -74,7 +74,7 @@ pub fn describe_versions(context: &Context, state: &WatchedState, status: &mut C
         if version.max_format < active_format {
             status.warnings.push(format!(
                 "Version {version} cannot work in this cluster. Upgrade {}.",
-                daemons.join(", ")
+                abbreviate_names(daemons.iter().map(String::as_str))
             ));
         }
         let (min_format, max_format) = (version.get_min_format().0, version.max_format.0);
