@@ -6,8 +6,8 @@ use mirrorvol_core::block::BLOCK_LENGTH;
 use tokio::net::UnixStream;
 use vhost::vhost_user::message::{
     FrontendReq, VhostUserConfig, VhostUserLog, VhostUserMemory, VhostUserMemoryRegion,
-    VhostUserMsgValidator, VhostUserProtocolFeatures, VhostUserSingleMemoryRegion, VhostUserU64,
-    VhostUserVirtioFeatures, VhostUserVringAddr, VhostUserVringState,
+    VhostUserProtocolFeatures, VhostUserU64, VhostUserVirtioFeatures, VhostUserVringAddr,
+    VhostUserVringState,
 };
 use vm_memory::ByteValued;
 use zerocopy::IntoBytes;
@@ -15,7 +15,7 @@ use zerocopy::IntoBytes;
 use crate::{
     channel::{Message, send_reply},
     error::DeviceError,
-    memory::{GuestMemory, MAX_REGION_COUNT},
+    memory::GuestMemory,
     notifier::Notifier,
     protocol::*,
     queue::Queue,
@@ -34,12 +34,13 @@ const DEVICE_FEATURES: u64 = 1 << VIRTIO_BLK_F_SEG_MAX
     | 1 << VIRTIO_F_VERSION_1
     | VhostUserVirtioFeatures::LOG_ALL.bits()
     | VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
+/// Without `CONFIGURE_MEM_SLOTS`, QEMU sends its whole memory table at each start of the device. Before
+/// 9.1 it takes a connection that it made for a paused guest for the former one, and sends only changes.
 const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
     .union(VhostUserProtocolFeatures::LOG_SHMFD)
     .union(VhostUserProtocolFeatures::REPLY_ACK)
     .union(VhostUserProtocolFeatures::BACKEND_REQ)
-    .union(VhostUserProtocolFeatures::CONFIG)
-    .union(VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS);
+    .union(VhostUserProtocolFeatures::CONFIG);
 /// In the payload of a message that sets a notifier. The lower bits are the queue's index.
 const NO_DESCRIPTOR_FLAG: u64 = 1 << 8;
 
@@ -106,14 +107,13 @@ impl Device {
             GET_FEATURES
             | GET_PROTOCOL_FEATURES
             | GET_QUEUE_NUM
-            | GET_MAX_MEM_SLOTS
             | GET_CONFIG
             | SET_OWNER
             | RESET_OWNER
             | SET_PROTOCOL_FEATURES
             | SET_VRING_BASE
             | SET_CONFIG => return Ok(()),
-            SET_MEM_TABLE | ADD_MEM_REG | REM_MEM_REG => return self.change_memory(message),
+            SET_MEM_TABLE => return self.replace_memory(message),
             SET_FEATURES => self.set_features(message.decode_value::<VhostUserU64>(0)?.value),
             SET_BACKEND_REQ_FD => self.backend_channel = Some(message.get_file(0)?),
             SET_LOG_BASE => {
@@ -146,24 +146,12 @@ impl Device {
         self.enables_all_queues = !features.contains(VhostUserVirtioFeatures::PROTOCOL_FEATURES);
     }
 
-    fn change_memory(&mut self, message: &Message) -> Result<(), DeviceError> {
-        if message.request == FrontendReq::SET_MEM_TABLE {
-            self.memory.clear_regions();
-            for index in 0..message.decode_value::<VhostUserMemory>(0)?.num_regions as usize {
-                let offset =
-                    size_of::<VhostUserMemory>() + index * size_of::<VhostUserMemoryRegion>();
-                self.memory.add_region(message.decode_value(offset)?, message.get_file(index)?)?;
-            }
-            return Ok(());
+    fn replace_memory(&mut self, message: &Message) -> Result<(), DeviceError> {
+        self.memory.clear_regions();
+        for index in 0..message.decode_value::<VhostUserMemory>(0)?.num_regions as usize {
+            let offset = size_of::<VhostUserMemory>() + index * size_of::<VhostUserMemoryRegion>();
+            self.memory.add_region(message.decode_value(offset)?, message.get_file(index)?)?;
         }
-        let region = *message.decode_value::<VhostUserSingleMemoryRegion>(0)?;
-        // The validator of the enclosing type accepts any region.
-        if !VhostUserMsgValidator::is_valid(&region) {
-            return Err(message.build_error("has an invalid region"));
-        } else if message.request == FrontendReq::ADD_MEM_REG {
-            return self.memory.add_region(region, message.get_file(0)?);
-        }
-        self.memory.remove_region(region);
         Ok(())
     }
 
@@ -241,7 +229,6 @@ impl Device {
             }
             FrontendReq::GET_PROTOCOL_FEATURES => encode_number(PROTOCOL_FEATURES.bits()),
             FrontendReq::GET_QUEUE_NUM => encode_number(MAX_QUEUE_COUNT as u64),
-            FrontendReq::GET_MAX_MEM_SLOTS => encode_number(MAX_REGION_COUNT as u64),
             FrontendReq::GET_VRING_BASE => {
                 let index = self.select_queue(message)?;
                 let base = self.queues[index].read_base(&self.memory);

@@ -16,8 +16,6 @@ use crate::{
     mapping::{SharedMapping, append_slice},
 };
 
-/// QEMU 7.2's limit.
-pub const MAX_REGION_COUNT: usize = 256;
 const LOG_PAGE_BYTES: u64 = 4096;
 /// Covers 64 TiB of guest addresses.
 const MAX_LOG_BYTES: u64 = 2 << 30;
@@ -61,18 +59,12 @@ impl GuestMemory {
         let mapped_bytes: u64 = self.regions.iter().map(|it| it.mapping.get_length()).sum();
         if self.regions.get(index).is_some_and(|next| next.get_start() < start + memory_size) {
             return refuse("overlaps another");
-        } else if self.regions.len() == MAX_REGION_COUNT {
-            return refuse("exceeds the limit of regions");
         } else if mapped_bytes.saturating_add(memory_size) > compute_max_memory_bytes() {
             return refuse("makes the guest much larger than this host");
         }
         let mapping = SharedMapping::map_file(file, mmap_offset, memory_size)?;
         self.regions.insert(index, Region { description, mapping });
         Ok(())
-    }
-
-    pub fn remove_region(&mut self, description: VhostUserMemoryRegion) {
-        self.regions.retain(|region| region.get_start() != description.guest_phys_addr);
     }
 
     pub fn clear_regions(&mut self) {

@@ -8,7 +8,7 @@ use std::{fs::File, os::fd::OwnedFd, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
-use vhost::vhost_user::message::FrontendReq;
+use vhost::vhost_user::message::{FrontendReq, VhostUserMemory};
 use vm_memory::ByteValued;
 
 use crate::{
@@ -30,42 +30,47 @@ struct StoredMessage {
     request: u32,
     payload: Bytes,
     /// It has the next of the descriptors that accompany the state.
-    has_descriptor: bool,
+    descriptor_count: usize,
 }
 
 impl DeviceState {
     pub fn count_descriptors(&self) -> usize {
-        self.messages.iter().filter(|message| message.has_descriptor).count()
+        self.messages.iter().map(|message| message.descriptor_count).sum()
     }
 }
 
 impl Device {
     /// Requires that `serve_disk` or `wait_for_disk` has returned because of a suspension.
     pub fn describe_state(&self) -> (DeviceState, Vec<Arc<File>>) {
-        let regions = self.memory.iter_regions().map(|(region, file)| Message {
-            request: FrontendReq::ADD_MEM_REG,
-            needs_acknowledgement: false,
-            // Padding precedes the region.
-            payload: [&[0; 8], region.as_slice()].concat(),
-            files: vec![file.clone()],
-        });
         let mut settings =
             Vec::from_iter(self.settings.values().chain(&self.deferred_message).cloned());
         // The log is complete, which `GuestMemory::set_log` assumes if it precedes the features.
         settings.sort_by_key(|message| message.request != FrontendReq::SET_LOG_BASE);
         let (mut messages, mut files) = (Vec::new(), Vec::new());
-        for message in regions.chain(settings) {
-            let file = message.files.into_iter().next();
-            let (request, has_descriptor) = (message.request.into(), file.is_some());
+        for message in self.describe_memory().into_iter().chain(settings) {
+            let (request, descriptor_count) = (message.request.into(), message.files.len());
             messages.push(StoredMessage {
                 request,
                 payload: message.payload.into(),
-                has_descriptor,
+                descriptor_count,
             });
-            files.extend(file);
+            files.extend(message.files);
         }
         let Self { is_read_only, reported_size_bytes, may_have_migrated, .. } = *self;
         (DeviceState { is_read_only, reported_size_bytes, may_have_migrated, messages }, files)
+    }
+
+    fn describe_memory(&self) -> Option<Message> {
+        let files = Vec::from_iter(self.memory.iter_regions().map(|(_, file)| file.clone()));
+        let mut payload = VhostUserMemory::new(files.len() as u32).as_slice().to_vec();
+        self.memory.iter_regions().for_each(|(region, _)| payload.extend(region.as_slice()));
+        let request = FrontendReq::SET_MEM_TABLE;
+        (!files.is_empty()).then_some(Message {
+            request,
+            needs_acknowledgement: false,
+            payload,
+            files,
+        })
     }
 
     pub fn restore_device(
@@ -76,9 +81,9 @@ impl Device {
         let mut device = Self::new(socket, state.is_read_only);
         device.reported_size_bytes = state.reported_size_bytes;
         let mut files = descriptors.into_iter().map(|descriptor| Arc::new(File::from(descriptor)));
-        for StoredMessage { request, payload, has_descriptor } in state.messages {
+        for StoredMessage { request, payload, descriptor_count } in state.messages {
             let (request, files) =
-                (decode_request(request)?, files.by_ref().take(has_descriptor.into()).collect());
+                (decode_request(request)?, files.by_ref().take(descriptor_count).collect());
             let message =
                 Message { request, needs_acknowledgement: false, payload: payload.into(), files };
             match device.apply_message(&message) {

@@ -117,9 +117,9 @@ async fn random_messages_leave_a_state_that_a_successor_restores() {
     for _ in 0..200 {
         let mut device = Device::new(UnixStream::pair().unwrap().0, false);
         for _ in 0..100 {
-            let request = decode_request(random.u32(1..=FrontendReq::REM_MEM_REG.into())).unwrap();
+            let request = decode_request(random.u32(1..=FrontendReq::SET_CONFIG.into())).unwrap();
             let words: Vec<_> = (0..random.usize(..7))
-                .map(|_| random.choice([0, 0, 1, 4096, 8 << 32]).unwrap())
+                .map(|_| random.choice([0, 1, 1, 4096, 8 << 32]).unwrap())
                 .collect();
             let words = Vec::from_iter(words.into_iter().map(|it| distort_number(&mut random, it)));
             let files = Vec::from_iter(files.get(random.usize(..3)).cloned());

@@ -21,7 +21,7 @@ use tokio::{
 use vhost::{
     VhostBackend, VhostUserMemoryRegionInfo, VringConfigData,
     vhost_user::{
-        Frontend, VhostUserFrontend, VhostUserProtocolFeatures, VhostUserVirtioFeatures,
+        Frontend, VhostUserFrontend, VhostUserVirtioFeatures,
         message::{VhostUserConfigFlags, VhostUserHeaderFlag},
     },
 };
@@ -54,9 +54,7 @@ impl ControlChannel {
         let features = channel.call_backend(|frontend| {
             let features = frontend.get_features()?;
             let protocol_features = frontend.get_protocol_features()?;
-            frontend.set_protocol_features(
-                protocol_features - VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS,
-            )?;
+            frontend.set_protocol_features(protocol_features)?;
             frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
             frontend.set_owner()?;
             Ok(features)
