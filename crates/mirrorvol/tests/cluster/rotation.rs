@@ -320,7 +320,7 @@ fn viewer_can_only_query() {
                 cluster.call_with_token(&token, &format!("{} {path}", method.to_uppercase()));
             assert_eq!(
                 status == 403,
-                method != "get" || path.ends_with("/image"),
+                method != "get" || path.ends_with("/image") || path.ends_with("/backup"),
                 "{method} {path}"
             );
         }
