@@ -21,6 +21,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_asset!("style.css", "text/css; charset=utf-8"),
     embed_asset!("icon.svg", "image/svg+xml"),
     embed_asset!("api.js", SCRIPT),
+    embed_asset!("backups.js", SCRIPT),
     embed_asset!("data-age.js", SCRIPT),
     embed_asset!("dom.js", SCRIPT),
     embed_asset!("format.js", SCRIPT),

@@ -28,14 +28,21 @@ export async function fetchJson(path) {
  * Returns a successful response, and throws for any other.
  * @param {string} path
  * @param {Record<string, string>} query Empty values are left out.
+ * @param {RequestInit} options A null `signal` removes the timeout.
  */
-export async function sendRequest(path, query = {}) {
+export async function sendRequest(path, query = {}, options = {}) {
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
   const response = await fetch(`/v1/${path}?${parameters}`, {
     headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    ...options,
   }).catch(() => {
+    if (options.method || options.signal === null) {
+      throw new Error(
+        "The connection to the controller has failed. The volume's status shows the outcome.",
+      );
+    }
     throw new Error("The controller does not answer. Retrying; another controller's URL may work.");
   });
   if (response.status === 401) throw new UnauthorizedError("The controller refused this token.");

@@ -1,6 +1,7 @@
 // The page's entry point: sign-in, and the loops that refresh each part of the page.
 
 import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
+import { installBackupActions } from "./backups.js";
 import { trackDataAge } from "./data-age.js";
 import { createElement, createNotice, getElement, updateContent } from "./dom.js";
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
@@ -187,4 +188,5 @@ dialog.addEventListener("close", () => {
 });
 window.addEventListener("hashchange", refreshPage);
 document.addEventListener("visibilitychange", refreshPage);
+installBackupActions();
 refreshPage();

@@ -97,6 +97,19 @@ interface VolumeStatus {
   attachments: AttachmentStatus[];
   limits: VolumeLimits;
   clone: CloneStatus | null;
+  revert: RevertStatus | null;
+}
+
+interface RevertStatus {
+  is_import: boolean;
+  snapshot: string | null;
+  state:
+    "starting" | "importing" | "reverting" | "blocked" | "completed" | "cancelled" | "abandoned";
+  percent: number;
+}
+
+interface Window {
+  showSaveFilePicker?: (options: { suggestedName: string }) => Promise<FileSystemFileHandle>;
 }
 
 interface CloneStatus {
@@ -138,6 +151,7 @@ interface AttachmentStatus {
 
 interface SnapshotStatus {
   name: string;
+  id: string;
   size_bytes: number;
   used_bytes: number | null;
   group_snapshots: string[];

@@ -1,6 +1,7 @@
 // One volume: its replicas, snapshots, attachments, lineage graph and events.
 
 import { fetchJson, sendRequest } from "./api.js";
+import { createSnapshotActions, describeRevert } from "./backups.js";
 import {
   createBadge,
   createElement,
@@ -87,7 +88,7 @@ export async function loadVolumeStatus(name) {
     fetchJson(`${path}/snapshots`).catch((error) => error),
   ]);
   const snapshots = snapshotResult instanceof Error ? [] : snapshotResult;
-  const snapshotRows = snapshots.map((snapshot) => [
+  const snapshotRows = snapshots.map((snapshot, index) => [
     snapshot.name,
     createTime(snapshot.created_millis),
     formatBytes(snapshot.size_bytes),
@@ -96,6 +97,7 @@ export async function loadVolumeStatus(name) {
     snapshot.lost_ranges.length > 0
       ? createBadge("failing", snapshot.is_damaged ? "damaged" : "incomplete")
       : snapshot.creation !== "complete" && createBadge("failing", snapshot.creation),
+    snapshot.creation === "complete" && createSnapshotActions(snapshot, snapshots[index - 1]),
   ]);
   const replicaRows = volume.replicas.map((replica) => [
     replica.node,
@@ -129,6 +131,7 @@ export async function loadVolumeStatus(name) {
     ),
     describeLimits(volume.limits),
     volume.clone && describeClone(volume.clone),
+    volume.revert && describeRevert(volume.revert),
     volume.reason !== null && createNotice(volume.reason),
     volume.options.length > 0 &&
       createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
@@ -149,7 +152,7 @@ export async function loadVolumeStatus(name) {
     snapshotResult instanceof Error && createMessage("p", {}, snapshotResult.message),
     ...createTitledTable(
       "Snapshots",
-      ["Name", "Created (UTC)", "Size", "Used", "In a group with", "Fault"],
+      ["Name", "Created (UTC)", "Size", "Used", "In a group with", "Fault", "Actions"],
       snapshotRows,
     ),
     ...createTitledTable("Attachments", attachmentHeader, listAttachmentRows(volume.attachments)),
