@@ -8,7 +8,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use comfy_table::{CellAlignment, Table, presets};
 use mirrorvol_bench::report::{Operation, Report, Summary};
 use serde::Serialize;
@@ -51,6 +51,7 @@ impl OutputOptions {
     /// Creates the file at once, so that a bad path does not cost a run.
     pub fn open_output(&self, is_json: bool) -> Result<Output> {
         let create_file = |path: &PathBuf| {
+            ensure!(path != "-", "--output needs a file; --json prints the report as JSON");
             File::create(path).with_context(|| format!("cannot create {}", path.display()))
         };
         Ok(Output {
