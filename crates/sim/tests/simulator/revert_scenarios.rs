@@ -8,8 +8,8 @@ use mirrorvol_core::{
     id::SnapshotId,
     message::{OwnerRequest, Request},
     snapshot::{
-        ImportedSnapshot, RevertGoal, RevertObstacle, RevertOutcome, RevertStage, SnapshotArea,
-        SnapshotError, SnapshotRequest, request_creation, request_deletion,
+        ImportedSnapshot, MAP_PAGE_ENTRIES, RevertGoal, RevertObstacle, RevertOutcome, RevertStage,
+        SnapshotArea, SnapshotError, SnapshotRequest, request_creation, request_deletion,
     },
 };
 use mirrorvol_sim::{
@@ -361,18 +361,33 @@ fn request_that_finds_no_write_quorum_is_withdrawn_and_blocks_no_read() {
 
 #[test]
 fn revert_misses_no_entry_that_a_merge_moves() {
-    (0..200).into_par_iter().for_each(|step_count| {
-        let (mut script, [first, _]) = start_with_two_snapshots();
+    // A pass reads the last page long after its search, and only the deleted snapshot has that page.
+    const PAGE_COUNT: u64 = 130;
+    let blocks = Vec::from_iter((0..PAGE_COUNT).map(|index| index * MAP_PAGE_ENTRIES));
+    let first_block = PAGE_COUNT * MAP_PAGE_ENTRIES;
+    let area = SnapshotArea { first_block, end_block: first_block + 4096, slot_count: 3 };
+    (0..16).into_par_iter().for_each(|index| {
+        let mut script = Script::start_with_layout(1, 2, 3, Layout::new(blocks.clone()));
+        script.update_record(|record| record.volume.size_bytes = first_block * BLOCK_LENGTH);
         script.attach_writer();
-        script.write_block(BLOCKS[2]);
-        script.take_snapshot("third", AREA);
+        let (earlier_blocks, last_block) = blocks.split_at(blocks.len() - 1);
+        for (name, blocks) in [("first", earlier_blocks), ("second", last_block), ("third", &[])] {
+            script
+                .update_record(|it| request_creation(it, name.parse().unwrap(), 0, area).unwrap());
+            script.wait_until("the snapshot", |script| !script.get_record().snapshots.has_work());
+            for &block in blocks {
+                let write = Operation::from_block(OperationKind::Write, block);
+                let id = script.submit_operation(script.host, write);
+                assert!(script.wait_for_acknowledgement(id));
+            }
+        }
         script.release_writer();
         script.request_first_snapshot(false);
         script.wait_until("the takeover", |script| script.find_stage().is_some());
-        script.run_steps(step_count);
+        script.run_steps(index * 20);
         script.request_snapshot_deletion("second");
         script.wait_for_revert(RevertOutcome::Completed);
-        assert_eq!(script.read_content(), first);
+        assert_eq!(script.get_stored_stamp(A, last_block[0]), Stamp::ZERO);
     });
 }
 
