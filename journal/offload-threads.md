@@ -92,7 +92,7 @@ Cells have thousands of requests/s. The host stole much time in the third run. T
 | 96; 32 | 78, 78, 75 | 146, 148, 120 | 147, 113, 107 | 172, 153, 150 |
 | **48; 16** | 96, 85, 76 | 144, 141, 140 | 139, 124, 126 | 167, 166, 149 |
 
-Reads lose up to a fifth with any threshold. So only write data counts now, and reads have the first row's rule. A write then takes 59 to 61 us of CPU time, against 48 to 53 us on one thread.
+Reads gain nothing with any threshold, and lose up to 30%. So only write data counts now, and reads have the first row's rule. A write then takes 59 to 61 us of CPU time, against 48 to 53 us on one thread.
 
-**400,000 reads/s is out of reach of this design.** With its tasks offloaded, the gateway's shard still sequences, verifies and completes each read. Its profile is flat: allocation 11%, the checksum 7%, and the request tables about 7%.
+**400,000 reads/s is out of reach of this design.** Even with all tasks offloaded, the gateway's shard sequences, verifies and completes each read. Its profile is flat: allocation 11%, the checksum 7%, and the request tables about 7%.
 It would need reads that bypass the coordinator's thread. The rebuild of one blank replica on tmpfs ran at 920 MiB/s on the busy machine. The target's shard took 35% of the samples, and spinning on the image's inode lock at least 13%.
