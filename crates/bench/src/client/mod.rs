@@ -64,6 +64,10 @@ impl Client {
     pub async fn connect(uri: &NbdUri, reconnect_timeout: Duration) -> Result<Self, ClientError> {
         let (requests, receiver) = mpsc::channel(QUEUE_CAPACITY);
         if let Address::VhostUser(path) = &uri.address {
+            if !uri.export.is_empty() {
+                let reason = "a vhost-user socket cannot select an export: give an NBD address";
+                return Err(ClientError::Refused(reason.into()));
+            }
             let (guest, channel, size_bytes, is_read_only) =
                 vhost_user::Guest::connect(path.clone()).await?;
             let task = tokio::spawn(guest.run_connection(channel, reconnect_timeout, receiver))

@@ -76,6 +76,18 @@ fn list_sample_messages() -> Vec<Message> {
         build_connection(None, negotiation),
     ];
     messages.extend(exports.map(|export| build_connection(Some(export), transmission.clone())));
+    // Its fields are private.
+    let device = serde_json::json!({
+        "is_read_only": true,
+        "reported_size_bytes": 4096,
+        "may_have_migrated": true,
+        "messages": [{"request": 12, "payload": [1, 0, 0, 0, 0, 0, 0, 0], "descriptor_count": 1}],
+    });
+    let frontend = FrontendState::VhostUser(serde_json::from_value(device).unwrap());
+    let (attachment, role) =
+        (Some(AttachmentId(1)), SocketRole::Connection { export: None, frontend });
+    messages
+        .extend([Message::Socket(SocketState { attachment, role }.into()), Message::Descriptor]);
     messages
 }
 

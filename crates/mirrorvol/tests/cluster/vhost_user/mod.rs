@@ -93,3 +93,17 @@ fn attachment_is_refused_before_the_finalization() {
     let client = Disk::block_on(Client::connect(&uri, TIMEOUT)).unwrap();
     Disk::block_on(client.write(0, vec![1; 512].into())).unwrap();
 }
+
+#[test]
+fn import_through_a_vhost_user_socket_is_refused_and_leaves_its_volume_unchanged() {
+    let settings = ["--set=gateway.nbd_address=127.0.0.1:0"];
+    let cluster = TestCluster::start_with_options(Topology::default(), &settings);
+    cluster.create_volume("vm", MIB);
+    let (uri, image) =
+        (attach_guest(&cluster, "vm", "gateway-0", &[]), cluster.get_scratch_path("image"));
+    std::fs::write(&image, vec![1; MIB as usize]).unwrap();
+    let options = [format!("--input={image}"), format!("--gateway-uri={uri}")];
+    let import = ["volume", "import", "other", "--gateway=gateway-0", &options[0], &options[1]];
+    assert_contains(&cluster.run_failing(&import), "cannot select an export");
+    ScriptedGuest::start(&uri).verify_block(0, 0);
+}
