@@ -18,6 +18,9 @@ pub struct ClusterStatus {
     pub controllers: Vec<Name>,
     #[schema(value_type = Option<String>)]
     pub elected_controller: Option<Name>,
+    /// The gateways and controllers that no operator has removed, those that are down first.
+    #[serde(default)]
+    pub daemons: Vec<DaemonStatus>,
     pub capacity_bytes: u64,
     /// The used space of the nodes' file systems. One that several nodes share counts once.
     pub used_bytes: u64,
@@ -107,6 +110,40 @@ pub struct GatewayStatus {
     pub failed_requests_per_second: u64,
     /// Volumes with a request that has been unanswered for a second.
     pub stalled_volume_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DaemonRole {
+    Controller,
+    Gateway,
+}
+
+impl std::fmt::Display for DaemonRole {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Controller => "controller",
+            Self::Gateway => "gateway",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DaemonStatus {
+    pub role: DaemonRole,
+    #[schema(value_type = String)]
+    pub name: Name,
+    /// It is registered in etcd.
+    pub is_up: bool,
+    /// A gateway's attachments of volumes, and of snapshots. A client need not be connected.
+    pub attachment_count: usize,
+    pub snapshot_attachment_count: usize,
+}
+
+impl DaemonStatus {
+    pub fn has_attachments(&self) -> bool {
+        self.attachment_count + self.snapshot_attachment_count > 0
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -24,6 +24,9 @@ pub struct NodeStatus {
     pub name: Name,
     #[schema(value_type = String)]
     pub rack: Name,
+    /// Its machine. Null until the node has run with format 6.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<Name>,
     pub state: NodeState,
     /// Null unless an owner of one of its volumes finds it slow.
     pub slowness: Option<NodeSlowness>,
@@ -95,6 +98,10 @@ pub struct StopSafety {
 pub struct NodeQuery {
     /// Only nodes whose name sorts after this: the last name of the previous page.
     pub after: String,
+    /// Only the nodes of this host or rack, and the node of this name.
+    #[param(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<Name>,
     /// At most this many nodes.
     pub limit: Option<usize>,
 }

@@ -136,11 +136,15 @@ define_routes! {
     REMOVE_NODE = Delete "/v1/nodes/{node}", Empty => RemovedNode;
     /// Returns when no client of that gateway can read or write.
     EVACUATE_GATEWAY = Delete "/v1/gateways/{gateway}/attachments", Empty => EvacuatedGateway;
+    /// Removes a retired gateway from the cluster's status. Refused while it is up or has attachments.
+    REMOVE_GATEWAY = Delete "/v1/gateways/{gateway}", Empty => Empty;
+    /// Removes a retired controller from the cluster's status. Refused while it is up.
+    REMOVE_CONTROLLER = Delete "/v1/controllers/{controller}", Empty => Empty;
     /// Declares the disks lost that a running node had before its present one.
     REMOVE_FORMER_DISK = Delete "/v1/nodes/{node}/former-disk", Empty => RemovedNode;
     /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.
     SET_DRAIN = Put "/v1/nodes/{node}/drain", SetEnabled => NodeStatus;
-    /// `target` is a node or a rack, here and in the next three routes.
+    /// `target` is a node, a host or a rack, here and in the next three routes.
     SET_TARGET_DRAIN = Put "/v1/drains/{target}", SetEnabled => Vec<NodeStatus>;
     GET_TARGET_DRAIN = Get "/v1/drains/{target}", Empty => Vec<NodeStatus>;
     SET_MAINTENANCE = Put "/v1/maintenance/{target}", SetEnabled => StopSafety;

@@ -75,6 +75,9 @@ pub struct VolumeStatus {
     pub waiting_for: Vec<Name>,
     /// What the operator can do, one sentence each, the safest first.
     pub options: Vec<String>,
+    /// It is not `healthy`, or has a fault such as lost blocks or a damaged snapshot.
+    #[serde(default)]
+    pub needs_attention: bool,
     pub limits: VolumeLimits,
     /// The only gateway that may attach next, after a takeover.
     #[schema(value_type = Option<String>)]
@@ -196,7 +199,7 @@ pub struct VolumeQuery {
     /// Only volumes that are not healthy, or have lost blocks or a quarantined replica, the most
     /// urgent first.
     pub needs_attention: bool,
-    /// Only volumes with a replica on this node.
+    /// Only volumes with a replica on this node, host or rack.
     #[param(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub node: Option<Name>,

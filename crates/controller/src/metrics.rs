@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use mirrorvol_api::{NodeState, ReplicaState};
+use mirrorvol_api::{DaemonRole, NodeState, ReplicaState};
 use mirrorvol_policy::{
     assessment::{Assessment, is_marked_outdated},
     resync_meter::ResyncRates,
@@ -117,6 +117,17 @@ impl Collector for FleetGauges {
             (label, node_states.clone().filter(|&actual| actual == state).count())
         });
         encode_states(&mut encoder, "nodes", "Nodes by state", &node_counts)?;
+
+        for (role, name, help) in [
+            (DaemonRole::Gateway, "gateways", "Gateways by state"),
+            (DaemonRole::Controller, "controllers", "Controllers by state"),
+        ] {
+            let counts = [("up", true), ("down", false)].map(|(label, is_up)| {
+                let daemons = cluster.daemons.iter();
+                (label, daemons.filter(|it| it.role == role && it.is_up == is_up).count())
+            });
+            encode_states(&mut encoder, name, help, &counts)?;
+        }
 
         let is_outdated = view.outdated_reason.is_some() || records.clone().any(is_marked_outdated);
         let lost_counts = records.map(|record| record.lost_blocks.block_count);

@@ -6,19 +6,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mirrorvol_api::ErrorCode;
+use mirrorvol_api::{DaemonRole, ErrorCode};
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
     id::Name,
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
-    Change, ControllerRegistration, Entry, EtcdHealth, GatewayRegistration, MaintenanceQueue,
-    NodeRecord, NodeRegistration, SnapshotSocket, StoreUpdate, Stored, Version,
+    Change, ControllerRecord, ControllerRegistration, Entry, EtcdHealth, GatewayRecord,
+    GatewayRegistration, MaintenanceQueue, NodeRecord, NodeRegistration, SnapshotSocket,
+    StoreUpdate, Stored, Version,
 };
 use mirrorvol_policy::{
     resync_meter::ResyncMeter,
-    view::{DiskState, GatewayView, NodeProcess, NodeView, SnapshotAttachmentView, View},
+    view::{DiskState, GatewayView, HostView, NodeProcess, NodeView, SnapshotAttachmentView, View},
 };
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
@@ -156,6 +157,8 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.apply_update::<NodeRegistration>(&update, now);
                 state.apply_update::<GatewayRegistration>(&update, now);
                 state.apply_update::<ControllerRegistration>(&update, now);
+                state.apply_update::<GatewayRecord>(&update, now);
+                state.apply_update::<ControllerRecord>(&update, now);
                 state.apply_update::<SnapshotSocket>(&update, now);
                 update.apply_to_versions(&mut state.daemon_versions);
                 state.revision = update.revision;
@@ -214,14 +217,19 @@ impl WatchedState {
         removed_names.into_iter().for_each(|name| T::store_entry(self, name, None, now));
     }
 
-    /// Derives a node's view from its record, its registration and its rack's maintenance request.
+    /// Derives a node's view from its record, its registration and the maintenance of its host or rack.
     fn update_node(&mut self, name: Name, now: Duration) {
         let record = self.node_records.get(&name);
         let live = self.node_registrations.get(&name);
         let previous = self.view.nodes.remove(&name);
         self.view.max_file_bytes.remove(&name);
+        self.view.hosts.remove(&name);
         let Some(latest) = live.or(record.map(|record| &record.last_registration)) else { return };
         self.view.max_file_bytes.extend(latest.max_file_bytes.map(|bytes| (name.clone(), bytes)));
+        if let Some(host) = &latest.host {
+            let host = HostView { name: host.name.clone(), may_run_etcd: host.may_run_etcd };
+            self.view.hosts.insert(name.clone(), host);
+        }
         let mut node = NodeView {
             rack: latest.rack.clone(),
             capacity_bytes: latest.capacity_bytes,
@@ -233,8 +241,8 @@ impl WatchedState {
             is_in_maintenance: record.is_some_and(|record| record.is_in_maintenance),
             is_removed: record.is_some_and(|record| record.is_removed),
         };
-        node.is_in_maintenance |=
-            !node.is_removed && self.maintenance_queue.has_request(&node.rack);
+        node.is_in_maintenance |= (self.maintenance_queue.iter_targets())
+            .any(|target| self.view.is_group_member(target, &name, &node));
         if node.get_live_process().is_none() {
             node.down_since = previous.and_then(|previous| previous.down_since).or(Some(now));
         } else if previous.as_ref().and_then(NodeView::get_live_process) != node.get_live_process()
@@ -384,6 +392,29 @@ impl WatchedEntry for ControllerRegistration {
             entry.map(|entry| entry.value.incarnation),
         );
     }
+}
+
+macro_rules! watch_daemon_records {
+    ($($record:ty => $role:expr,)*) => {$(
+        impl WatchedEntry for $record {
+            fn list_names(state: &WatchedState) -> HashSet<Name> {
+                let daemons = state.view.recorded_daemons.iter().filter(|(role, _)| *role == $role);
+                daemons.map(|(_, name)| name.clone()).collect()
+            }
+
+            fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
+                match entry {
+                    Some(_) => state.view.recorded_daemons.insert(($role, name)),
+                    None => state.view.recorded_daemons.remove(&($role, name)),
+                };
+            }
+        }
+    )*};
+}
+
+watch_daemon_records! {
+    GatewayRecord => DaemonRole::Gateway,
+    ControllerRecord => DaemonRole::Controller,
 }
 
 impl WatchedEntry for SnapshotSocket {

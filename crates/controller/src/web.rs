@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_asset!("dom.js", SCRIPT),
     embed_asset!("format.js", SCRIPT),
     embed_asset!("lineage-graph.js", SCRIPT),
+    embed_asset!("machines.js", SCRIPT),
     embed_asset!("main.js", SCRIPT),
     embed_asset!("overview.js", SCRIPT),
     embed_asset!("rack-map.js", SCRIPT),

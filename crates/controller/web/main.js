@@ -4,6 +4,7 @@ import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
 import { installBackupActions } from "./backups.js";
 import { trackDataAge } from "./data-age.js";
 import { createElement, createNotice, getElement, updateContent } from "./dom.js";
+import { renderDaemonTable, renderSelectedNodes } from "./machines.js";
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
@@ -77,7 +78,7 @@ function showFilter(key, relation) {
   updateContent(`${key}-filter`, name ? [`${relation} ${name}: `, clearLink] : []);
 }
 
-/** @param {[ClusterStatus, NodeStatus[], VolumePage]} responses */
+/** @param {[ClusterStatus, NodeStatus[], VolumePage | Error]} responses */
 function showDashboard([cluster, nodes, volumes]) {
   updateContent("controller", [
     `elected controller: ${cluster.elected_controller ?? "none"}, ${describeFormat(cluster.upgrade)}`,
@@ -86,10 +87,16 @@ function showDashboard([cluster, nodes, volumes]) {
   updateContent("awaited", renderAwaitedMachines(cluster.awaited));
   updateContent("overview", renderOverview(cluster));
   updateContent("rack-map", renderRackMap(nodes));
+  updateContent("daemon-table", renderDaemonTable(cluster));
+  updateContent("selected-nodes", renderSelectedNodes(nodes));
   showFilter("node", "on");
   showFilter("gateway", "attached to");
-  updateContent("volume-table", renderVolumeTable(volumes));
-  updateContent("volume-total", [describeTotal(volumes)]);
+  const hasFailed = volumes instanceof Error;
+  updateContent(
+    "volume-table",
+    hasFailed ? [createNotice(volumes.message)] : renderVolumeTable(volumes),
+  );
+  updateContent("volume-total", hasFailed ? [] : [describeTotal(volumes)]);
   setDashboardTime(performance.now());
   setErrorMessage("");
   dashboard.hidden = false;
@@ -97,7 +104,9 @@ function showDashboard([cluster, nodes, volumes]) {
 
 const refreshDashboard = createRefreshLoop(
   STATUS_INTERVAL_MILLIS,
-  () => Promise.all([fetchJson("cluster"), fetchJson("nodes"), fetchVolumes()]),
+  // A refused filter must not hide the controls that clear it.
+  () =>
+    Promise.all([fetchJson("cluster"), fetchJson("nodes"), fetchVolumes().catch((error) => error)]),
   showDashboard,
   (error) => {
     if (error instanceof UnauthorizedError) changeToken(null);

@@ -124,9 +124,12 @@ function createLoadPanel(cluster) {
   const stalledCount = sumField(gateways, "stalled_volume_count");
   const failureRate = sumField(gateways, "failed_requests_per_second");
   const isAboveTarget = (p99Micros ?? 0) > (targetMicros ?? Infinity);
-  let figure = p99Micros === null ? "No load" : formatLatency(p99Micros);
-  if (gateways.length === 0) figure = "No gateway";
-  else if (p99Micros === null && stalledCount + failureRate > 0) figure = "No write completes";
+  // The gateways count stalled and failed requests of any operation, so those may all be reads.
+  let figure = "No writes";
+  if (p99Micros !== null) figure = formatLatency(p99Micros);
+  else if (gateways.length === 0) figure = "No gateway";
+  else if (stalledCount > 0) figure = "Requests stall";
+  else if (failureRate > 0) figure = "Requests fail";
   return createPanel(
     ["Foreground write p99", figure, p99Micros === null ? "" : "slowest gateway"],
     createMutedText(`${formatNumber(sumField(gateways, "writes_per_second"))} writes/s in total`),

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, createMutedText } from "./dom.js";
 import { formatBytes, formatLatency, formatState } from "./format.js";
+import { isNodeSelected } from "./machines.js";
 import { buildFragment, getSelected } from "./selection.js";
 
 /** Up to this many nodes get larger cells. */
@@ -11,7 +12,10 @@ const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 /** @param {NodeStatus[]} nodes */
 export function renderRackMap(nodes) {
   const sorted = nodes.toSorted(
-    (a, b) => compareNames(a.rack, b.rack) || compareNames(a.name, b.name),
+    (a, b) =>
+      compareNames(a.rack, b.rack) ||
+      compareNames(a.host ?? "", b.host ?? "") ||
+      compareNames(a.name, b.name),
   );
   const racks = [...Map.groupBy(sorted, (node) => node.rack)];
   return [
@@ -68,6 +72,7 @@ function createNodeCell(node) {
     `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`,
     node.slowness &&
       `${formatLatency(node.slowness.latency_micros)} against its peers' ${formatLatency(node.slowness.peer_latency_micros)}`,
+    node.host !== null && `on ${node.host}`,
     node.is_in_maintenance && "in maintenance",
     node.is_draining && "draining",
   ];
@@ -76,6 +81,6 @@ function createNodeCell(node) {
     href: buildFragment("node", isSelected ? "" : node.name),
     title: `${node.name}: ${details.filter(Boolean).join(", ")}`,
     "data-state": getCellState(node),
-    "aria-current": isSelected ? "true" : null,
+    "aria-current": isNodeSelected(node) ? "true" : null,
   });
 }

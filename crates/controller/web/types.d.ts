@@ -27,7 +27,16 @@ interface ClusterStatus {
     replica_count: number;
     in_sync_replica_count: number;
   }[];
+  daemons: {
+    role: string;
+    name: string;
+    is_up: boolean;
+    attachment_count: number;
+    snapshot_attachment_count: number;
+  }[];
   gateways: {
+    name: string;
+    write_p99_micros: number | null;
     writes_per_second: number;
     failed_requests_per_second: number;
     stalled_volume_count: number;
@@ -52,6 +61,7 @@ interface ClusterStatus {
 interface NodeStatus {
   name: string;
   rack: string;
+  host: string | null;
   state: string;
   replica_count: number;
   in_sync_replica_count: number;
@@ -89,6 +99,7 @@ interface VolumeStatus {
   replicas: ReplicaStatus[];
   reason: string | null;
   options: string[];
+  needs_attention: boolean;
   used_bytes: number;
   lost_block_count: number;
   discarded_writes: { node: string; path: string }[];

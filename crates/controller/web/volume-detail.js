@@ -133,8 +133,9 @@ export async function loadVolumeStatus(name) {
     volume.clone && describeClone(volume.clone),
     volume.revert && describeRevert(volume.revert),
     volume.reason !== null && createNotice(volume.reason),
+    volume.options.length > 0 && createElement("h3", {}, "Options, the safest first"),
     volume.options.length > 0 &&
-      createElement("ol", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
+      createElement("ul", {}, ...volume.options.map((option) => createMessage("li", {}, option))),
     ...createTitledTable(
       "Lost ranges of the volume",
       ["Offset in bytes", "Length"],

@@ -98,16 +98,19 @@ export function createVolumeBadges(volume) {
   const isQuarantined = volume.replicas.some((replica) => replica.is_quarantined);
   const lostCount = volume.lost_block_count;
   const snapshotCount = volume.unreadable_snapshots.length;
-  return createElement(
-    "div",
-    { class: "badges" },
-    (volume.state !== "healthy" || lostCount === 0) && createBadge(volume.state),
+  const faults = [
     lostCount > 0 && createBadge("lost_blocks", formatCount(lostCount, "lost block")),
     snapshotCount > 0 &&
       createBadge("lost_blocks", formatCount(snapshotCount, "unreadable snapshot")),
     volume.discarded_writes.length > 0 && createBadge("discarded_writes"),
     isQuarantined && createBadge("quarantined"),
-  );
+  ].filter(Boolean);
+  const badges =
+    volume.state === "healthy" && volume.needs_attention
+      ? faults
+      : [createBadge(volume.state), ...faults];
+  if (badges.length === 0) badges.push(createBadge("degraded", "needs attention"));
+  return createElement("div", { class: "badges" }, ...badges);
 }
 
 /** @param {ReplicaStatus} replica */

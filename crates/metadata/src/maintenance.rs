@@ -45,7 +45,7 @@ pub struct EtcdHealth {
 
 impl EtcdHealth {
     /// Returns the fault for which etcd might take no writes after one more machine stops. Each of
-    /// `earlier_requests` is a maintenance that has yet to stop its machines, and so one member.
+    /// `earlier_requests` is a maintenance that may yet stop one further member.
     pub fn find_stop_blocker(&self, earlier_requests: &[Name]) -> Option<String> {
         if let Some(alarm) = self.alarms.first() {
             return Some(format!(

@@ -27,7 +27,11 @@ impl MaintenanceQueue {
         self.requests.contains_key(target)
     }
 
-    /// Adds to each request the nodes that have joined its rack since it was opened.
+    pub fn iter_targets(&self) -> impl Iterator<Item = &Name> {
+        self.requests.keys()
+    }
+
+    /// Adds to each request the nodes that have joined its host or rack since it was opened.
     pub fn extend_requests(&mut self, find_nodes: impl Fn(&Name) -> BTreeSet<Name>) {
         for target in Vec::from_iter(self.requests.keys().cloned()) {
             self.add_nodes(&target, &find_nodes(&target));

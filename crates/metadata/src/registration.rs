@@ -9,7 +9,10 @@ mod registrar;
 
 use std::{sync::Arc, time::Duration};
 
-use mirrorvol_core::id::Incarnation;
+use mirrorvol_core::{
+    format::{ActiveFormat, Feature},
+    id::Incarnation,
+};
 use tokio::{
     sync::{SetOnce, watch},
     time::timeout,
@@ -19,11 +22,14 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 pub(crate) use self::lease::LeaseState;
 use self::{lease::keep_lease_alive, registrar::Registrar};
 use crate::{
-    Client, Entry, Error, Event, EventLevel, NodeRecord, NodeRegistration, Witness,
+    Client, Entry, Error, Event, EventLevel, Host, NodeRecord, NodeRegistration, Witness,
     etcd::{messages::LeaseRevokeRequest, transport::Priority},
 };
 
 const REVOKE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Sets the fields of an entry that need a feature, if the format has it.
+type FieldGate<T> = Box<dyn Fn(&mut T, &ActiveFormat) + Send + Sync>;
 
 pub trait Registered: Entry + PartialEq {
     fn get_incarnation(&self) -> Incarnation;
@@ -95,7 +101,7 @@ impl<T: Registered> Registration<T> {
 impl Client {
     /// Registers a gateway or controller in the background, in place of a dead predecessor.
     pub fn register_process<T: Registered>(&self, value: T) -> Registration<T> {
-        self.start_registration(value, |_, _| async { Ok(()) })
+        self.start_registration(value, Box::new(|_, _| {}), |_, _| async { Ok(()) })
     }
 
     /// Like `register_process`. It first lets `witness` check etcd, so that no live node hides
@@ -103,9 +109,13 @@ impl Client {
     pub fn register_node(
         &self,
         value: NodeRegistration,
+        host: Host,
         witness: Arc<Witness>,
     ) -> Registration<NodeRegistration> {
-        self.start_registration(value, move |client, value| {
+        let set_host = move |value: &mut NodeRegistration, format: &ActiveFormat| {
+            value.host = format.gate_value(Feature::Inventory, host.clone()).ok();
+        };
+        self.start_registration(value, Box::new(set_host), move |client, value| {
             let witness = witness.clone();
             async move {
                 witness.complete_first_check().await?;
@@ -142,11 +152,13 @@ impl Client {
     fn start_registration<T: Registered, F: Future<Output = Result<(), Error>> + Send>(
         &self,
         value: T,
+        set_gated_fields: FieldGate<T>,
         prepare_write: impl Fn(Client, T) -> F + Send + Sync + 'static,
     ) -> Registration<T> {
         let (name, client) = (value.get_name().clone(), self.create_background_client());
         let (value, refusal) = (watch::Sender::new(value), Arc::<SetOnce<Error>>::default());
-        let mut registrar = Registrar::new(client.clone(), value.subscribe(), prepare_write);
+        let mut registrar =
+            Registrar::new(client.clone(), value.subscribe(), set_gated_fields, prepare_write);
         let task_refusal = refusal.clone();
         let task = tokio::spawn(async move {
             let error = tokio::select! {

@@ -6,13 +6,14 @@ use std::{
 };
 
 use mirrorvol_core::{
+    format::Gated,
     id::{AckedPositionFileId, DiskId, Incarnation, Name},
     record::VolumeRecord,
     store::space::SpaceReport,
 };
 use mirrorvol_wire::credentials::Serial;
 
-use crate::{Entry, Registered};
+use crate::{Entry, Host, Registered};
 
 /// Present while the node process is running.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,6 +37,8 @@ pub struct NodeRegistration {
     pub max_file_bytes: Option<u64>,
     /// `None` if the node resyncs at a fixed rate.
     pub latency_target_micros: Option<u64>,
+    /// `Client::register_node` sets it, once the format allows that.
+    pub host: Option<Gated<Host>>,
 }
 
 /// A node that has registered at some time. The node updates `last_registration` when it

@@ -23,8 +23,8 @@ use mirrorvol_core::{
 use mirrorvol_wire::credentials::Serial;
 
 use crate::{
-    ControllerRegistration, Event, EventLevel, GatewayLoad, GatewayRegistration, MaintenanceQueue,
-    NodeRecord, NodeRegistration, SnapshotAttachment, SnapshotSocket, Version,
+    ControllerRegistration, Event, EventLevel, GatewayLoad, GatewayRegistration, Host,
+    MaintenanceQueue, NodeRecord, NodeRegistration, SnapshotAttachment, SnapshotSocket, Version,
     cluster::{
         record::{Attestation, ClusterRecord, EtcdHistory, LogPosition, Rollback},
         witness_round::WitnessRecord,
@@ -64,6 +64,13 @@ define_stored_struct!(StoredNodeRegistration for NodeRegistration {
     max_file_bytes: Option<u64>,
     #[serde(default)]
     latency_target_micros: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    host: Option<Gated<StoredHost>>,
+});
+
+define_stored_struct!(StoredHost for Host {
+    name: Name,
+    may_run_etcd: bool,
 });
 
 define_stored_struct!(StoredNodeRecord for NodeRecord {

@@ -25,6 +25,9 @@ pub struct Config {
     /// The failure domain. A volume's replicas are in different racks.
     #[schemars(with = "String")]
     pub rack: Name,
+    /// The machine, as a target of maintenance and drains. Defaults to the host name up to its first dot.
+    #[schemars(with = "Option<String>")]
+    pub host: Option<Name>,
     /// The directory of all durable state. It is created if it is missing.
     pub data_dir: PathBuf,
     /// The URLs of the etcd members.

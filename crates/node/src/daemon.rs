@@ -12,7 +12,7 @@ use mirrorvol_core::{
     node::{Node, Pacing},
     store::Store,
 };
-use mirrorvol_metadata::{AddressResolver, Client, NodeRegistration, Version, Witness};
+use mirrorvol_metadata::{AddressResolver, Client, Host, NodeRegistration, Version, Witness};
 use mirrorvol_storage::{
     DirectoryError, Disk, DiskBatch, Engine, Fault, FileDisk, NodeIdentity, OpenError,
 };
@@ -84,6 +84,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tokio::spawn(Endpoint::bind(address).await?.serve(registry, get_health, shutdown.clone()));
     }
 
+    let host = Host::detect(config.host.clone(), &config.name, &config.etcd_endpoints).await;
     let is_empty = disk.list_files().is_ok_and(|files| files.is_empty());
     let upgrade = wait_for_cluster_format(&client, &status, data_dir.clone(), is_empty);
     if shutdown.run_until_cancelled(upgrade).await.transpose()?.is_none() {
@@ -114,6 +115,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             Pacing::Feedback { latency_target } => Some(latency_target.as_micros() as u64),
             Pacing::FixedRate { .. } => None,
         },
+        host: None,
     };
     tracing::info!(
         name = %value.name,
@@ -145,7 +147,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         let _guard = shard.enter();
         Driver::new(disk, link_events).map_err(ShardError::Start)?
     };
-    let registration = client.register_node(value, witness.clone());
+    let registration = client.register_node(value, host, witness.clone());
     // Ending the listener closes all connections, so owners do not wait for the final checkpoint.
     let service_end = CancellationToken::new();
     let service =

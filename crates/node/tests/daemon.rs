@@ -61,6 +61,7 @@ impl TestNode {
         let config = Config {
             name: parse_name("node"),
             rack: parse_name("rack"),
+            host: None,
             data_dir: directory.path().join("data"),
             etcd_endpoints: vec![format!("https://{etcd_address}")],
             credentials_dir: directory.path().join("node"),

@@ -6,6 +6,7 @@ pub mod assessment;
 pub mod choice;
 pub mod clones;
 pub mod collection;
+pub mod daemons;
 mod evacuation;
 #[cfg(test)]
 mod fixture;
@@ -38,6 +39,7 @@ mod space_tests;
 mod stalled_resyncs;
 pub mod status;
 pub mod summary;
+pub mod targets;
 mod verification;
 pub mod view;
 pub mod wait_status;

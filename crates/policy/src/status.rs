@@ -30,9 +30,13 @@ use crate::view::{DiskState, View};
 /// Returns the volumes that `query` selects, and their number without its `limit`.
 pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usize) {
     let search = query.search.as_deref().unwrap_or_default().to_ascii_lowercase();
+    // A record can name a node that etcd has lost.
+    let nodes = query.node.as_ref().map(|it| &view.find_target_nodes(it) | &[it.clone()].into());
     let records = view.volumes.values().map(|stored| &stored.record).filter(|record| {
         query.after.as_deref().is_none_or(|after| record.name.as_str() > after)
-            && query.node.as_ref().is_none_or(|node| record.find_assignment(node).is_some())
+            && nodes
+                .as_ref()
+                .is_none_or(|nodes| record.assignments.iter().any(|it| nodes.contains(&it.node)))
             && query.gateway.as_ref().is_none_or(|gateway| record.attachments.has_gateway(gateway))
             && has_labels(record.get_labels(), &query.label)
             && (search.is_empty() || record.name.as_str().to_ascii_lowercase().contains(&search))
@@ -84,6 +88,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         reason: None,
         waiting_for: Vec::new(),
         options: Vec::new(),
+        needs_attention: assessment.needs_attention(view),
         limits: describe_limits(record.limits),
         reserved_gateway: record.reserved_gateway.clone(),
         attachments: record
@@ -116,7 +121,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     if is_metadata_outdated(view, record) {
         status.reason = Some("its record in etcd may be older than its replicas".into());
         status.options.push("Start all nodes, then run `mirrorvol cluster rebuild`.".into());
-    } else if assessment.needs_attention(view) {
+    } else if status.needs_attention {
         explain_state(view, assessment, &mut status);
     }
     reverts::explain_revert(record, &mut status);

@@ -6,8 +6,8 @@ use std::{
 };
 
 use mirrorvol_api::{
-    ClusterStatus, GatewayStatus, NodeSlowness, NodeState, NodeStatus, RackStatus, ReplicaState,
-    ResyncSummary, VolumeCounts, VolumeState,
+    ClusterStatus, DaemonRole, DaemonStatus, GatewayStatus, NodeSlowness, NodeState, NodeStatus,
+    RackStatus, ReplicaState, ResyncSummary, VolumeCounts, VolumeState,
 };
 use mirrorvol_core::{
     id::Name,
@@ -17,6 +17,7 @@ use mirrorvol_core::{
 
 use super::{
     assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
+    daemons::list_daemons,
     placement::Placer,
     repair::{find_drain_blocker, find_drain_delay},
     resync_meter::ResyncRates,
@@ -35,7 +36,7 @@ pub fn list_nodes(view: &View, overcommit_ratio: f64, now: Duration) -> Vec<Node
     let mut nodes: HashMap<_, _> = view
         .nodes
         .iter()
-        .map(|(name, node)| (name, describe_node(name, node, slow_nodes.get(name), now)))
+        .map(|(name, node)| (name, describe_node(view, name, node, slow_nodes.get(name), now)))
         .collect();
     let is_any_draining = view.nodes.values().any(|node| node.is_draining);
     let placer = is_any_draining.then(|| Placer::new(view, overcommit_ratio, 0));
@@ -65,6 +66,7 @@ pub fn list_nodes(view: &View, overcommit_ratio: f64, now: Duration) -> Vec<Node
 }
 
 fn describe_node(
+    view: &View,
     name: &Name,
     node: &NodeView,
     slowness: Option<&Slowness>,
@@ -73,6 +75,7 @@ fn describe_node(
     NodeStatus {
         name: name.clone(),
         rack: node.rack.clone(),
+        host: view.hosts.get(name).map(|host| host.name.clone()),
         state: get_node_state(node, slowness.is_some()),
         slowness: slowness.map(|&Slowness { latency_micros, peer_latency_micros }| NodeSlowness {
             latency_micros,
@@ -169,7 +172,8 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let racks: Vec<_> = racks.into_values().collect();
     let (used_bytes, free_bytes) = sum_space(view);
     let awaited = wait_counts.list_machines(view);
-    let mut warnings = list_warnings(view, &racks, shared_rack_volumes);
+    let daemons = list_daemons(view);
+    let mut warnings = list_warnings(view, &racks, &daemons, shared_rack_volumes);
     warnings.splice(..0, wait_counts.build_warning(&awaited));
     ClusterStatus {
         volumes,
@@ -183,6 +187,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
             .into_iter()
             .collect(),
         elected_controller: None,
+        daemons,
         latency_target_micros: None,
         versions: Vec::new(),
         upgrade: Default::default(),
@@ -245,6 +250,7 @@ pub fn abbreviate_names<'a>(mut names: impl Iterator<Item = &'a str>) -> String 
 fn list_warnings<'a>(
     view: &'a View,
     racks: &[RackStatus],
+    daemons: &'a [DaemonStatus],
     shared_rack_volumes: BTreeSet<&'a Name>,
 ) -> Vec<String> {
     let find_nodes = |state| {
@@ -259,9 +265,10 @@ fn list_warnings<'a>(
     let find_gateways = |predicate: fn(&GatewayView) -> bool| {
         view.gateways.iter().filter(|(_, load)| predicate(load)).map(|(name, _)| name).collect()
     };
-    let attachments = records.clone().flat_map(|record| record.attachments.iter_all());
-    let attached_gateways = (attachments.map(|it| &it.gateway))
-        .chain(view.snapshot_attachments.values().map(|it| &it.gateway));
+    let find_down_daemons = |role, has_attachments| {
+        let down = daemons.iter().filter(|it| !it.is_up && it.role == role);
+        down.filter(|it| it.has_attachments() == has_attachments).map(|it| &it.name).collect()
+    };
     let importing = records.clone().filter(|record| record.is_importing);
     let with_unreadable_snapshot =
         records.clone().filter(|record| record.iter_unreadable_snapshots().next().is_some());
@@ -288,8 +295,17 @@ fn list_warnings<'a>(
             "Volumes with discarded writes; see `mirrorvol volume status`",
         ),
         (
-            attached_gateways.filter(|name| !view.gateways.contains_key(name)).collect(),
+            find_down_daemons(DaemonRole::Gateway, true),
             "Gateways with attached clients that are down or cut off from etcd",
+        ),
+        (
+            find_down_daemons(DaemonRole::Gateway, false),
+            "Gateways without attachments that are down; start them, or run `mirrorvol gateway \
+             remove NAME`",
+        ),
+        (
+            find_down_daemons(DaemonRole::Controller, false),
+            "Controllers that are down; start them, or run `mirrorvol controller remove NAME`",
         ),
         (
             find_gateways(|gateway| gateway.stalled_volume_count > 0),

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use mirrorvol_api::DaemonRole;
 use mirrorvol_core::{
     continuity::Continuity,
     id::{AckedPositionFileId, DiskId, Incarnation, Name, VolumeId},
@@ -69,6 +70,12 @@ impl NodeView {
     }
 }
 
+#[derive(Clone, Debug)]
+pub struct HostView {
+    pub name: Name,
+    pub may_run_etcd: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct GatewayView {
     pub incarnation: Incarnation,
@@ -94,6 +101,10 @@ pub struct View {
     pub nodes: HashMap<Name, NodeView>,
     /// The maximum file size of each node that has registered one.
     pub max_file_bytes: HashMap<Name, u64>,
+    /// The machine of each node that has registered one.
+    pub hosts: HashMap<Name, HostView>,
+    /// The gateways and controllers that have a record, whether or not they are registered.
+    pub recorded_daemons: BTreeSet<(DaemonRole, Name)>,
     pub gateways: HashMap<Name, GatewayView>,
     /// The active ones, by the name of their entry.
     pub snapshot_attachments: HashMap<Name, SnapshotAttachmentView>,
@@ -153,17 +164,5 @@ impl View {
             }
         }
         selected
-    }
-
-    /// Returns the node named `target`, and the nodes of the rack of that name. `node.NAME` selects
-    /// only the node `NAME`, and `rack.NAME` only that rack.
-    pub fn find_target_nodes(&self, target: &Name) -> BTreeSet<Name> {
-        let is_selected = |prefix: &str, name: &Name| {
-            name == target || target.as_str().strip_prefix(prefix) == Some(name.as_str())
-        };
-        let nodes = self.nodes.iter().filter(|&(name, node)| {
-            is_selected("node.", name) || (is_selected("rack.", &node.rack) && !node.is_removed)
-        });
-        nodes.map(|(name, _)| name.clone()).collect()
     }
 }

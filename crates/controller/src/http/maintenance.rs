@@ -1,4 +1,4 @@
-//! The maintenance of nodes and racks.
+//! The maintenance of nodes, hosts and racks.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -17,7 +17,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::id::{Incarnation, Name, join_names};
 use mirrorvol_metadata::NodeRecord;
-use mirrorvol_policy::{maintenance, view::View};
+use mirrorvol_policy::maintenance;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
@@ -36,7 +36,7 @@ pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(check_stop_safety, set_maintenance))
 }
 
-/// Says whether a node or a rack can be stopped without blocking writes. Nodes whose maintenance
+/// Says whether a node, a host or a rack can be stopped without blocking writes. Nodes whose maintenance
 /// started earlier count as stopped.
 #[utoipa::path(get, path = CHECK_STOP_SAFETY.path, params(("target" = String, Path)), responses((status = OK, body = StopSafety)))]
 async fn check_stop_safety(
@@ -69,6 +69,7 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     let other_requests = queue.list_other_requests(target, &nodes);
     let earlier_requests =
         queue.list_earlier_requests(&nodes, |node| view.find_live_process(node).is_some());
+    let earlier_requests = view.select_etcd_requests(target, earlier_requests);
     let safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
     let etcd_blocker = maintenance::explain_unknown_replicas(view)
         .or_else(|| etcd_health.find_stop_blocker(&earlier_requests));
@@ -89,7 +90,7 @@ async fn query_substitutes(
     stream::iter(queries).buffer_unordered(MAX_CONCURRENT_NODES).filter_map(ready).collect().await
 }
 
-/// Holds off or resumes the replacement of the replicas of a node or a rack.
+/// Holds off or resumes the replacement of the replicas of a node, a host or a rack.
 #[utoipa::path(put, path = SET_MAINTENANCE.path, params(("target" = String, Path)), request_body = SetEnabled, responses((status = OK, body = StopSafety)))]
 async fn set_maintenance(
     State(context): State<Arc<Context>>,
@@ -99,7 +100,9 @@ async fn set_maintenance(
     // A flagged node that is not in the queue blocks every request, so the queue is joined first
     // and left last.
     if is_enabled {
-        check_unambiguous(&context.watcher.read_state().view, &target)?;
+        if let Some(message) = context.watcher.read_state().view.explain_ambiguity(&target) {
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
         let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
         let list_nodes = |it: &Name| context.watcher.read_state().view.find_target_nodes(it);
         context.metadata.join_maintenance_queue(&target, &nodes, list_nodes).await?;
@@ -110,25 +113,12 @@ async fn set_maintenance(
     assess_stop(&context, &target).await
 }
 
-/// Fails if `target` selects a node and another rack. Their joint stop may never be approved.
-fn check_unambiguous(view: &View, target: &Name) -> Result<(), Failure> {
-    let nodes = view.find_target_nodes(target).into_iter().map(|name| &view.nodes[&name]);
-    if BTreeSet::from_iter(nodes.filter(|node| !node.is_removed).map(|node| &node.rack)).len() <= 1
-    {
-        return Ok(());
-    }
-    let message = format!(
-        "{target} names both a node and another rack; use the target node.{target} or rack.{target}"
-    );
-    Err(Failure::new(ErrorCode::InvalidRequest, message))
-}
-
 async fn end_maintenance(context: &Context, target: &Name) -> Result<(), Failure> {
     let mut queue = context.metadata.read_maintenance_queue().await?;
     let nodes = &{
         let view = &context.watcher.read_state().view;
         queue.extend_requests(|target| view.find_target_nodes(target));
-        // A rack's request outlasts the removal of all its nodes.
+        // The request for a host or rack outlasts the removal of all its nodes.
         if queue.has_request(target) {
             list_target_nodes(view, target)?
         } else {

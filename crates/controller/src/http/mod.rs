@@ -11,6 +11,7 @@ mod choices;
 mod clones;
 mod cluster;
 mod creation;
+mod daemons;
 mod deletion;
 mod description;
 mod events;
@@ -143,6 +144,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(load::build_routes())
         .merge(maintenance::build_routes())
         .merge(nodes::build_routes())
+        .merge(daemons::build_routes())
         .merge(access::build_routes())
         .merge(events::build_routes())
         .merge(certificates::build_routes())

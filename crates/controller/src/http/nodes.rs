@@ -44,10 +44,14 @@ pub fn build_routes() -> ApiRouter {
 #[utoipa::path(get, path = LIST_NODES.path, params(NodeQuery), responses((status = OK, body = Vec<NodeStatus>)))]
 async fn list_nodes(
     State(context): State<Arc<Context>>,
-    Query(NodeQuery { after, limit }): Query<NodeQuery>,
-) -> Json<Vec<NodeStatus>> {
-    let nodes = describe_nodes(&context).into_iter().filter(|node| *node.name.as_str() > *after);
-    Json(nodes.take(limit.unwrap_or(usize::MAX)).collect())
+    Query(NodeQuery { after, target, limit }): Query<NodeQuery>,
+) -> Reply<Vec<NodeStatus>> {
+    let nodes = match target {
+        Some(target) => describe_target(&context, &target)?.0,
+        None => describe_nodes(&context),
+    };
+    let nodes = nodes.into_iter().filter(|node| *node.name.as_str() > *after);
+    Ok(Json(nodes.take(limit.unwrap_or(usize::MAX)).collect()))
 }
 
 fn describe_nodes(context: &Context) -> Vec<NodeStatus> {
@@ -81,7 +85,7 @@ async fn set_drain(
     describe_node(&context, &name).map(Json)
 }
 
-/// Starts or cancels the drain of a node, or of each node of a rack.
+/// Starts or cancels the drain of a node, or of each node of a host or rack.
 #[utoipa::path(put, path = SET_TARGET_DRAIN.path, params(("target" = String, Path)), request_body = SetEnabled, responses((status = OK, body = Vec<NodeStatus>)))]
 async fn set_target_drain(
     State(context): State<Arc<Context>>,
@@ -93,7 +97,7 @@ async fn set_target_drain(
     describe_target(&context, &target)
 }
 
-/// Returns the status of a node, or of each node of a rack.
+/// Returns the status of a node, or of each node of a host or rack.
 #[utoipa::path(get, path = GET_TARGET_DRAIN.path, params(("target" = String, Path)), responses((status = OK, body = Vec<NodeStatus>)))]
 async fn get_target_drain(
     State(context): State<Arc<Context>>,
@@ -160,7 +164,7 @@ async fn remove_node(
         (record.is_removed, record.is_draining, record.is_in_maintenance) = (true, false, false);
     };
     update_node(&context, &name, "removed", remove).await?;
-    // A request for its rack stays open, and covers the new node.
+    // A request for its host or rack stays open, and covers the new node.
     let nodes = BTreeSet::from([name.clone()]);
     for target in [name.clone()].into_iter().chain(format!("node.{name}").parse()) {
         if context.watcher.read_state().view.find_target_nodes(&target) == nodes {
@@ -227,10 +231,14 @@ pub fn list_target_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, F
 pub fn find_nodes(view: &View, target: &Name) -> Result<BTreeSet<Name>, Failure> {
     let nodes = list_target_nodes(view, target)?;
     if nodes.is_empty() {
-        let message = format!("there is no node or rack {target}; see `mirrorvol node list`");
-        return Err(Failure::new(ErrorCode::NotFound, message));
+        return Err(explain_unknown_target(target));
     }
     Ok(nodes)
+}
+
+pub fn explain_unknown_target(target: &Name) -> Failure {
+    let message = format!("there is no node, host or rack {target}; see `mirrorvol node list`");
+    Failure::new(ErrorCode::NotFound, message)
 }
 
 pub async fn update_node(

@@ -110,14 +110,12 @@ fn describe_upgrade(active_format: Format, state: &WatchedState) -> UpgradeStatu
     }
 }
 
-/// etcd keeps no record of a stopped controller, or of a stopped gateway without attachments.
+/// Format 5 has no record of a stopped controller, or of a stopped gateway without attachments.
 fn list_absent_daemons(view: &View) -> Vec<String> {
     let nodes = view.nodes.iter().filter(|(_, node)| node.process.is_none() && !node.is_removed);
-    let attachments = view.volumes.values().flat_map(|it| it.record.attachments.iter_all());
-    let gateways = (attachments.map(|it| &it.gateway))
-        .chain(view.snapshot_attachments.values().map(|it| &it.gateway))
-        .filter(|name| !view.gateways.contains_key(*name));
+    let daemons =
+        mirrorvol_policy::daemons::list_daemons(view).into_iter().filter(|daemon| !daemon.is_up);
     let names = (nodes.map(|(name, _)| format!("node/{name}")))
-        .chain(gateways.map(|name| format!("gateway/{name}")));
+        .chain(daemons.map(|daemon| format!("{}/{}", daemon.role, daemon.name)));
     Vec::from_iter(BTreeSet::from_iter(names))
 }

@@ -76,10 +76,10 @@ fn build_volume_list(context: &Context, query: &VolumeQuery) -> Result<Response,
         return Err(Failure::new(ErrorCode::NeedsRebuild, reason));
     }
     if let Some(node) = &query.node
-        && !view.nodes.contains_key(node)
+        && view.find_target_nodes(node).is_empty()
         && view.volumes.values().all(|stored| stored.record.find_assignment(node).is_none())
     {
-        return Err(Failure::from_unknown_name("node", node));
+        return Err(super::nodes::explain_unknown_target(node));
     }
     let (volumes, total_count) = status::list_volumes(view, query);
     // Serialization takes longest, and must not delay updates of the view.

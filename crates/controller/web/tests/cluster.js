@@ -31,6 +31,7 @@ export async function startCluster() {
     "--cluster-format=5",
     "--nodes-per-rack=1",
     "--set=gateway.io_timeout=10s",
+    "--set=node.host=machine",
     "--set=node.log_bytes=32MiB",
     "--set=node.resync_bytes_per_second=1MiB",
   );

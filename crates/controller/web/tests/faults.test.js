@@ -83,11 +83,40 @@ test("attachments of a volume and of a snapshot are shown without a connection",
 test("stalled and failed requests are not shown as throughput", async () => {
   await runUnderLoad(async () => {
     await runLocalCommand("kill", "rack-1", "rack-2");
-    await waitForText(LOAD_PANEL, /No write completes 0 writes.*requests stalled on 1 volume/);
-    await waitForText(LOAD_PANEL, /No write completes 0 writes.*1 failed requests\/s/);
+    await waitForText(LOAD_PANEL, /Requests stall 0 writes.*requests stalled on 1 volume/);
+    await waitForText(LOAD_PANEL, /Requests (stall|fail) 0 writes.*1 failed requests\/s/);
   });
   await runLocalCommand("start", "rack-1", "rack-2");
   await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
+});
+
+test("a failed read is not reported as a fault of writes", async () => {
+  await page.route("**/v1/cluster?", async (route) => {
+    const status = await (await route.fetch()).json();
+    const load = { writes_per_second: 0, failed_requests_per_second: 1, stalled_volume_count: 0 };
+    const gateways = [{ ...status.gateways[0], ...load }];
+    await route.fulfill({ json: { ...status, write_p99_micros: null, gateways } });
+  });
+  await waitForText(LOAD_PANEL, /p99Requests fail 0 writes\/s in total1 failed requests\/s/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a volume with a fault is not shown as healthy", async () => {
+  const unreadable_snapshots = [{ name: "daily", lost_ranges: [] }];
+  await page.route("**/v1/volumes?*", async (route) => {
+    const response = await route.fetch();
+    const faults = [{ needs_attention: true, unreadable_snapshots }, { needs_attention: true }];
+    /** @type {VolumeStatus[]} */
+    const volumes = await response.json();
+    await route.fulfill({
+      response,
+      json: volumes.map((it, index) => ({ ...it, ...faults[index] })),
+    });
+  });
+  await waitForText("#volume-table", "needs attention");
+  const states = await page.locator("#volume-table td:nth-child(2)").allTextContents();
+  assert.deepEqual(states, ["1 unreadable snapshot", "needs attention", "healthy"]);
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("a latency above the nodes' target is marked", async () => {
@@ -144,6 +173,8 @@ test("each side of a divergence shows its writes, also while it is down", async 
   await waitForText(".graph-row", /500 writes since the fork.*node-1-0/);
   await waitForText("#volume-status code", /resolve vm-3 --keep node-0-0$/);
   await waitForText("#volume-status code", /resolve vm-3 --keep node-[12]-0$/);
+  await waitForText("#volume-status h3", "Options, the safest first");
+  assert.equal(await page.locator("#volume-status ol").count(), 0);
 
   await runLocalCommand("kill", "rack-1", "rack-2");
   await waitForText(

@@ -34,6 +34,60 @@ test("the header shows an upgrade until it is finalized", async () => {
   await waitForText("#controller", /format 6$/);
 });
 
+/** @param {string} selector */
+async function readTable(selector) {
+  const rows = await page.locator(`${selector} tbody tr`).all();
+  return Promise.all(rows.map((row) => row.locator("td").allTextContents()));
+}
+
+test("an idle gateway is listed, also while it is down, until it is removed", async () => {
+  const controllerRow = ["controller-0", "elected controller", "up", "", "", "", ""];
+  await waitForText("#daemon-table", "gateway-0");
+  assert.deepEqual(await readTable("#daemon-table"), [
+    controllerRow,
+    ["gateway-0", "gateway", "up", "0", "0", "0", "-"],
+  ]);
+  await runLocalCommand("kill", "gateway-0");
+  await waitForText("#warnings", /Gateways without attachments that are down.*: gateway-0/);
+  assert.deepEqual(await readTable("#daemon-table"), [
+    ["gateway-0", "gateway", "down", "0", "0", "-", "-"],
+    controllerRow,
+  ]);
+  await runCommand("gateway", "remove", "gateway-0");
+  await waitForCount("#daemon-table tbody tr", 1);
+  await runLocalCommand("start", "gateway-0");
+  await runCommand("snapshot", "create", "vm-1@first");
+  await runCommand("volume", "attach", "vm-1@first", "--gateway=gateway-0");
+  await waitForText("#daemon-table", "gateway-0gatewayup01");
+  await runCommand("snapshot", "delete", "vm-1@first", "--yes");
+});
+
+test("a node links to its host, whose nodes and volumes are listed", async () => {
+  await runCommand("node", "maintenance", "start", "node-1-0");
+  await page.locator('.node[title^="node-1-0:"][title*="on machine, in maintenance"]').click();
+  await waitForCount("#selected-nodes tbody tr", 1);
+  await page.getByRole("link", { name: "machine", exact: true }).click();
+  await waitForCount("#selected-nodes tbody tr", 3);
+  assert.deepEqual(
+    (await readTable("#selected-nodes")).map((row) => row.slice(0, 5)),
+    [
+      ["node-0-0", "machine", "rack-0", "up", "3 of 3"],
+      ["node-1-0", "machine", "rack-1", "upin maintenance", "3 of 3"],
+      ["node-2-0", "machine", "rack-2", "up", "3 of 3"],
+    ],
+  );
+  await waitForText("#volume-total", "3 of 3");
+  await runCommand("node", "maintenance", "end", "node-1-0");
+});
+
+test("a link to an unknown node leads back to all volumes", async () => {
+  await page.goto(`${cluster.url}#node=absent`);
+  await page.reload();
+  await waitForText("#volume-table .notice", "there is no node, host or rack absent");
+  await page.getByRole("link", { name: "show all" }).click();
+  await waitForText("#volume-total", "3 of 3");
+});
+
 test("a rack's failure and resync appear without a reload", async () => {
   await waitForText(selectPanel("Volumes"), "3 of 3 healthy");
   await runLocalCommand("kill", "rack-1");

@@ -92,6 +92,8 @@ define_features! {
     GroupSnapshots = 6, "group snapshots";
     /// A volume reads its unset blocks from a snapshot of another.
     Clones = 6, "clones";
+    /// A node's registration names its host, and etcd has a record of each gateway and controller.
+    Inventory = 6, "hosts and lists of stopped daemons";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use super::{
-    ErrorLog, Registered,
+    ErrorLog, FieldGate, Registered,
     lease::report_expiry,
     predecessor::{LeaseObserver, LockId, NameLock},
 };
@@ -45,6 +45,7 @@ struct ProcessEntry<T> {
 pub struct Registrar<T, P> {
     client: Client,
     value: watch::Receiver<T>,
+    set_gated_fields: FieldGate<T>,
     /// Precedes each write of the entry, unless the value `is_covered_by` a recently prepared one.
     prepare_write: P,
     name_lock: Option<NameLock>,
@@ -61,11 +62,17 @@ where
     P: Fn(Client, T) -> F,
     F: Future<Output = Result<(), Error>>,
 {
-    pub fn new(client: Client, value: watch::Receiver<T>, prepare_write: P) -> Self {
+    pub fn new(
+        client: Client,
+        value: watch::Receiver<T>,
+        set_gated_fields: FieldGate<T>,
+        prepare_write: P,
+    ) -> Self {
         let predecessor_lease = LeaseObserver::default();
         Self {
             client,
             value,
+            set_gated_fields,
             prepare_write,
             name_lock: None,
             predecessor_lease,
@@ -109,7 +116,7 @@ where
         let active_format = Some(self.client.get_active_format().get_format());
         let mut reload = pin!(self.client.credentials.subscribe_to_reloads());
         let mut entry = ProcessEntry {
-            value: self.value.borrow_and_update().clone(),
+            value: self.read_value(),
             lock_id,
             certificate: Some(self.client.credentials.get_certificate()),
             trusted_authorities: self.client.credentials.list_trusted_authorities(),
@@ -192,8 +199,14 @@ where
             if changes.is_closed() {
                 return Ok(());
             }
-            (entry.value, needs_write) = (self.value.borrow_and_update().clone(), true);
+            (entry.value, needs_write) = (self.read_value(), true);
         }
+    }
+
+    fn read_value(&mut self) -> T {
+        let mut value = self.value.borrow_and_update().clone();
+        (self.set_gated_fields)(&mut value, self.client.get_active_format());
+        value
     }
 
     /// Fails once the process that holds the name, under lease `id`, is known to be running.

@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use console::Term;
 use mirrorvol_api::{
-    ClusterEvent, ClusterStatus, EventQuery, RebuildCluster, RebuildReport, ResyncSummary,
-    VersionStatus, routes,
+    ClusterEvent, ClusterStatus, DaemonRole, EventQuery, RebuildCluster, RebuildReport,
+    ResyncSummary, VersionStatus, routes,
 };
 use mirrorvol_core::id::Name;
 
@@ -15,8 +15,8 @@ use super::{
     Context,
     client::is_transient,
     format::{
-        build_row, format_bytes, format_count, format_list, format_optional, format_percent,
-        format_seconds, format_time, print_line, render_table,
+        build_row, build_state_cell, format_bytes, format_count, format_list, format_optional,
+        format_percent, format_seconds, format_time, print_line, render_table,
     },
     recovery::{RecoverOptions, recover_cluster, render_awaited_machines},
     upgrade::{self, UpgradeCommand, describe_format},
@@ -27,7 +27,7 @@ const BAR_WIDTH: u64 = 20;
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
-    /// Show volumes by state, racks, resync progress and foreground latency
+    /// Show volumes by state, racks, gateways, controllers, progress and foreground latency
     Status {
         /// Refresh every second until interrupted. With --json, print one object per line
         #[arg(long)]
@@ -127,10 +127,14 @@ async fn watch_status(context: &Context) -> Result<()> {
 fn render_status(status: &ClusterStatus) -> String {
     let node_count: usize = status.racks.iter().map(|rack| rack.node_count).sum();
     let up_node_count: usize = status.racks.iter().map(|rack| rack.up_node_count).sum();
-    let controllers = status.controllers.iter().map(|name| {
-        let is_elected = status.elected_controller.as_ref() == Some(name);
-        format!("{name}{}", if is_elected { " (elected)" } else { "" })
-    });
+    let count_daemons = |role, up_count: usize| {
+        let total_count = status.daemons.iter().filter(|daemon| daemon.role == role).count();
+        // A controller of the former release lists no daemons.
+        format!("{up_count} of {} up", total_count.max(up_count))
+    };
+    let gateways = count_daemons(DaemonRole::Gateway, status.gateways.len());
+    let controllers = count_daemons(DaemonRole::Controller, status.controllers.len());
+    let elected = format_optional(status.elected_controller.as_ref());
     let (allocated, capacity) =
         (format_bytes(status.allocated_bytes), format_bytes(status.capacity_bytes));
     let [used, free] = [status.used_bytes, status.free_bytes].map(format_bytes);
@@ -140,8 +144,8 @@ fn render_status(status: &ClusterStatus) -> String {
         build_row!["Resync:", describe_resync(&status.resync)],
         build_row!["Foreground:", describe_load(status)],
         build_row!["Nodes:", format!("{up_node_count} of {node_count} up")],
-        build_row!["Gateways:", format!("{} up, {attached} attached", status.gateways.len())],
-        build_row!["Controllers:", format_list(controllers)],
+        build_row!["Gateways:", format!("{gateways}, {attached} attached")],
+        build_row!["Controllers:", format!("{controllers}, elected: {elected}")],
         build_row!["Format:", describe_format(&status.upgrade)],
         build_row![
             "Space:",
@@ -175,7 +179,25 @@ fn render_status(status: &ClusterStatus) -> String {
     if !status.awaited.is_empty() {
         tables.push(render_awaited_machines(&status.awaited));
     }
+    tables.push(render_daemons(status));
     tables.join("\n\n")
+}
+
+fn render_daemons(status: &ClusterStatus) -> String {
+    let rows = status.daemons.iter().map(|daemon| {
+        let is_gateway = daemon.role == DaemonRole::Gateway;
+        let load = status.gateways.iter().find(|it| is_gateway && it.name == daemon.name);
+        build_row![
+            &daemon.name,
+            daemon.role,
+            build_state_cell(if daemon.is_up { "up" } else { "down" }),
+            format_optional(is_gateway.then_some(daemon.attachment_count)),
+            format_optional(is_gateway.then_some(daemon.snapshot_attachment_count)),
+            format_optional(load.map(|load| load.writes_per_second)),
+        ]
+    });
+    let header = ["DAEMON", "ROLE", "STATE", "ATTACHMENTS", "SNAPSHOT ATTACHMENTS", "WRITES/S"];
+    render_table(&header, rows)
 }
 
 fn describe_volumes(status: &ClusterStatus) -> String {

@@ -12,7 +12,7 @@ use super::{
 
 #[derive(Args)]
 pub struct DrainOptions {
-    #[arg(value_name = "NODE_OR_RACK")]
+    #[arg(value_name = "NODE_HOST_OR_RACK")]
     target: Name,
     /// Return when the nodes hold no replica
     #[arg(long)]
@@ -20,12 +20,12 @@ pub struct DrainOptions {
     /// End the drain, so that the nodes take replicas again
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
-    /// Select only the node, if a rack has the same name
+    /// Select only the node, if a host or rack has the same name
     #[arg(long)]
     node_only: bool,
 }
 
-/// The JSON result is a node's status, or an array of them for a rack.
+/// The JSON result is a node's status, or an array of them for a host or rack.
 pub async fn drain_nodes(context: &Context, options: DrainOptions) -> Result<()> {
     let DrainOptions { target, wait, cancel, node_only } = options;
     let request = SetEnabled { is_enabled: !cancel };
@@ -87,7 +87,7 @@ async fn wait_for_drain(
             nodes.iter().find(|node| !node.is_draining && node.state != NodeState::Removed)
         {
             bail!(
-                "the drain of {name} was cancelled, or that node has joined its rack since: repeat \
+                "the drain of {name} was cancelled, or that node has joined its host or rack since: repeat \
                  the command to continue"
             );
         }

@@ -16,11 +16,18 @@ pub enum GatewayCommand {
         #[arg(long)]
         yes: bool,
     },
+    /// Remove a retired gateway from the cluster's status. It is listed again if it starts
+    Remove { gateway: Name },
 }
 
 pub async fn run_command(context: &Context, command: GatewayCommand) -> Result<()> {
     match command {
         GatewayCommand::Evacuate { gateway, yes } => evacuate_gateway(context, gateway, yes).await,
+        GatewayCommand::Remove { gateway } => {
+            let result =
+                context.api.call_route(routes::REMOVE_GATEWAY, &[&gateway], &Empty {}).await?;
+            context.print_result(&result, |_| format!("Removed gateway {gateway}."))
+        }
     }
 }
 

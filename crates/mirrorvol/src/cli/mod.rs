@@ -10,6 +10,7 @@ mod client;
 mod clones;
 mod cluster;
 mod cluster_file;
+mod controller;
 mod deletion;
 mod drain;
 mod duration;
@@ -80,9 +81,12 @@ pub enum Command {
     /// List, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::NodeCommand),
-    /// End a gateway's attachments
+    /// End a gateway's attachments, or remove a retired gateway
     #[command(subcommand)]
     Gateway(gateway::GatewayCommand),
+    /// Remove a retired controller
+    #[command(subcommand)]
+    Controller(controller::ControllerCommand),
     /// Show the cluster's status, upgrade it, recover from a power cut, or rebuild its metadata
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -115,6 +119,7 @@ pub async fn run_command(options: GlobalOptions, command: Command) -> Result<()>
         Command::Backup(command) => backup::run_command(&context, command).await,
         Command::Replica(command) => replica::run_command(&context, command).await,
         Command::Node(command) => node::run_command(&context, command).await,
+        Command::Controller(command) => controller::run_command(&context, command).await,
         Command::Gateway(command) => gateway::run_command(&context, command).await,
         Command::Cluster(command) => cluster::run_command(&context, command).await,
     }

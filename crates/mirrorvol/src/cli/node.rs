@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use mirrorvol_api::{Empty, NodeSlowness, NodeStatus, SetEnabled, StopSafety, routes};
+use mirrorvol_api::{Empty, NodeQuery, NodeSlowness, NodeStatus, SetEnabled, StopSafety, routes};
 use mirrorvol_core::{id::Name, record::Slowness};
 
 use super::{
@@ -17,8 +17,12 @@ use super::{
 #[derive(Subcommand)]
 pub enum NodeCommand {
     /// List the storage nodes
-    List,
-    /// Move a node's or rack's replicas away without losing redundancy
+    List {
+        /// List only its nodes
+        #[arg(value_name = "NODE_HOST_OR_RACK")]
+        target: Option<Name>,
+    },
+    /// Move the replicas of a node, host or rack away without losing redundancy
     Drain(DrainOptions),
     /// Declare a node lost for good, and replace its replicas
     Remove {
@@ -30,7 +34,7 @@ pub enum NodeCommand {
         #[arg(long)]
         yes: bool,
     },
-    /// Hold off the replacement of a node's or rack's replicas while it is stopped
+    /// Hold off the replacement of the replicas of a node, host or rack while it is stopped
     #[command(subcommand)]
     Maintenance(MaintenanceCommand),
 }
@@ -39,7 +43,7 @@ pub enum NodeCommand {
 pub enum MaintenanceCommand {
     /// Start maintenance. Fails if stopping the nodes now would interrupt writes
     Start {
-        #[arg(value_name = "NODE_OR_RACK")]
+        #[arg(value_name = "NODE_HOST_OR_RACK")]
         target: Name,
         /// Return when it is safe to stop the nodes
         #[arg(long)]
@@ -47,21 +51,21 @@ pub enum MaintenanceCommand {
     },
     /// End maintenance
     End {
-        #[arg(value_name = "NODE_OR_RACK")]
+        #[arg(value_name = "NODE_HOST_OR_RACK")]
         target: Name,
     },
     /// Fail if stopping the nodes now would interrupt writes. Changes nothing
     Check {
-        #[arg(value_name = "NODE_OR_RACK")]
+        #[arg(value_name = "NODE_HOST_OR_RACK")]
         target: Name,
     },
 }
 
 pub async fn run_command(context: &Context, command: NodeCommand) -> Result<()> {
     match command {
-        NodeCommand::List => {
-            let nodes =
-                context.api.call_route(routes::LIST_NODES, &[], &Default::default()).await?;
+        NodeCommand::List { target } => {
+            let query = NodeQuery { target, ..NodeQuery::default() };
+            let nodes = context.api.call_route(routes::LIST_NODES, &[], &query).await?;
             context.print_result(&nodes, |nodes| render_nodes(nodes))
         }
         NodeCommand::Drain(options) => drain_nodes(context, options).await,
@@ -90,6 +94,7 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
         build_row![
             &node.name,
             &node.rack,
+            format_optional(node.host.as_ref()),
             build_state_cell(node.state),
             format!("{}/{}", node.in_sync_replica_count, node.replica_count),
             format_bytes(node.used_bytes),
@@ -103,6 +108,7 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
     let header = [
         "NAME",
         "RACK",
+        "HOST",
         "STATE",
         "IN SYNC",
         "USED",
@@ -118,7 +124,9 @@ fn render_nodes(nodes: &[NodeStatus]) -> String {
 async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Result<()> {
     if !is_confirmed {
         let status = context.api.fetch_value(routes::GET_NODE, &[node]).await?;
-        let safety = context.api.fetch_value(routes::CHECK_STOP_SAFETY, &[node]).await?;
+        // Its host can have the same name. A name that is too long for the prefix selects both.
+        let target = format!("node.{node}").parse().unwrap_or_else(|_| node.clone());
+        let safety = context.api.fetch_value(routes::CHECK_STOP_SAFETY, &[&target]).await?;
         let risk = if safety.last_copy_volume_count == 0 {
             "Each of its volumes has enough replicas in sync on other nodes.".into()
         } else {

@@ -87,8 +87,7 @@ pub fn render_status(volume: &VolumeStatus) -> String {
         sections.push(render_attachments(&volume.attachments));
     }
     if !volume.options.is_empty() {
-        let options = volume.options.iter().zip(1..);
-        let lines = options.map(|(option, number)| format!("\n  {number}. {option}"));
+        let lines = volume.options.iter().map(|option| format!("\n  - {option}"));
         sections.push(format!("Options, the safest first:{}", lines.collect::<String>()));
     }
     sections.join("\n\n")

@@ -48,6 +48,7 @@ mod isolation;
 mod limits;
 mod local_ports;
 mod lost_blocks;
+mod machines;
 mod majority_maintenance;
 mod metadata_loss;
 mod metadata_restore;

@@ -264,7 +264,7 @@ fn rack_stays_in_maintenance_after_a_disk_replacement() {
     cluster.stop(&["node-1-0"]);
     cluster.run(&["node", "remove", "node-1-0", "--yes"]);
     cluster.run(&["node", "maintenance", "end", "rack-1"]);
-    cluster.assert_refused(&["node", "maintenance", "end", "rack-1"], "no node or rack");
+    cluster.assert_refused(&["node", "maintenance", "end", "rack-1"], "no node, host or rack");
 }
 
 #[test]
