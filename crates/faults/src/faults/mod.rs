@@ -9,6 +9,7 @@ mod operator;
 mod processes;
 mod restarts;
 mod resyncs;
+mod reverts;
 mod scenarios;
 mod site;
 mod storage;
@@ -99,6 +100,8 @@ pub enum FaultKind {
     BitmapPowerLoss,
     /// The targets and sources of a rack's resyncs are killed, lose power or are slow during installs
     InterruptedResync,
+    /// The owner, the command or the nodes fail during reverts and a delta import
+    InterruptedRevert,
     /// Each rack restarts and the gateways are reloaded. No client may lose its connection
     RollingRestart,
     // This kind and all later ones are power losses of the whole site.
@@ -116,6 +119,7 @@ impl FaultKind {
     pub fn needs_fuse(self) -> bool {
         matches!(self, PowerLoss | HungDisk | FullDisk | ReadErrors | WriteErrors | SyncErrors)
             || matches!(self, GenerationPowerLoss | BitmapPowerLoss | InterruptedResync)
+            || self == InterruptedRevert
             || self.is_site_power_loss()
     }
 
@@ -337,6 +341,7 @@ impl Fault<'_> {
             GenerationPowerLoss => self.cut_power_during_generation_changes(),
             BitmapPowerLoss => self.cut_power_during_checkpoints(),
             InterruptedResync => self.interrupt_resyncs(),
+            InterruptedRevert => self.interrupt_reverts(),
             RollingRestart => self.restart_all_daemons(),
             SiteWithoutNode | SiteWithoutRack | SiteWithoutGateway => self.cut_site_power(),
         }
