@@ -1,4 +1,4 @@
-//! Reads that start from a `MapCache`, after each kind of change to the maps. The oracle checks the data.
+//! The caches of readers and owners, after each kind of change to the maps. The oracle checks the data.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -26,6 +26,35 @@ impl Script {
             script.wait_for_snapshot_count(block as usize + 2);
         }
         script
+    }
+
+    fn hold_writes_to(&mut self, is_selected: impl Fn(u64) -> bool + 'static) {
+        self.hold_messages(move |_, message| {
+            matches!(message, Message::Request(Request::Owner { body: OwnerRequest::Write { write, .. }, .. })
+                if is_selected(write.extent.first_block))
+        });
+    }
+
+    /// The deleted second snapshot has saved block 0, and the first one's page is empty.
+    fn start_before_merge() -> Self {
+        let mut script = Self::start_with_snapshot();
+        script.request_snapshot("second");
+        script.wait_for_snapshot_count(2);
+        script.write_block(0);
+        script.request_snapshot("third");
+        script.wait_for_snapshot_count(3);
+        let area = script.get_area();
+        script.hold_writes_to(move |block| area.find_page_index(block).is_some());
+        script.request_snapshot_deletion("second");
+        script.run_for(SECOND / 50);
+        script
+    }
+
+    /// Lets the merge move its entries, and keeps the directory as it is.
+    fn move_entries(&mut self) {
+        let directory_block = self.get_area().get_directory_block();
+        self.hold_writes_to(move |block| block == directory_block);
+        self.run_for(SECOND / 50);
     }
 
     fn read_with_cache(&mut self, cache: &SharedMapCache, node: NodeIndex) -> QueryOutcome {
@@ -112,11 +141,7 @@ fn cached_address_is_not_read_after_a_merge_has_freed_its_block() {
     script.release_writer();
     script.request_snapshot_deletion("second");
     let area = script.get_area();
-    let is_write_to = move |message: &Message, is_selected: &dyn Fn(u64) -> bool| {
-        matches!(message, Message::Request(Request::Owner { body: OwnerRequest::Write { write, .. }, .. })
-            if is_selected(write.extent.first_block))
-    };
-    script.hold_messages(move |_, it| is_write_to(it, &|it| area.find_page_index(it).is_some()));
+    script.hold_writes_to(move |block| area.find_page_index(block).is_some());
     script.attach_writer();
     script.run_for(SECOND / 10);
     script.read_with_cache(&cache, A).unwrap();
@@ -126,11 +151,45 @@ fn cached_address_is_not_read_after_a_merge_has_freed_its_block() {
 
     let page = area.get_map_block(0, 0);
     script.corrupt_idle_copies(&[(A, page), (B, page), (C, page)], Corruption::DataBit);
-    script.hold_messages(move |_, it| is_write_to(it, &|it| it == area.get_directory_block()));
+    script.hold_writes_to(move |block| block == area.get_directory_block());
     script.attach_writer();
     for _ in 0..100 {
         script.run_for(SECOND / 10);
         _ = script.read_with_cache(&cache, A);
     }
     assert!(script.read_with_cache(&cache, A).is_err());
+}
+
+#[test]
+fn cached_read_finds_an_entry_that_a_merge_has_moved_to_an_empty_page() {
+    let (mut script, cache) = (Script::start_before_merge(), SharedMapCache::default());
+    script.read_with_cache(&cache, A).unwrap();
+    script.move_entries();
+    assert!(script.count_read_blocks(&cache, A).len() > 1);
+}
+
+#[test]
+fn scan_finds_an_entry_that_a_merge_moves_between_any_two_of_its_requests() {
+    for reply_count in 0..4 {
+        let mut script = Script::start_before_merge();
+        let query = Query::FindChanges(script.get_snapshot(0), script.get_snapshot(1));
+        let mut reader = script.start_query(query, Some(A));
+        for _ in 0..reply_count {
+            assert!(reader.poll_query(&mut script.simulation).unwrap().is_none());
+            script.run_for(SECOND / 200);
+        }
+        script.move_entries();
+        reader.wait_for_outcome(&mut script.simulation).unwrap().unwrap();
+    }
+}
+
+#[test]
+fn first_overwrite_reads_only_its_block_once_the_owner_has_the_map_page() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    let count_reads = |script: &Script| [A, B, C].map(|it| script.get_statistics(it).read_count);
+    let previous_count: u64 = count_reads(&script).iter().sum();
+    let id = script.submit_write(1);
+    assert!(script.wait_for_acknowledgement(id));
+    assert_eq!(count_reads(&script).iter().sum::<u64>(), previous_count + 1);
 }
