@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use mirrorvol_core::{id::Name, record::VolumeRecord};
+use mirrorvol_core::{id::Name, lineage::Generation, record::VolumeRecord};
 use tokio::time::Instant;
 
 /// After a node's failure, one query in each such period tries it again.
@@ -20,13 +20,18 @@ impl ReplicaSelector {
         Self { query_count: first_index, probe_times: BTreeMap::new() }
     }
 
-    /// Returns an index in `record.assignments`. The members of the head take turns, because another
-    /// replica may lack the snapshot or have other maps.
-    pub fn select_index(&mut self, record: &VolumeRecord, now: Instant) -> usize {
+    /// Returns an index in `record.assignments`. The members of `head` take turns, because another
+    /// replica may be dead, lack the snapshot or have other maps.
+    pub fn select_index(
+        &mut self,
+        record: &VolumeRecord,
+        head: Option<&Generation>,
+        now: Instant,
+    ) -> usize {
         let count = record.assignments.len().max(1);
         let rank_index = |&index: &usize| {
             let node = &record.assignments.get(index)?.node;
-            let is_member = record.head.iter().any(|head| head.find_member(node).is_some());
+            let is_member = head.is_some_and(|head| head.find_member(node).is_some());
             Some((self.probe_times.get(node).is_some_and(|&time| now < time), !is_member))
         };
         let rotation = (self.query_count..self.query_count + count).map(|index| index % count);
@@ -62,7 +67,7 @@ mod tests {
         let (mut selector, start_time) = (ReplicaSelector::new(0), Instant::now());
         let count_queries = |selector: &mut ReplicaSelector, now| {
             let mut counts = [0; 3];
-            (0..12).for_each(|_| counts[selector.select_index(&record, now)] += 1);
+            (0..12).for_each(|_| counts[selector.select_index(&record, None, now)] += 1);
             counts
         };
         assert_eq!(count_queries(&mut selector, start_time), [4, 4, 4]);

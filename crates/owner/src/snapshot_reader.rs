@@ -296,7 +296,9 @@ impl SnapshotReader {
         snapshots: &[&Snapshot],
     ) -> QueryRunner<Q> {
         let snapshots = snapshots.iter().copied().cloned().collect();
-        let first_index = self.selector.lock().select_index(&record, Instant::now());
+        let watched = self.watched_record.lock().clone();
+        let head = watched.as_ref().unwrap_or(&record).head.as_ref();
+        let first_index = self.selector.lock().select_index(&record, head, Instant::now());
         let format = self.pool.get_process().metadata.get_active_format();
         QueryRunner::new(query, record, snapshots, first_index).with_options(format, self.priority)
     }

@@ -19,7 +19,9 @@ use mirrorvol_core::{
 };
 
 use crate::harness::{
-    BLOCK_BYTES, Disk, MIB, TIMEOUT, TestCluster, Topology, scenario::assert_contains, wait_until,
+    BLOCK_BYTES, Disk, MIB, TIMEOUT, TestCluster, Topology,
+    scenario::{assert_contains, assert_same_content},
+    wait_until,
 };
 
 /// The guest's two volumes, and one that is detached.
@@ -220,4 +222,26 @@ fn group_is_on_all_volumes_or_none_after_a_crash_of_the_command_the_controller_o
         created_names.len(),
         names.len()
     );
+}
+
+#[test]
+fn format_5_refuses_groups_and_keeps_its_snapshots_readable_through_the_finalization() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--cluster-format", "5"]);
+    cluster.create_volumes(&VOLUMES, 8 * MIB).unwrap();
+    let disk = cluster.attach("root");
+    for byte in 1..=4 {
+        disk.fill_range(u64::from(byte) * BLOCK_BYTES..8 * BLOCK_BYTES, byte);
+        cluster.run(&["snapshot", "create", &format!("root@{byte}")]);
+    }
+    let (oldest, mut expected) = (cluster.attach("root@1"), vec![1; 8 * BLOCK_BYTES as usize]);
+    expected[..BLOCK_BYTES as usize].fill(0);
+    assert_same_content(&oldest.read_range(0..8 * BLOCK_BYTES), &expected);
+    let refusal = cluster.run_failing(&["snapshot", "create", "root@group", "data@group"]);
+    assert_contains(&refusal, "cluster upgrade finalize");
+
+    cluster.run(&["cluster", "upgrade", "finalize", "--yes"]);
+    disk.fill_range(0..8 * BLOCK_BYTES, 5);
+    assert_same_content(&oldest.read_range(0..8 * BLOCK_BYTES), &expected);
+    create_group(&cluster, "group");
+    assert_same_content(&oldest.read_range(0..8 * BLOCK_BYTES), &expected);
 }
