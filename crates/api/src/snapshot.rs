@@ -32,7 +32,7 @@ pub struct SnapshotStatus {
     /// The volume's size when the snapshot was taken.
     pub size_bytes: u64,
     /// The space on each replica of the old blocks that were saved for it and for no later snapshot.
-    /// It is null if no replica has supplied that within 2 s, and in the answer to a creation.
+    /// It is null while the measurement runs, if no replica answers, and in the answer to a creation.
     #[serde(default)]
     pub used_bytes: Option<u64>,
     /// The snapshots of one group share it.

@@ -2,7 +2,11 @@
 //!
 //! Only the newest snapshot's count changes with the volume's writes, so the others are cached.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use mirrorvol_core::{
@@ -20,7 +24,7 @@ use tokio::{
 
 use crate::context::Context;
 
-/// A request waits this long. A measurement that takes longer serves a later request.
+/// A request waits this long. A measurement that ends later serves a later request.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RUNNING_COUNT: usize = 16;
 /// Bounds the memory, and the work that one request can queue.
@@ -54,18 +58,36 @@ fn is_valid(entry: &Entry, now: Instant) -> bool {
     entry.borrow().is_none_or(|measurement| now < measurement.end_time)
 }
 
+/// A period in which some measurement is unfinished at all times. Each of them holds it.
+struct Backlog {
+    deadline: Instant,
+}
+
 pub struct SnapshotSpace {
     entries: Mutex<HashMap<Key, Entry>>,
+    backlog: Mutex<Weak<Backlog>>,
     permits: Arc<Semaphore>,
 }
 
 impl Default for SnapshotSpace {
     fn default() -> Self {
-        Self { entries: Mutex::default(), permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)) }
+        Self {
+            entries: Mutex::default(),
+            backlog: Mutex::default(),
+            permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)),
+        }
     }
 }
 
 impl SnapshotSpace {
+    fn join_backlog(&self) -> Arc<Backlog> {
+        let mut current = self.backlog.lock();
+        let create_backlog = || Arc::new(Backlog { deadline: Instant::now() + WAIT_TIMEOUT });
+        let backlog = current.upgrade().unwrap_or_else(create_backlog);
+        *current = Arc::downgrade(&backlog);
+        backlog
+    }
+
     /// Returns the valid entry for `key`, or a new one with the sender of its result.
     fn find_entry(&self, key: Key) -> (Entry, Option<watch::Sender<Option<Measurement>>>) {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
@@ -83,14 +105,16 @@ impl SnapshotSpace {
 }
 
 /// Returns the space on each replica of those snapshots of `record` that `is_selected` accepts.
-/// It omits a damaged snapshot, and one that could not be measured within `WAIT_TIMEOUT`.
+/// It omits a damaged snapshot, and one that could not be measured within `WAIT_TIMEOUT`. With
+/// `is_paged`, that starts with the `Backlog`, so that the pages of one listing share it.
 pub async fn measure_snapshots(
     context: &Context,
     record: &VolumeRecord,
     is_selected: impl Fn(&Snapshot) -> bool,
+    is_paged: bool,
 ) -> HashMap<SnapshotId, u64> {
     let (list, space) = (&record.snapshots, &context.snapshot_space);
-    let (mut shared_reader, mut entries) = (None, Vec::new());
+    let (mut shared_reader, mut entries, backlog) = (None, Vec::new(), space.join_backlog());
     for (index, snapshot) in list.published.iter().enumerate() {
         if list.is_damaged(snapshot) || !is_selected(snapshot) {
             continue;
@@ -101,23 +125,32 @@ pub async fn measure_snapshots(
         let (entry, sender) = space.find_entry(key);
         entries.push((snapshot.id, entry));
         let Some(sender) = sender else { continue };
-        let create_reader = || {
-            Arc::new(SnapshotReader::new(context.owners.clone(), record.clone(), Duration::ZERO))
-        };
-        let reader = shared_reader.get_or_insert_with(create_reader).clone();
-        let (snapshot, permits) = (snapshot.clone(), space.permits.clone());
+        let reader = shared_reader.get_or_insert_with(|| create_reader(context, record)).clone();
+        let (snapshot, permits, backlog) =
+            (snapshot.clone(), space.permits.clone(), backlog.clone());
         tokio::spawn(async move {
             let _permit = permits.acquire().await;
-            sender.send_replace(Some(measure_snapshot(&reader, &snapshot, key).await));
+            let measurement = measure_snapshot(&reader, &snapshot, key).await;
+            drop(backlog);
+            sender.send_replace(Some(measurement));
         });
     }
-    let deadline = Instant::now() + WAIT_TIMEOUT;
+    let deadline = if is_paged { backlog.deadline } else { Instant::now() + WAIT_TIMEOUT };
+    drop(backlog);
     let results = entries.into_iter().map(|(id, mut entry)| async move {
         let measurement =
             *timeout_at(deadline, entry.wait_for(Option::is_some)).await.ok()?.ok()?;
         Some((id, measurement?.used_bytes?))
     });
     join_all(results).await.into_iter().flatten().collect()
+}
+
+/// The reader asks no node that is known to be down.
+fn create_reader(context: &Context, record: &VolumeRecord) -> Arc<SnapshotReader> {
+    let mut record = record.clone();
+    let view = &context.watcher.read_state().view;
+    record.assignments.retain(|assignment| view.find_live_process(&assignment.node).is_some());
+    Arc::new(SnapshotReader::new(context.owners.clone(), record, Duration::ZERO))
 }
 
 async fn measure_snapshot(reader: &SnapshotReader, snapshot: &Snapshot, key: Key) -> Measurement {

@@ -13,7 +13,11 @@ pub fn format_group_id(group_id: &u64) -> String {
 }
 
 /// Fills in `used_bytes` and `group_snapshots`. Each of `snapshots` has its volume's name.
-pub async fn add_details(context: &Context, mut snapshots: Vec<(&Name, &mut SnapshotStatus)>) {
+pub async fn add_details(
+    context: &Context,
+    mut snapshots: Vec<(&Name, &mut SnapshotStatus)>,
+    is_paged: bool,
+) {
     add_group_snapshots(context, &mut snapshots);
     let volumes = snapshots.chunk_by_mut(|left, right| left.0 == right.0).map(async |snapshots| {
         let stored = context.watcher.read_state().view.volumes.get(snapshots[0].0).cloned();
@@ -22,7 +26,9 @@ pub async fn add_details(context: &Context, mut snapshots: Vec<(&Name, &mut Snap
             snapshots.iter_mut().map(|(_, status)| (status.id.clone(), &mut status.used_bytes)),
         );
         let is_selected = |snapshot: &Snapshot| statuses.contains_key(&snapshot.id.to_string());
-        for (id, used_bytes) in measure_snapshots(context, &stored.record, is_selected).await {
+        for (id, used_bytes) in
+            measure_snapshots(context, &stored.record, is_selected, is_paged).await
+        {
             statuses.get_mut(&id.to_string()).into_iter().for_each(|it| **it = Some(used_bytes));
         }
     });

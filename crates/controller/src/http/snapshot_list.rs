@@ -79,6 +79,7 @@ async fn list_all_snapshots(
         }));
     }
     page.truncate(limit);
-    add_details(&context, page.iter_mut().map(|it| (&it.volume, &mut it.snapshot)).collect()).await;
+    add_details(&context, page.iter_mut().map(|it| (&it.volume, &mut it.snapshot)).collect(), true)
+        .await;
     Ok(Json(page))
 }

@@ -155,7 +155,8 @@ pub async fn read_snapshots(
     }
     let mut snapshots = describe_snapshots(context, &record, &list_attachments(context).await?)?;
     snapshots.retain(is_selected);
-    add_details(context, snapshots.iter_mut().map(|status| (volume, status)).collect()).await;
+    add_details(context, snapshots.iter_mut().map(|status| (volume, status)).collect(), false)
+        .await;
     Ok(snapshots)
 }
 

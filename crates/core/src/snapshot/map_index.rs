@@ -85,15 +85,21 @@ impl PageSummary {
         page_index: u64,
         sample: &Sample,
     ) -> Self {
-        let mut slots = Vec::new();
-        for (offset, page_index) in Self::get_pages(&area, page_index).enumerate() {
-            for segment in layers.list_earlier().chunk_by(|_, next| next.is_deleted) {
-                let mut pages = area.list_map_blocks(segment, page_index);
-                if pages.any(|block| sample.get_checksum(block) != Some(Checksum::ZERO)) {
-                    slots.extend(segment.iter().map(|layer| (offset as u8, layer.slot)));
+        let (pages, mut slots) = (Self::get_pages(&area, page_index), Vec::new());
+        for segment in layers.list_earlier().chunk_by(|_, next| next.is_deleted) {
+            let mut empty_counts = vec![0; pages.clone().count()];
+            for layer in segment {
+                let start = area.get_map_block(layer.slot, pages.start);
+                for block in sample.list_zero_checksums(start..start + (pages.end - pages.start)) {
+                    empty_counts[(block - start) as usize] += 1;
                 }
             }
+            for (offset, _) in (0..).zip(empty_counts).filter(|it| it.1 < segment.len()) {
+                slots.extend(segment.iter().map(|layer| (offset, layer.slot)));
+            }
         }
+        // A stable sort keeps the layers of each page in their order.
+        slots.sort_by_key(|&(offset, _)| offset);
         Self(slots.into())
     }
 

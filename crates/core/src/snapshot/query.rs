@@ -8,7 +8,7 @@
 //! check. Until the record has `are_members_compared`, and so such blocks have marks, a query that depends
 //! on the volume's own blocks runs on every replica. A snapshot is equal at all their positions.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 
@@ -156,6 +156,13 @@ impl Sample {
             Ok(index) => Some(self.checksums[index].1),
             Err(_) => self.valid_blocks.get(&block).map(|it| it.0),
         }
+    }
+
+    /// Yields those of `blocks` that were requested without their data, and are known to be zero.
+    pub(super) fn list_zero_checksums(&self, blocks: Range<u64>) -> impl Iterator<Item = u64> {
+        let rest = &self.checksums[self.checksums.partition_point(|it| it.0 < blocks.start)..];
+        let entries = rest.iter().take_while(move |it| it.0 < blocks.end);
+        entries.filter(|it| it.1 == Checksum::ZERO).map(|it| it.0)
     }
 
     pub(crate) fn get_block(&self, block: u64) -> Result<&Bytes, QueryError> {

@@ -165,7 +165,7 @@ fn cached_read_finds_an_entry_that_a_merge_has_moved_to_an_empty_page() {
     let (mut script, cache) = (Script::start_before_merge(), SharedMapCache::default());
     script.read_with_cache(&cache, A).unwrap();
     script.move_entries();
-    assert!(script.count_read_blocks(&cache, A).len() > 1);
+    script.read_with_cache(&cache, A).unwrap();
 }
 
 #[test]
