@@ -43,6 +43,6 @@ The first and the last rule share `VolumeDescriptor::can_follow`. A node cannot 
 
 - **Clones.** A clone needs a durable set of the blocks that its guest has changed. A map in its own snapshot area can be that set, written in the same order as the copier's. Reads of
   other blocks would use `SnapshotReader`, and a paced task would write them. The parent's record must then refuse the deletion.
-- The read before a first overwrite is not skipped for holes. Pages of the map are not cached, only their entries.
+- The read before a first overwrite is not skipped for holes. [snapshot-map-cache.md](snapshot-map-cache.md) has the later work on first overwrites.
 - A creation on full nodes fails after 15 s with a general message.
 - The fault runner takes no snapshots.
