@@ -53,6 +53,7 @@ The runs had three nodes on one loop device with a cgroup's limit, 500 small wri
 - The third row's rate is the same, so its gain is from the parts, not from the rate. It was not traced.
 - A contended bulk writer's own latencies no longer reach either `Feedback`: 2,000 fast parts per second would outweigh the small writers.
 - A small write passes its own volume's paced parts. At 16 MiB/s it would otherwise wait 2 s behind a guest's 32 MiB of writeback. The owner's own writes pass nothing and are not passed, since snapshots rely on their position.
+- The runs allowed a burst of 2 MiB. On 90 machines with the cloud preset, three of nine gateways then had a mean queue of 12 to 15 ms, probably from the paced bursts of hot volumes. The burst is now 16 MiB, which was not measured.
 - Small writes still do not pass bulk data inside a node's log, which commits in order. The parts bound that wait.
 
 ### Other traffic

@@ -20,9 +20,10 @@ use crate::{
 /// For how long a small write protects its volume.
 const SMALL_WRITER_TIME: Duration = Duration::from_millis(50);
 /// A volume becomes a bulk writer with one write of the largest size, or once its large writes exceed
-/// `MIN_BULK_BYTES_PER_SECOND` by this much.
-const BURST_BYTES: u64 = 2 << 20;
-/// It remains one while they exceed this rate, which no pacing does.
+/// `MIN_BULK_BYTES_PER_SECOND` by this much. Pacing the bursts of an ordinary guest would lengthen its tail.
+const BURST_BYTES: u64 = 16 << 20;
+/// It remains one until they are this far below `EXIT_BYTES_PER_SECOND`, which no pacing causes.
+const EXIT_BYTES: u64 = 2 << 20;
 const EXIT_BYTES_PER_SECOND: u64 = MIN_BULK_BYTES_PER_SECOND / 4;
 /// The rate changes at most half as often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
@@ -44,10 +45,13 @@ impl LargeWrites {
     }
 
     fn add_write(&mut self, data_bytes: usize, now: Duration) {
-        self.level_bytes = BURST_BYTES.min(self.get_level(now) + data_bytes as u64);
+        self.level_bytes = self.get_level(now) + data_bytes as u64;
         self.last_write_time = now;
-        self.is_bulk |= self.level_bytes == BURST_BYTES
+        self.is_bulk |= self.level_bytes >= BURST_BYTES
             || data_bytes >= MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES;
+        if self.is_bulk {
+            self.level_bytes = self.level_bytes.min(EXIT_BYTES);
+        }
     }
 }
 
@@ -131,12 +135,21 @@ mod tests {
         let (mut detector, mut now) = (ContentionDetector::default(), Duration::ZERO);
         for (interval_millis, expected) in [(10, false), (1, true), (10, true), (100, false)] {
             let mut is_contended = false;
-            for _ in 0..100 {
+            for _ in 0..200 {
                 now += Duration::from_millis(interval_millis);
                 detector.record_write(VolumeId(1), 4 << 10, now);
                 is_contended = detector.record_write(VolumeId(2), 128 << 10, now);
             }
             assert_eq!(is_contended, expected, "interval_millis={interval_millis}");
+        }
+    }
+
+    #[test]
+    fn burst_of_an_ordinary_guest_is_not_bulk() {
+        let mut detector = ContentionDetector::default();
+        for now in (0..100).map(Duration::from_millis) {
+            detector.record_write(VolumeId(1), 4 << 10, now);
+            assert!(!detector.record_write(VolumeId(2), 128 << 10, now), "at {now:?}");
         }
     }
 
