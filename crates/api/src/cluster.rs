@@ -10,6 +10,8 @@ use crate::{AwaitedMachine, UpgradeStatus, VersionStatus};
 pub struct ClusterStatus {
     pub volumes: VolumeCounts,
     pub resync: ResyncSummary,
+    #[serde(default)]
+    pub moves: MoveSummary,
     pub racks: Vec<RackStatus>,
     /// The live gateways.
     pub gateways: Vec<GatewayStatus>,
@@ -84,6 +86,18 @@ pub struct ResyncSummary {
     /// Over the last few seconds, from the owners' progress reports.
     pub bytes_per_second: u64,
     /// An estimate for the node that will finish last, or null without recent progress.
+    pub remaining_seconds: Option<u64>,
+}
+
+/// The moves of rebalancing and of drains. All counts are 0 if none is running or planned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MoveSummary {
+    /// Since the moves began, or since this controller's start if that is later.
+    pub finished_count: usize,
+    pub running_count: usize,
+    /// An estimate of the moves that rebalancing has yet to start.
+    pub planned_count: usize,
+    /// At the mean rate so far, or null before the first move has finished.
     pub remaining_seconds: Option<u64>,
 }
 

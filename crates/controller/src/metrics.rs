@@ -155,6 +155,7 @@ impl Collector for FleetGauges {
                 "Healthy volumes with two replicas in one rack",
                 assessments.iter().filter(|it| it.lacks_rack_diversity(view)).count() as u64,
             ),
+            ("moving_volumes", "Volumes with a replica that is being moved", volumes.moving as u64),
             ("orphan_volumes", "Volumes with a replica but no record", orphans.len() as u64),
             ("metadata_outdated", "1 if etcd is older than the replicas", is_outdated.into()),
             ("capacity_bytes", "The sum of the nodes' capacities", cluster.capacity_bytes),

@@ -18,6 +18,7 @@ use mirrorvol_metadata::{
     StoreUpdate, Stored, Version,
 };
 use mirrorvol_policy::{
+    move_meter::MoveMeter,
     resync_meter::ResyncMeter,
     view::{DiskState, GatewayView, HostView, NodeProcess, NodeView, SnapshotAttachmentView, View},
 };
@@ -35,6 +36,7 @@ const MAX_UPDATES_PER_LOCK: usize = 256;
 pub struct WatchedState {
     pub view: View,
     pub resync_meter: ResyncMeter,
+    pub move_meter: MoveMeter,
     /// Nodes that started or lost an assignment since the garbage collector last took this set.
     pub changed_nodes: HashSet<Name>,
     /// Whether the last synchronization with etcd succeeded.
@@ -298,6 +300,9 @@ impl WatchedEntry for VolumeRecord {
             Some(new) => state.view.volumes.insert(name, new.clone()),
             None => state.view.volumes.remove(&name),
         };
+        if let Some(StoredRecord { record, .. }) = new.as_deref() {
+            state.move_meter.record_change(record.volume.id, Some(record), now);
+        }
         let Some(old) = old.as_ref().map(|old| &old.record) else { return };
         let new = new.as_ref().map(|new| &new.record).filter(|new| new.volume.id == old.volume.id);
         let nodes = old.assignments.iter().map(|assignment| &assignment.node);
@@ -309,6 +314,8 @@ impl WatchedEntry for VolumeRecord {
             if is_record_rolled_back(old, new) {
                 state.lost_record = Some(old.clone());
             }
+        } else {
+            state.move_meter.record_change(old.volume.id, None, now);
         }
     }
 }

@@ -92,6 +92,7 @@ export function renderOverview(cluster) {
       ...createChart("resyncing", (sample) => sample.outOfSyncCount, formatNumber),
     ),
     createLoadPanel(cluster),
+    createMovePanel(cluster.moves),
   ];
 }
 
@@ -116,6 +117,22 @@ export function renderAwaitedMachines(machines) {
       createTable(["Name", "Kind", "Rack", "Volumes waiting"], rows),
     ),
   ];
+}
+
+/** @param {ClusterStatus["moves"]} moves */
+function createMovePanel({ finished_count, running_count, planned_count, remaining_seconds }) {
+  const totalCount = finished_count + running_count + planned_count;
+  const remaining = remaining_seconds === null ? "" : `, ${formatSeconds(remaining_seconds)} left`;
+  return (
+    totalCount > 0 &&
+    createPanel(
+      ["Moves", formatNumber(finished_count), `of ${formatCount(totalCount, "replica")} moved`],
+      createProgressBar("resyncing", finished_count, totalCount),
+      createMutedText(
+        `${formatNumber(running_count)} moving, ${formatNumber(planned_count)} planned${remaining}`,
+      ),
+    )
+  );
 }
 
 /** @param {ClusterStatus} cluster */

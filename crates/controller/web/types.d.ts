@@ -21,6 +21,12 @@ interface ClusterStatus {
     bytes_per_second: number;
     remaining_seconds: number | null;
   };
+  moves: {
+    finished_count: number;
+    running_count: number;
+    planned_count: number;
+    remaining_seconds: number | null;
+  };
   racks: {
     node_count: number;
     up_node_count: number;

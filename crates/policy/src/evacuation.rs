@@ -64,7 +64,8 @@ pub fn plan_evacuations<'a>(
         });
         let found = records.into_iter().find_map(|record| {
             let size = ReplicaSize::from_record(view, record);
-            let target = find_move_target(view, record, source, threshold, busy_nodes, placer)?;
+            let is_idle = |node: &Name| !busy_nodes.contains(node);
+            let target = find_move_target(view, record, source, threshold, is_idle, placer)?;
             Some((record, size, target.name.clone()))
         });
         let Some((record, size, target)) = found else { continue };

@@ -15,12 +15,14 @@ mod guidance;
 pub mod lineage;
 mod losses;
 pub mod maintenance;
+mod move_budget;
+pub mod move_meter;
 pub mod ownership;
 pub mod placement;
 pub mod planner;
 mod prediction;
 pub mod reachability;
-mod rebalance;
+pub mod rebalance;
 pub mod rebuild_names;
 pub mod rebuild_plan;
 #[cfg(test)]

@@ -18,6 +18,7 @@ use mirrorvol_core::{
 use super::{
     assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
     evacuation::plan_evacuations,
+    move_budget::{MoveBudget, compute_move_cost},
     placement::Placer,
     reachability::UnreachableReplicas,
     rebalance::plan_moves,
@@ -42,7 +43,6 @@ const FULL_NODE_DELAY: Duration = Duration::from_secs(10);
 /// If replacements stall too, the cause is not in their nodes. The remaining assignments are kept for
 /// other repairs.
 const MAX_STALLED_ASSIGNMENTS: usize = 6;
-const NODES_PER_MOVE: usize = 10;
 const NODES_PER_SCRUB: usize = 30;
 
 /// A record to write if the stored one still has `expected_revision`.
@@ -149,6 +149,9 @@ impl Planner {
         self.update_timers(view, &assessments, now);
         let mut placer = Placer::new(view, self.policy.overcommit_ratio, self.random.u64(..));
 
+        let node_count = placer.get_candidates().len();
+        let mut budget = MoveBudget::new(node_count);
+
         let mut updates = Vec::new();
         let (mut idle_volumes, mut busy_nodes) = (Vec::new(), HashSet::new());
         let mut immovable_volumes = Vec::new();
@@ -173,7 +176,12 @@ impl Planner {
             let copying: Vec<_> = copying.map(|(assignment, _)| assignment.node.clone()).collect();
             if plan.is_some() || !copying.is_empty() {
                 busy_count += 1;
-                busy_nodes.extend(copying);
+                busy_nodes.extend(copying.iter().cloned());
+                if assessment.is_moving() && assessment.state == VolumeState::Healthy {
+                    budget.add_move(compute_move_cost(view, record), copying);
+                } else {
+                    budget.add_repair(copying);
+                }
                 updates.extend(plan.map(|plan| RecordUpdate::new(view, record, plan)));
             } else if assessment.count_replicas(ReplicaState::InSync) >= REPLICA_COUNT {
                 if is_scrub_pending(record) {
@@ -191,15 +199,18 @@ impl Planner {
         let mut moves = plan_evacuations(view, &idle_volumes, &mut busy_nodes, &mut placer);
         remove_moved_volumes(&mut idle_volumes, &moves);
         busy_count += moves.len();
+        for (record, plan) in &moves {
+            let changed = plan.assignments.iter().filter(|it| !record.assignments.contains(it));
+            budget.add_repair(changed.map(|assignment| assignment.node.clone()));
+        }
         // Repairs count against both limits, so optional work pauses during a mass resync.
-        let node_count = placer.get_candidates().len();
         if now >= self.candidates.1 + self.policy.rebalance_delay {
-            let move_count = node_count.div_ceil(NODES_PER_MOVE).saturating_sub(busy_count);
-            busy_nodes.extend(
-                self.slow_replicas.iter_avoided_nodes(self.policy.node_replacement_delay).cloned(),
+            let slow_nodes =
+                self.slow_replicas.iter_avoided_nodes(self.policy.node_replacement_delay);
+            budget.exclude_nodes(
+                slow_nodes.chain(self.stalled_resyncs.iter_avoided_nodes()).cloned(),
             );
-            busy_nodes.extend(self.stalled_resyncs.iter_avoided_nodes().cloned());
-            moves.extend(plan_moves(view, &idle_volumes, busy_nodes, move_count, &mut placer));
+            moves.extend(plan_moves(view, &idle_volumes, budget, &mut placer));
             remove_moved_volumes(&mut idle_volumes, &moves);
         }
         updates

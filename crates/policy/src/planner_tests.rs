@@ -7,11 +7,13 @@ use mirrorvol_core::{
     lineage::WriteQuorum,
     record::{self, Branch, StoredRecord},
     snapshot::Snapshot,
+    store::space::ReplicaUsage,
 };
 
 use super::*;
 use crate::{
     fixture::Fleet,
+    rebalance::count_planned_moves,
     resync_meter::ResyncRates,
     status::list_volumes,
     summary::{list_nodes, summarize_cluster},
@@ -300,6 +302,42 @@ fn added_nodes_are_filled_with_few_moves_at_a_time() {
     assert!(move_count <= 100, "move_count={move_count}");
     assert!(scenario.fleet.get_largest_deviation() < 0.1);
     scenario.assert_three_racks_in_sync();
+}
+
+fn report_usage(fleet: &mut Fleet, used_bytes: u64) {
+    let volumes = fleet.view.volumes.values().map(|stored| stored.record.volume.id);
+    let mut usages =
+        Vec::from_iter(volumes.map(|volume| ReplicaUsage { volume, used_bytes, is_blank: false }));
+    usages.sort_by_key(|usage| usage.volume);
+    fleet.view.nodes.values_mut().for_each(|node| node.space.replicas = usages.clone());
+}
+
+#[test]
+fn only_nearly_empty_replicas_share_a_slot_and_a_node() {
+    for (used_bytes, expected_count) in [(16 << 20, 32), (17 << 20, 1)] {
+        let mut scenario = Scenario::new(3, 3, 120);
+        scenario.fleet.add_node(3, 0);
+        report_usage(&mut scenario.fleet, used_bytes);
+        scenario.advance_time(SECOND);
+        assert_eq!(count_planned_moves(&scenario.fleet.view, 2.0), 36);
+        assert_eq!(scenario.advance_time(MINUTE), 2 * expected_count);
+        assert_eq!(scenario.advance_time(SECOND), 0);
+        assert_eq!(count_planned_moves(&scenario.fleet.view, 2.0), 36 - expected_count);
+        assert_eq!((scenario.converge_fleet() + 2 * expected_count) / 4, 36);
+        assert_eq!(count_planned_moves(&scenario.fleet.view, 2.0), 0);
+        scenario.assert_three_racks_in_sync();
+    }
+}
+
+#[test]
+fn repair_of_a_nearly_empty_replica_pauses_rebalancing() {
+    let mut scenario = Scenario::new(3, 3, 120);
+    scenario.fleet.add_node(3, 0);
+    report_usage(&mut scenario.fleet, 0);
+    scenario.advance_time(SECOND);
+    scenario.fleet.edit_record().head.as_mut().unwrap().members.pop();
+    scenario.fleet.edit_record().report.replicas[2].state = record::ReplicaState::Behind;
+    assert_eq!(scenario.advance_time(MINUTE), 0);
 }
 
 /// Each of three racks holds a third of the replicas, so the largest rack is below the cluster's mean.

@@ -3,11 +3,16 @@
 //! A move adds a replica and retires the old one, which stays in the head until the new one is in
 //! sync. Each move lowers the higher of two nodes' loads, so rebalancing terminates.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BinaryHeap, HashMap, HashSet};
 
-use mirrorvol_core::{id::Name, record::VolumeRecord, store::space::SpaceThreshold};
+use mirrorvol_core::{
+    id::Name,
+    record::{REPLICA_COUNT, VolumeRecord},
+    store::space::SpaceThreshold,
+};
 
 use super::{
+    move_budget::{MoveBudget, compute_move_cost},
     placement::{Candidate, Placer, ReplicaSize},
     repair::Reassignment,
 };
@@ -22,31 +27,44 @@ fn compute_min_source_load(target: &Candidate, size_bytes: u64) -> f64 {
     target.get_load_with(size_bytes).max(target.get_load_with(0) * (1.0 + LOAD_TOLERANCE))
 }
 
-/// Plans up to `move_count` moves of `volumes`, which are healthy and have three assignments.
-/// No move involves one of `busy_nodes`, and no node takes part in two.
-pub fn plan_moves<'a>(
+/// Returns the number of moves that rebalancing would start if nothing limited them and every volume
+/// were healthy. Ties are broken at random, so the real number can differ slightly.
+pub fn count_planned_moves(view: &View, overcommit_ratio: f64) -> usize {
+    let is_movable = |record: &&VolumeRecord| {
+        record.assignments.len() == REPLICA_COUNT
+            && record.assignments.iter().all(|entry| view.find_live_process(&entry.node).is_some())
+    };
+    let volumes = Vec::from_iter(view.volumes.values().map(|it| &it.record).filter(is_movable));
+    let mut placer = Placer::new(view, overcommit_ratio, 0);
+    plan_moves(view, &volumes, MoveBudget::new_unlimited(), &mut placer).len()
+}
+
+/// Plans moves of `volumes`, which have three assignments, each from the node with the highest load.
+pub(crate) fn plan_moves<'a>(
     view: &View,
     volumes: &[&'a VolumeRecord],
-    mut busy_nodes: HashSet<Name>,
-    move_count: usize,
+    mut budget: MoveBudget,
     placer: &mut Placer,
 ) -> Vec<(&'a VolumeRecord, Reassignment)> {
     let candidates = placer.get_candidates();
-    if move_count == 0 || !placer.has_any_room(SpaceThreshold::Preferred) {
+    if !budget.has_room(1) || !placer.has_any_room(SpaceThreshold::Preferred) {
         return Vec::new();
     }
     let step_bytes = placer.get_mean_replica_bytes();
     let thresholds = candidates.iter().map(|node| compute_min_source_load(node, step_bytes));
     let min_source_load = thresholds.fold(f64::INFINITY, f64::min);
-    let sources = candidates.iter().filter(|node| node.get_load_with(0) > min_source_load);
-    let mut sources = Vec::from_iter(sources.map(|it| (it.get_load_with(0), it.name.clone())));
+    // The bits of a non-negative `f64` sort like its value.
+    let rank_source = |node: &Candidate| {
+        let load = node.get_load_with(0);
+        (load > min_source_load).then(|| (load.to_bits(), node.name.clone()))
+    };
+    let mut sources = BinaryHeap::from_iter(candidates.iter().filter_map(rank_source));
     if sources.is_empty() {
         return Vec::new();
     }
-    sources.sort_by(|first, second| second.0.total_cmp(&first.0));
     let mut volumes_by_node: HashMap<&Name, Vec<&VolumeRecord>> = HashMap::new();
     // The source of a move could not be deleted while the volume may have lost blocks.
-    for &record in volumes.iter().filter(|record| !record.requires_all_replicas()) {
+    for &record in volumes.iter().rev().filter(|record| !record.requires_all_replicas()) {
         for assignment in &record.assignments {
             volumes_by_node.entry(&assignment.node).or_default().push(record);
         }
@@ -54,44 +72,50 @@ pub fn plan_moves<'a>(
 
     let mut moves: Vec<(&VolumeRecord, _)> = Vec::new();
     let mut moved_volumes = HashSet::new();
-    for (source_load, source) in sources {
-        if moves.len() == move_count {
-            break;
-        }
-        let records = volumes_by_node.get(&source).filter(|_| !busy_nodes.contains(&source));
-        let found = records.into_iter().flatten().find_map(|&record| {
+    while let Some((load_bits, source)) = sources.pop().filter(|_| budget.has_room(1)) {
+        let Some(records) = volumes_by_node.get_mut(&source) else { continue };
+        // Each replica is considered once, which bounds the time of a pass.
+        let found = std::iter::from_fn(|| records.pop()).find_map(|record| {
+            let cost = compute_move_cost(view, record);
+            let is_allowed = |node: &Name| budget.has_node_room(node, cost);
+            if !budget.has_room(cost) || !is_allowed(&source) {
+                return None;
+            }
             let (size_bytes, threshold) = (record.volume.size_bytes, SpaceThreshold::Preferred);
-            let target = find_move_target(view, record, &source, threshold, &busy_nodes, placer)?;
+            let target = find_move_target(view, record, &source, threshold, is_allowed, placer)?;
             // A difference of less than one typical replica is not worth moving small volumes for.
             let step_bytes = size_bytes.max(placer.get_mean_replica_bytes());
-            let is_useful = source_load > compute_min_source_load(target, step_bytes);
+            let is_useful = f64::from_bits(load_bits) > compute_min_source_load(target, step_bytes);
             (is_useful && moved_volumes.insert(record.volume.id))
-                .then(|| (record, target.name.clone()))
+                .then(|| (record, target.name.clone(), cost))
         });
-        let Some((record, target)) = found else { continue };
+        let Some((record, target, cost)) = found else { continue };
         let size = ReplicaSize::from_record(view, record);
-        let plan = start_move(view, record, size, &source, &target, "rebalancing", placer);
-        busy_nodes.extend([source, target]);
-        moves.push((record, plan));
+        moves.push((
+            record,
+            start_move(view, record, size, &source, &target, "rebalancing", placer),
+        ));
+        sources.extend(placer.find_candidate(&source).and_then(rank_source));
+        budget.add_move(cost, [source, target]);
     }
     moves
 }
 
-pub fn find_move_target<'a>(
+pub(crate) fn find_move_target<'a>(
     view: &View,
     record: &VolumeRecord,
     source: &Name,
     threshold: SpaceThreshold,
-    busy_nodes: &HashSet<Name>,
+    is_available: impl Fn(&Name) -> bool,
     placer: &'a Placer,
 ) -> Option<&'a Candidate> {
     let others = record.assignments.iter().filter(|entry| entry.node != *source);
     let racks: Vec<_> = others.map(|entry| &view.nodes[&entry.node].rack).collect();
-    let is_allowed = |node: &Name| node != source && !busy_nodes.contains(node);
+    let is_allowed = |node: &Name| node != source && is_available(node);
     placer.find_node_above(ReplicaSize::from_record(view, record), threshold, &racks, is_allowed)
 }
 
-pub fn start_move(
+pub(crate) fn start_move(
     view: &View,
     record: &VolumeRecord,
     size: ReplicaSize,

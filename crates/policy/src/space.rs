@@ -18,8 +18,13 @@ pub fn get_replica_bytes(view: &View, record: &VolumeRecord, node: &Name) -> u64
 
 /// Returns the space that one replica needs: that of the head's largest member.
 pub fn get_volume_bytes(view: &View, record: &VolumeRecord) -> u64 {
+    find_volume_bytes(view, record).unwrap_or(0)
+}
+
+/// Returns `None` if no member has reported its usage.
+pub fn find_volume_bytes(view: &View, record: &VolumeRecord) -> Option<u64> {
     let members = record.head.iter().flat_map(|head| &head.members);
-    members.map(|member| get_replica_bytes(view, record, &member.node)).max().unwrap_or(0)
+    members.filter_map(|member| Some(find_usage(view, record, &member.node)?.used_bytes)).max()
 }
 
 /// Returns whether `node` is up, and refuses writes that allocate blocks.

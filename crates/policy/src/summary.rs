@@ -109,7 +109,7 @@ pub fn get_node_state(node: &NodeView, is_slow: bool) -> NodeState {
     }
 }
 
-/// The caller fills in `elected_controller` and `latency_target_micros`.
+/// The caller fills in `moves`, `elected_controller` and `latency_target_micros`.
 pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     let mut racks = summarize_racks(view);
     let (mut volumes, mut resync) = (VolumeCounts::default(), ResyncSummary::default());
@@ -178,6 +178,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
     ClusterStatus {
         volumes,
         resync,
+        moves: Default::default(),
         gateways: gateways.collect(),
         controllers: view
             .controllers

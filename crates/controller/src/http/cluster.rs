@@ -21,6 +21,7 @@ use mirrorvol_metadata::{Client, Error, NodeRecord, WriteOutcome, run_in_attempt
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
     lineage::Answer,
+    rebalance::count_planned_moves,
     rebuild_names::plan_renames,
     rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, compute_min_epoch, plan_rebuild},
     summary::summarize_cluster,
@@ -53,6 +54,8 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let state = context.watcher.read_state();
     let rates = state.resync_meter.get_rates(context.watcher.get_time());
     let mut status = summarize_cluster(&state.view, rates);
+    let planned_count = count_planned_moves(&state.view, context.policy.overcommit_ratio);
+    status.moves = state.move_meter.summarize_moves(planned_count, context.watcher.get_time());
     status.warnings.splice(..0, state.etcd_health.list_warnings());
     status.warnings.extend(state.certificate_warning.clone());
     let latency_target_micros = state.find_latency_target_micros();

@@ -119,6 +119,17 @@ test("a volume with a fault is not shown as healthy", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("the overall progress of moves is shown while any remains", async () => {
+  assert.equal(await page.locator(selectPanel("Moves")).count(), 0);
+  await page.route("**/v1/cluster?", async (route) => {
+    const status = await (await route.fetch()).json();
+    const counts = { finished_count: 500, running_count: 32, planned_count: 1468 };
+    await route.fulfill({ json: { ...status, moves: { ...counts, remaining_seconds: 180 } } });
+  });
+  await waitForText(selectPanel("Moves"), "500 of 2,000 replicas moved32 moving, 1,468 planned, 3 min left");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("a latency above the nodes' target is marked", async () => {
   let p99Micros = 2000;
   await page.route("**/v1/cluster?", async (route) => {

@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use console::Term;
 use mirrorvol_api::{
-    ClusterEvent, ClusterStatus, DaemonRole, EventQuery, RebuildCluster, RebuildReport,
-    ResyncSummary, VersionStatus, routes,
+    ClusterEvent, ClusterStatus, DaemonRole, EventQuery, MoveSummary, RebuildCluster,
+    RebuildReport, ResyncSummary, VersionStatus, routes,
 };
 use mirrorvol_core::id::Name;
 
@@ -142,6 +142,7 @@ fn render_status(status: &ClusterStatus) -> String {
     let mut fields = vec![
         build_row!["Volumes:", describe_volumes(status)],
         build_row!["Resync:", describe_resync(&status.resync)],
+        build_row!["Moves:", describe_moves(&status.moves)],
         build_row!["Foreground:", describe_load(status)],
         build_row!["Nodes:", format!("{up_node_count} of {node_count} up")],
         build_row!["Gateways:", format!("{gateways}, {attached} attached")],
@@ -220,17 +221,36 @@ fn describe_resync(resync: &ResyncSummary) -> String {
     if running_count + waiting_count == 0 {
         return "idle".into();
     }
-    let filled_width = (finished_bytes * BAR_WIDTH).checked_div(total_bytes).unwrap_or(0);
     format!(
-        "[{:.<width$}] {} of {running_count} running, {waiting_count} waiting, {}/s, {}",
-        "#".repeat(filled_width as usize),
-        format_percent(finished_bytes, total_bytes),
+        "{} of {running_count} running, {waiting_count} waiting, {}/s, {}",
+        format_progress(finished_bytes, total_bytes),
         format_bytes(resync.bytes_per_second),
-        resync.remaining_seconds.map_or_else(
-            || "no estimate yet".into(),
-            |seconds| format!("about {} remaining", format_seconds(seconds))
-        ),
-        width = BAR_WIDTH as usize,
+        format_estimate(resync.remaining_seconds)
+    )
+}
+
+fn describe_moves(moves: &MoveSummary) -> String {
+    let MoveSummary { finished_count, running_count, planned_count, remaining_seconds } = *moves;
+    if running_count + planned_count == 0 {
+        return "idle".into();
+    }
+    let total_count = finished_count + running_count + planned_count;
+    format!(
+        "{}, {finished_count} of {total_count} replicas moved, {running_count} moving, {}",
+        format_progress(finished_count as u64, total_count as u64),
+        format_estimate(remaining_seconds)
+    )
+}
+
+fn format_progress(finished: u64, total: u64) -> String {
+    let bar = "#".repeat((finished * BAR_WIDTH).checked_div(total).unwrap_or(0) as usize);
+    format!("[{bar:.<width$}] {}", format_percent(finished, total), width = BAR_WIDTH as usize)
+}
+
+fn format_estimate(remaining_seconds: Option<u64>) -> String {
+    remaining_seconds.map_or_else(
+        || "no estimate yet".into(),
+        |seconds| format!("about {} remaining", format_seconds(seconds)),
     )
 }
 
@@ -279,6 +299,18 @@ fn render_rebuild(report: &RebuildReport, is_applied: bool) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn moves_line_shows_overall_progress() {
+        let moves = MoveSummary {
+            finished_count: 50,
+            running_count: 30,
+            planned_count: 120,
+            remaining_seconds: Some(75),
+        };
+        let expected = "[#####...............] 25%, 50 of 200 replicas moved, 30 moving, about 1m 15s remaining";
+        assert_eq!(describe_moves(&moves), expected);
+    }
 
     #[test]
     fn resync_line_shows_progress_rate_and_remaining_time() {

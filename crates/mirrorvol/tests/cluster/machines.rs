@@ -1,4 +1,4 @@
-//! Hosts as targets, and the list of gateways and controllers.
+//! Hosts as targets, the list of gateways and controllers, and the filling of new nodes.
 
 use mirrorvol_api::{ClusterStatus, NodeStatus, StopSafety};
 use mirrorvol_core::id::join_names;
@@ -89,4 +89,27 @@ fn daemon_that_is_down_is_listed_until_it_is_removed() {
     wait_for_daemons("controller-1=true");
     cluster.start_processes(&["gateway-0"]);
     wait_for_daemons("controller-1=true gateway-0=true");
+}
+
+#[test]
+fn status_shows_the_overall_progress_of_rebalancing() {
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.run(&["node", "drain", "rack-3"]);
+    let names = Vec::from_iter((0..8).map(|index| format!("vm-{index}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    cluster.run(&[&["volume", "create", "--size=1MiB"], &names[..]].concat());
+    cluster.edit_config("controller-0", |config| {
+        config["policy"].as_table_mut().unwrap().insert("rebalance_delay".into(), "1h".into());
+    });
+    let restart_controller = || {
+        cluster.stop(&["controller-0"]);
+        cluster.start_processes(&["controller-0"]);
+    };
+    restart_controller();
+    cluster.run(&["node", "drain", "rack-3", "--cancel"]);
+    assert_contains(&cluster.run(&["cluster", "status"]), "0 of 6 replicas moved, 0 moving");
+    cluster.edit_config("controller-0", |config| config["policy"]["rebalance_delay"] = "0s".into());
+    restart_controller();
+    cluster.wait_for_cluster("has no move left", |status| status.moves == Default::default());
+    assert_eq!(list_nodes(&cluster, "rack-3")[0].replica_count, 6);
 }
