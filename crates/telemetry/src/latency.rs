@@ -36,7 +36,8 @@ impl LatencyHistogram {
     }
 
     pub fn encode_series(&self, mut series: MetricEncoder) -> fmt::Result {
-        let bounds = BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6).chain([f64::MAX]);
+        // `histogram_quantile` returns NaN without the bucket `+Inf`.
+        let bounds = BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6).chain([f64::INFINITY]);
         let buckets: Vec<_> = bounds.zip(self.counts).collect();
         let total_seconds = self.get_total().as_secs_f64();
         series.encode_histogram::<NoLabelSet>(total_seconds, self.get_count(), &buckets, None)

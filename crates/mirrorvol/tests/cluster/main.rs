@@ -26,6 +26,7 @@ mod corruption;
 mod crashes;
 mod creation;
 mod creation_overlap;
+mod dashboard;
 mod deleted_acked_positions;
 mod disk_faults;
 mod divergence;
