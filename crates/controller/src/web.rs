@@ -20,6 +20,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     embed_asset!("style.css", "text/css; charset=utf-8"),
     embed_asset!("icon.svg", "image/svg+xml"),
+    embed_asset!("actions.js", SCRIPT),
     embed_asset!("api.js", SCRIPT),
     embed_asset!("backups.js", SCRIPT),
     embed_asset!("data-age.js", SCRIPT),

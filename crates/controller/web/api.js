@@ -39,9 +39,7 @@ export async function sendRequest(path, query = {}, options = {}) {
     ...options,
   }).catch(() => {
     if (options.method || options.signal === null) {
-      throw new Error(
-        "The connection to the controller has failed. The volume's status shows the outcome.",
-      );
+      throw new Error("The connection to the controller has failed. The status shows the outcome.");
     }
     throw new Error("The controller does not answer. Retrying; another controller's URL may work.");
   });

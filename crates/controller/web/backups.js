@@ -1,13 +1,8 @@
 // Reverts a volume, and downloads and uploads backup streams.
 
+import { runAction } from "./actions.js";
 import { sendRequest } from "./api.js";
-import {
-  createElement,
-  createMessage,
-  createProgressBar,
-  getElement,
-  updateContent,
-} from "./dom.js";
+import { createElement, createProgressBar, getElement, updateContent } from "./dom.js";
 import { formatBytes } from "./format.js";
 import { getSelected } from "./selection.js";
 
@@ -57,27 +52,6 @@ export function createSnapshotActions({ name, id }, previous) {
         "data-since": previous.name,
       }),
   );
-}
-
-/**
- * Shows `progress` until `action` has ended, and then its result or error.
- * @param {string} progress
- * @param {() => Promise<string>} action
- */
-async function runAction(progress, action) {
-  const list = getElement(getSelected("volume") ? "volume-actions" : "actions", HTMLElement);
-  const message = createElement("p", { class: "muted" }, progress);
-  /** @param {Event} event */
-  const confirmUnload = (event) => event.preventDefault();
-  list.replaceChildren(...list.querySelectorAll(".muted"), message);
-  window.addEventListener("beforeunload", confirmUnload);
-  message.replaceWith(
-    await action().then(
-      (result) => createElement("p", {}, result),
-      (error) => createMessage("p", { class: "notice" }, error.message),
-    ),
-  );
-  window.removeEventListener("beforeunload", confirmUnload);
 }
 
 /** @param {string[]} segments */

@@ -1,7 +1,9 @@
-// The tables of gateways and controllers, and of the selected nodes.
+// The tables of gateways and controllers, and the selected nodes with their maintenance and drain.
 
-import { createBadge, createElement, createMutedText, createTable } from "./dom.js";
-import { formatBytes, formatLatency, formatNumber } from "./format.js";
+import { runAction } from "./actions.js";
+import { sendRequest } from "./api.js";
+import { createBadge, createElement, createMutedText, createTable, getElement } from "./dom.js";
+import { formatBytes, formatCount, formatLatency, formatNumber } from "./format.js";
 import { buildFragment, getSelected } from "./selection.js";
 
 /**
@@ -51,22 +53,85 @@ export function isNodeSelected({ name, host, rack }) {
  * @param {NodeStatus[]} nodes
  */
 export function renderSelectedNodes(nodes) {
-  const rows = nodes
-    .filter(isNodeSelected)
-    .map((node) => [
-      createFilterLink("node", node.name),
-      node.host === null ? createMutedText("unknown") : createFilterLink("node", node.host),
-      createFilterLink("node", node.rack),
-      createElement(
-        "div",
-        { class: "badges" },
-        createBadge(node.state),
-        node.is_in_maintenance && createBadge("maintenance", "in maintenance"),
-        node.is_draining && createBadge("maintenance", "draining"),
-      ),
-      `${node.in_sync_replica_count} of ${node.replica_count}`,
-      formatBytes(node.free_bytes),
-    ]);
+  const selected = nodes.filter(isNodeSelected);
+  if (selected.length === 0) return [];
+  const rows = selected.map((node) => [
+    createFilterLink("node", node.name),
+    node.host === null ? createMutedText("unknown") : createFilterLink("node", node.host),
+    createFilterLink("node", node.rack),
+    createElement(
+      "div",
+      { class: "badges" },
+      createBadge(node.state),
+      node.is_in_maintenance && createBadge("maintenance", "in maintenance"),
+      node.is_draining && createBadge("maintenance", "draining"),
+    ),
+    `${node.in_sync_replica_count} of ${node.replica_count}`,
+    formatBytes(node.free_bytes),
+  ]);
   const header = ["Node", "Host", "Rack", "State", "Replicas in sync", "Free"];
-  return rows.length === 0 ? [] : [createTable(header, rows)];
+  const members = selected.filter((node) => node.state !== "removed");
+  /** @type {(route: string, noun: string, flag: "is_in_maintenance" | "is_draining") => Element[]} */
+  const createButtons = (route, noun, flag) =>
+    [true, false].map((isEnabled) =>
+      createElement(
+        "button",
+        {
+          "data-route": route,
+          "data-enabled": String(isEnabled),
+          // A repeated start checks the safety again, and covers nodes that have joined.
+          disabled: isEnabled || members.some((node) => node[flag]) ? null : "",
+        },
+        `${isEnabled ? "Start" : "End"} ${noun}`,
+      ),
+    );
+  return [
+    createElement(
+      "div",
+      { class: "badges" },
+      ...createButtons("maintenance", "maintenance", "is_in_maintenance"),
+      ...createButtons("drains", "drain", "is_draining"),
+    ),
+    createTable(header, rows),
+  ];
+}
+
+/**
+ * @param {string} target
+ * @param {StopSafety} safety
+ */
+function describeStopSafety(
+  target,
+  { nodes, is_safe_to_stop, etcd_blocker, blocking_volume_count },
+) {
+  const subject = `${target} (${formatCount(nodes.length, "node")})`;
+  if (is_safe_to_stop) return `${subject} is in maintenance, and is safe to stop.`;
+  const reason =
+    etcd_blocker ??
+    `${formatCount(blocking_volume_count, "volume")} would have too few replicas in sync`;
+  throw new Error(`${subject} is in maintenance, but is NOT safe to stop: ${reason}.`);
+}
+
+/**
+ * @param {string} route
+ * @param {string} target
+ * @param {boolean} isEnabled
+ */
+async function changeTarget(route, target, isEnabled) {
+  const body = new Blob([JSON.stringify({ is_enabled: isEnabled })], { type: "application/json" });
+  const path = `${route}/${encodeURIComponent(target)}`;
+  const result = await (await sendRequest(path, {}, { method: "PUT", body, signal: null })).json();
+  if (route === "drains") return `The drain of ${target} has ${isEnabled ? "started" : "ended"}.`;
+  return isEnabled ? describeStopSafety(target, result) : `Ended the request for ${target}.`;
+}
+
+/** The buttons are reused across refreshes, so they have no listeners of their own. */
+export function installNodeActions() {
+  getElement("selected-nodes", HTMLElement).addEventListener("click", (event) => {
+    const { route, enabled } = event.target instanceof HTMLElement ? event.target.dataset : {};
+    const [target, isEnabled] = [getSelected("node"), enabled === "true"];
+    if (route === undefined) return;
+    if (route === "drains" && isEnabled && !confirm(`Move all replicas off ${target}?`)) return;
+    void runAction(`Changing ${target}…`, () => changeTarget(route, target, isEnabled));
+  });
 }

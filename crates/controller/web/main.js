@@ -4,7 +4,7 @@ import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
 import { installBackupActions } from "./backups.js";
 import { trackDataAge } from "./data-age.js";
 import { createElement, createNotice, getElement, updateContent } from "./dom.js";
-import { renderDaemonTable, renderSelectedNodes } from "./machines.js";
+import { installNodeActions, renderDaemonTable, renderSelectedNodes } from "./machines.js";
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
@@ -198,4 +198,5 @@ dialog.addEventListener("close", () => {
 window.addEventListener("hashchange", refreshPage);
 document.addEventListener("visibilitychange", refreshPage);
 installBackupActions();
+installNodeActions();
 refreshPage();

@@ -79,6 +79,13 @@ interface NodeStatus {
   is_in_maintenance: boolean;
 }
 
+interface StopSafety {
+  nodes: string[];
+  is_safe_to_stop: boolean;
+  blocking_volume_count: number;
+  etcd_blocker: string | null;
+}
+
 interface ReplicaStatus {
   node: string;
   rack: string | null;

@@ -126,7 +126,10 @@ test("the overall progress of moves is shown while any remains", async () => {
     const counts = { finished_count: 500, running_count: 32, planned_count: 1468 };
     await route.fulfill({ json: { ...status, moves: { ...counts, remaining_seconds: 180 } } });
   });
-  await waitForText(selectPanel("Moves"), "500 of 2,000 replicas moved32 moving, 1,468 planned, 3 min left");
+  await waitForText(
+    selectPanel("Moves"),
+    "500 of 2,000 replicas moved32 moving, 1,468 planned, 3 min left",
+  );
   await page.unrouteAll({ behavior: "wait" });
 });
 

@@ -80,6 +80,29 @@ test("a node links to its host, whose nodes and volumes are listed", async () =>
   await runCommand("node", "maintenance", "end", "node-1-0");
 });
 
+test("maintenance and a drain are started and ended for a whole host", async () => {
+  /** @param {string} name */
+  const clickButton = (name) => page.getByRole("button", { name }).click();
+  await page.goto(`${cluster.url}#node=machine`);
+  await clickButton("Start maintenance");
+  await waitForText("#actions .notice", /machine \(3 nodes\).*NOT safe to stop: 3 volumes/);
+  await waitForCount(".node.maintenance", 3);
+  await clickButton("End maintenance");
+  await waitForCount(".node.maintenance", 0);
+  page.once("dialog", (dialog) => void dialog.accept());
+  await clickButton("Start drain");
+  await waitForText("#selected-nodes tbody", /(draining.*){3}/);
+  await clickButton("End drain");
+  await waitForCount(".node.maintenance", 0);
+
+  await page.getByRole("link", { name: "rack-1" }).click();
+  await waitForCount("#selected-nodes tbody tr", 1);
+  await clickButton("Start maintenance");
+  await waitForText("#actions", "rack-1 (1 node) is in maintenance, and is safe to stop.");
+  await clickButton("End maintenance");
+  await waitForText("#actions", "Ended the request for rack-1.");
+});
+
 test("a link to an unknown node leads back to all volumes", async () => {
   await page.goto(`${cluster.url}#node=absent`);
   await page.reload();
