@@ -243,6 +243,8 @@ impl WatchedState {
             is_in_maintenance: record.is_some_and(|record| record.is_in_maintenance),
             is_removed: record.is_some_and(|record| record.is_removed),
         };
+        // One write opens or closes a request, so the flags of a half-finished one show no change.
+        node.is_in_maintenance |= !node.is_removed && self.maintenance_queue.nodes.contains(&name);
         node.is_in_maintenance |= (self.maintenance_queue.iter_targets())
             .any(|target| self.view.is_group_member(target, &name, &node));
         if node.get_live_process().is_none() {

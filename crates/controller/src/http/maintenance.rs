@@ -103,9 +103,12 @@ async fn set_maintenance(
         if let Some(message) = context.watcher.read_state().view.explain_ambiguity(&target) {
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         }
-        let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
+        let mut nodes = find_nodes(&context.watcher.read_state().view, &target)?;
         let list_nodes = |it: &Name| context.watcher.read_state().view.find_target_nodes(it);
         context.metadata.join_maintenance_queue(&target, &nodes, list_nodes).await?;
+        // That write may be a replay, and the request may have been closed since.
+        let queue = context.metadata.read_maintenance_queue().await?;
+        nodes.retain(|node| queue.nodes.contains(node));
         set_flags(&context, &nodes, true, "maintenance started").await?;
     } else {
         end_maintenance(&context, &target).await?;

@@ -299,6 +299,65 @@ fn interrupted_revert_spares_later_writes() {
 }
 
 #[test]
+fn interrupted_creation_of_a_clone_has_one_effect() {
+    check_every_crash(&[Scenario {
+        prepare: |api, volume| {
+            let parent = &format!("{volume}-parent");
+            create_volume(api, parent);
+            api.execute(build_snapshot(parent));
+        },
+        build_request: |volume| {
+            let body = json!({"names": [volume], "source": format!("{volume}-parent@daily")});
+            Request::new("POST", "/v1/volumes", body)
+        },
+        ..CREATION
+    }]);
+}
+
+/// Each route, and the rack of the node that it changes.
+const NODE_PATHS: [(&str, usize); 4] = [
+    ("/v1/nodes/node-0-0/drain", 0),
+    ("/v1/drains/rack-0", 0),
+    ("/v1/maintenance/node-0-0", 0),
+    ("/v1/maintenance/rack-1", 1),
+];
+
+/// `INDEX` selects one of `NODE_PATHS`.
+const fn build_node_scenario<const INDEX: usize, const IS_ENABLED: bool>() -> Scenario {
+    fn build_request(index: usize, is_enabled: bool) -> Request {
+        Request::new("PUT", NODE_PATHS[index].0, json!({"is_enabled": is_enabled}))
+    }
+
+    Scenario {
+        prepare: |api, _| drop(api.execute(build_request(INDEX, !IS_ENABLED))),
+        build_request: |_| build_request(INDEX, IS_ENABLED),
+        read_state: |api, _| {
+            let rack_index = NODE_PATHS[INDEX].1;
+            let node = api.query(&format!("/v1/nodes/node-{rack_index}-0"));
+            let rack = api.query(&format!("/v1/maintenance/rack-{rack_index}"));
+            json!([node["is_draining"], node["is_in_maintenance"], rack["other_requests"]])
+        },
+        revert_effect: |api, _| execute_reversion(api, build_request(INDEX, !IS_ENABLED)),
+        statuses: &[200],
+    }
+}
+
+#[test]
+fn interrupted_change_of_a_drain_spares_a_later_one() {
+    check_every_crash(&[build_node_scenario::<0, true>(), build_node_scenario::<1, false>()]);
+}
+
+#[test]
+fn interrupted_start_of_maintenance_spares_a_later_end() {
+    check_every_crash(&[build_node_scenario::<3, true>()]);
+}
+
+#[test]
+fn interrupted_end_of_maintenance_spares_a_later_start() {
+    check_every_crash(&[build_node_scenario::<2, false>(), build_node_scenario::<3, false>()]);
+}
+
+#[test]
 fn paused_controller_writes_nothing_after_another_has_finished_its_request() {
     let cluster = TestCluster::start_with_options(Topology::default(), &["--controllers=2"]);
     let trigger = Trigger::install(&cluster);
