@@ -94,6 +94,10 @@ impl Cluster {
             let Some(path) = &process.config_file else { continue };
             let mut config: Table = fs::read_to_string(path)?.parse()?;
             config.insert("etcd_endpoints".into(), etcd_endpoints.clone().into());
+            if process.role != "node" {
+                // The volumes are small, and their copies must outlast some faults.
+                config.insert("clone_copy_bytes_per_second".into(), (256 << 10).into());
+            }
             if process.role == "node" {
                 let address = Value::from(add_proxy(process)?.to_string());
                 config.insert("advertised_address".into(), address);

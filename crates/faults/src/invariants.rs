@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    sync::atomic::Ordering::SeqCst,
     time::Duration,
 };
 
@@ -92,7 +93,8 @@ impl Run {
     pub(crate) fn wait_until_healthy(&self) -> Result<Vec<VolumeStatus>> {
         let result = wait_until("every volume is healthy", RECOVERY_TIMEOUT, || {
             let volumes = self.list_volumes()?;
-            ensure!(volumes.len() == self.volumes.len(), "{} volumes are listed", volumes.len());
+            let expected_count = self.volumes.len() + self.parent_count.load(SeqCst);
+            ensure!(volumes.len() == expected_count, "{} volumes are listed", volumes.len());
             for volume in &volumes {
                 let racks: BTreeSet<_> =
                     volume.replicas.iter().map(|replica| &replica.rack).collect();

@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -94,7 +94,8 @@ impl Options {
         let mut kinds = if self.faults.is_empty() { all_kinds.into() } else { self.faults.clone() };
         kinds
             .retain(|kind| kind.supports_rack_count(racks) && !(self.no_fuse && kind.needs_fuse()));
-        ensure!(!kinds.is_empty(), "--no-fuse excludes all of --faults");
+        kinds.retain(|kind| *kind != FaultKind::CloneCopy || self.cluster_format.is_none());
+        ensure!(!kinds.is_empty(), "--no-fuse or --cluster-format excludes all of --faults");
         Ok(kinds)
     }
 }
@@ -146,6 +147,8 @@ pub(crate) struct Run {
     pub site_recoveries: Mutex<Vec<SiteRecovery>>,
     /// A file was damaged since the last scrub.
     pub has_latent_corruption: AtomicBool,
+    /// The volumes that exist besides `volumes`, as the parents of clones.
+    pub parent_count: AtomicUsize,
     effect_counts: Mutex<BTreeMap<&'static str, u64>>,
     next_volume_index: AtomicU64,
 }
@@ -207,6 +210,7 @@ impl Run {
             site_recoveries: Mutex::default(),
             has_latent_corruption: false.into(),
             effect_counts: Mutex::default(),
+            parent_count: 0.into(),
             next_volume_index: 0.into(),
         };
         let names: Vec<_> = (0..run.options.volume_count).map(|i| format!("volume-{i}")).collect();

@@ -4,6 +4,7 @@
 //! ends by itself, and then the cluster must recover without an operator. To stay within the
 //! fault model, a round starts from three replicas in sync if it destroys data.
 
+mod clones;
 mod divergence;
 mod operator;
 mod processes;
@@ -104,6 +105,8 @@ pub enum FaultKind {
     InterruptedRevert,
     /// Each rack restarts and the gateways are reloaded. No client may lose its connection
     RollingRestart,
+    /// Each volume is replaced by a clone of itself, and other faults strike during the copies
+    CloneCopy,
     // This kind and all later ones are power losses of the whole site.
     /// The site loses power, and one node stays down until `cluster recover`. Needs --racks 4 or more
     SiteWithoutNode,
@@ -343,6 +346,7 @@ impl Fault<'_> {
             InterruptedResync => self.interrupt_resyncs(),
             InterruptedRevert => self.interrupt_reverts(),
             RollingRestart => self.restart_all_daemons(),
+            CloneCopy => self.replace_volumes_by_clones(),
             SiteWithoutNode | SiteWithoutRack | SiteWithoutGateway => self.cut_site_power(),
         }
     }

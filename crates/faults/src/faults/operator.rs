@@ -93,20 +93,8 @@ impl Fault<'_> {
         self.volume.stop_clients();
         self.retry_command(&["volume", "detach", name])?;
         let size = format!("--size={}MiB", run.options.volume_mib);
-        let steps = [
-            (["volume", "delete", name, "--yes"], false),
-            (["volume", "create", name, &size], true),
-        ];
-        for (arguments, is_expected) in steps {
-            // A failed command has an unknown outcome, so the listing decides.
-            wait_until("the command takes effect", RECOVERY_TIMEOUT, || {
-                let result = run.cluster.run_command(&arguments);
-                let is_listed =
-                    run.list_volumes()?.iter().any(|volume| volume.name.as_str() == name);
-                ensure!(is_listed == is_expected, "{arguments:?} returned {result:?}");
-                Ok(())
-            })?;
-        }
+        self.run_until_listed(&["volume", "delete", name, "--yes"], name, false)?;
+        self.run_until_listed(&["volume", "create", name, &size], name, true)?;
         *self.volume.volume.lock() = run.build_volume(name)?;
         self.volume.start_clients(&mut self.random);
         Ok(())
