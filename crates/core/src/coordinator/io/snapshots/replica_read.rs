@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::operations::SnapshotIo;
 use crate::{
     block::ZERO_BLOCK,
+    clones::{MapLayout, PAGE_BLOCKS, decode_page},
     coordinator::io::session_batch::{SessionBatch, SessionEnded},
     id::SnapshotId,
     message::{OwnerReply, SessionId},
@@ -23,6 +24,8 @@ enum Stage {
     Directory,
     Pages,
     Blocks,
+    /// The header and the page of a clone's map, which show whether the replica has its zero blocks.
+    CloneMap(MapLayout),
 }
 
 #[derive(Clone, Hash)]
@@ -112,6 +115,28 @@ impl ReplicaRead {
                 let pairs = self.blocks.drain(..).zip(contents);
                 self.contents.extend(pairs.filter_map(|(block, data)| Some((block, data?))));
             }
+            Stage::CloneMap(layout) => {
+                // The members may have filled an unset block since, so its zeros are not the snapshot's.
+                let cursor = contents[0].as_ref().map_or(0, |header| layout.decode_cursor(header));
+                let first_block = self.contents.keys().next().copied().unwrap_or_default();
+                let marks =
+                    contents[1].as_ref().map(|it| decode_page(first_block / PAGE_BLOCKS, it));
+                self.contents.retain(|&block, content| {
+                    *content != ZERO_BLOCK[..]
+                        || !(cursor..layout.block_count).contains(&block)
+                        || marks.as_ref().is_some_and(|marks| marks.contains(block))
+                });
+                return Some(Ok(std::mem::take(&mut self.contents)));
+            }
+        }
+        if addresses.is_empty()
+            && let Some(layout) =
+                io.volume.get_record().clone_state.as_ref().map(|it| it.parent.get_layout())
+            && let Some((block, _)) =
+                self.contents.range(..layout.block_count).find(|it| *it.1 == ZERO_BLOCK[..])
+        {
+            addresses = vec![layout.header_block, layout.get_page_block(block / PAGE_BLOCKS)];
+            self.stage = Stage::CloneMap(layout);
         }
         if addresses.is_empty() {
             return Some(Ok(std::mem::take(&mut self.contents)));
