@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    os::unix::fs::FileExt,
     sync::atomic::Ordering::SeqCst,
     time::Duration,
 };
@@ -123,7 +124,10 @@ impl Run {
             for ReplicaStatus { node, image_path, .. } in &volume.replicas {
                 let actual = if is_final {
                     let path = image_path.as_deref().context("a replica has no image_path")?;
-                    fs::read(path).with_context(|| format!("cannot read {path}"))?
+                    let mut content = vec![0; expected.len()];
+                    let read =
+                        fs::File::open(path).and_then(|it| it.read_exact_at(&mut content, 0));
+                    read.map(|()| content).with_context(|| format!("cannot read {path}"))?
                 } else {
                     self.export_replica(name, node.as_str())?
                 };

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ffi::OsString,
     fs::{self, File},
-    io,
+    io::{self, Write},
     os::unix::fs::FileExt,
     path::Path,
     sync::{Arc, atomic::Ordering},
@@ -13,7 +13,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use mirrorvol_bench::local_cluster::Process;
-use rustix::process::Signal;
+use rustix::{
+    fs::{SeekFrom, seek},
+    io::Errno,
+    process::Signal,
+};
 
 use super::Fault;
 use crate::{
@@ -24,12 +28,19 @@ use crate::{
 
 const PAGE_BYTES: usize = 4096;
 
+#[derive(PartialEq)]
+pub(super) struct FileCopy {
+    length_bytes: u64,
+    /// The pages that are not zero, by offset.
+    pages: BTreeMap<u64, Vec<u8>>,
+}
+
 /// The content of a data directory, by file name.
-type DirectoryCopy = BTreeMap<OsString, Vec<u8>>;
+type DirectoryCopy = BTreeMap<OsString, FileCopy>;
 
 fn read_directory(node: &Process) -> io::Result<DirectoryCopy> {
     let read_entry = |entry: io::Result<fs::DirEntry>| {
-        entry.and_then(|entry| Ok((entry.file_name(), fs::read(entry.path())?)))
+        entry.and_then(|entry| Ok((entry.file_name(), FileCopy::read_file(&entry.path())?)))
     };
     fs::read_dir(node.get_data_dir())?.map(read_entry).collect()
 }
@@ -43,17 +54,38 @@ pub(super) fn copy_directory(node: &Process) -> Result<DirectoryCopy> {
     })
 }
 
-/// Keeps images sparse and the log allocated.
-fn write_file(path: &Path, data: &[u8]) -> io::Result<()> {
-    let file = File::create(path)?;
-    file.set_len(data.len() as u64)?;
-    let is_sparse = path.extension().is_some_and(|it| it == "img" || it == "orphaned");
-    for (index, chunk) in data.chunks(16 * PAGE_BYTES).enumerate() {
-        if !is_sparse || chunk.iter().any(|byte| *byte != 0) {
-            file.write_all_at(chunk, (index * 16 * PAGE_BYTES) as u64)?;
+impl FileCopy {
+    /// Skips the holes, since the image of a clone has 15 TiB.
+    fn read_file(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let mut copy = Self { length_bytes: file.metadata()?.len(), pages: BTreeMap::new() };
+        let mut offset_bytes = 0;
+        while offset_bytes < copy.length_bytes {
+            let start = match seek(&file, SeekFrom::Data(offset_bytes)) {
+                Err(Errno::NXIO) => break,
+                start => start? / PAGE_BYTES as u64 * PAGE_BYTES as u64,
+            };
+            offset_bytes = seek(&file, SeekFrom::Hole(start))?.min(copy.length_bytes);
+            let mut data = vec![0; offset_bytes.saturating_sub(start) as usize];
+            file.read_exact_at(&mut data, start)?;
+            let pages = (start..).step_by(PAGE_BYTES).zip(data.chunks(PAGE_BYTES));
+            let pages = pages.filter(|(_, page)| page.iter().any(|byte| *byte != 0));
+            copy.pages.extend(pages.map(|(offset_bytes, page)| (offset_bytes, page.to_vec())));
         }
+        Ok(copy)
     }
-    Ok(())
+
+    /// Keeps images sparse and the log allocated.
+    fn write_file(&self, path: &Path) -> io::Result<()> {
+        let mut file = File::create(path)?;
+        if !path.extension().is_some_and(|it| it == "img" || it == "orphaned") {
+            file.write_all(&vec![0; self.length_bytes as usize])?;
+        }
+        file.set_len(self.length_bytes)?;
+        self.pages
+            .iter()
+            .try_for_each(|(&offset_bytes, page)| file.write_all_at(page, offset_bytes))
+    }
 }
 
 impl<'a> Fault<'a> {
@@ -67,7 +99,7 @@ impl<'a> Fault<'a> {
             fs::remove_file(entry?.path())?;
         }
         for (name, data) in copy {
-            write_file(&node.get_data_dir().join(name), data)?;
+            data.write_file(&node.get_data_dir().join(name))?;
         }
         self.run.cluster.get_disk(node).into_iter().for_each(FaultyDisk::sync_all_files);
         Ok(())
@@ -180,11 +212,10 @@ impl<'a> Fault<'a> {
                 "restored"
             }
             (2 | 3, _, Some(mut data)) => {
-                let pages =
-                    data.chunks_mut(PAGE_BYTES).filter(|page| page.iter().any(|byte| *byte != 0));
-                pages
-                    .step_by(1 << self.random.u8(..7))
-                    .for_each(|page| page[self.random.usize(..page.len())] ^= 1);
+                for page in data.pages.values_mut().step_by(1 << self.random.u8(..7)) {
+                    let index = self.random.usize(..page.len());
+                    page[index] ^= 1;
+                }
                 copy.insert(name.clone(), data);
                 "corrupted"
             }
