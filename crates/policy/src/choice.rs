@@ -45,6 +45,8 @@ pub struct Choice {
     pub lossless_discards: Vec<Branch>,
     /// The kept replica is in sync already.
     pub is_current: bool,
+    /// Those of `ChoicePreview::lost_snapshots`.
+    pub lost_snapshot_ids: Vec<SnapshotId>,
 }
 
 /// Returns whether both describe the same writes. A change of generation alone does not matter.
@@ -179,7 +181,7 @@ pub fn evaluate_choice(
     for id in lost_snapshots.keys() {
         hasher.update(format!(" {id}").as_bytes());
     }
-    let lost_snapshots = lost_snapshots.into_values().collect();
+    let (lost_snapshot_ids, lost_snapshots) = lost_snapshots.into_iter().unzip();
     let token = hasher.finalize().to_hex()[..32].to_owned();
     let is_current = survey.iter_current(assessment).any(|current| current.member.node == *node);
     let (volume, node) = (record.name.clone(), node.clone());
@@ -193,7 +195,7 @@ pub fn evaluate_choice(
         warnings,
         token,
     };
-    Ok(Choice { preview, discards, lossless_discards, is_current })
+    Ok(Choice { preview, discards, lossless_discards, is_current, lost_snapshot_ids })
 }
 
 /// The file is named after `position`, because one node can hold several histories in turn.

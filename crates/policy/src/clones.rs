@@ -4,7 +4,7 @@ use mirrorvol_api::{CloneStatus, VolumeStatus};
 use mirrorvol_core::{
     block::BLOCK_LENGTH,
     clones::{CloneParent, CloneState},
-    id::Name,
+    id::{Name, SnapshotId, VolumeId, join_names},
     record::VolumeRecord,
     snapshot::{Snapshot, SnapshotError, SnapshotRequest},
 };
@@ -60,6 +60,24 @@ pub fn list_dependent_clones(view: &View, is_selected: impl Fn(&CloneParent) -> 
     };
     let records = view.volumes.values().map(|stored| &stored.record);
     records.filter(is_dependent).map(|record| record.name.clone()).collect()
+}
+
+/// Names the clones that would lose their parent with the snapshots `lost_ids` of `volume`.
+pub fn find_clone_loss_warning(
+    view: &View,
+    volume: VolumeId,
+    lost_ids: &[SnapshotId],
+) -> Option<String> {
+    let clones = list_dependent_clones(view, |it| {
+        it.volume_id == volume && lost_ids.contains(&it.snapshot_id)
+    });
+    (!clones.is_empty()).then(|| {
+        format!(
+            "These clones still need a snapshot that is lost, and reads of the blocks that they have \
+             not copied will fail: {}.",
+            join_names(&clones)
+        )
+    })
 }
 
 /// Finds the parent's volume by its id, since it may have been renamed.

@@ -22,6 +22,7 @@ use mirrorvol_core::{
 use mirrorvol_policy::{
     assessment::Assessment,
     choice::{Choice, ChoiceError, evaluate_choice, has_same_content, is_finding_recorded},
+    clones::find_clone_loss_warning,
     lineage::{Answer, Survey},
 };
 use tokio::time::{Instant, sleep};
@@ -174,6 +175,8 @@ async fn read_choice(
     if choice.preview.needs_promotion {
         choice.preview.warnings.extend(quorum_warning);
     }
+    let (view, id) = (&context.watcher.read_state().view, stored.record.volume.id);
+    choice.preview.warnings.extend(find_clone_loss_warning(view, id, &choice.lost_snapshot_ids));
     Ok((stored, choice))
 }
 

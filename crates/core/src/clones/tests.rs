@@ -1,5 +1,5 @@
 //! The layer over a volume in memory, with a parent of several map pages and scans. The simulator has
-//! the faults and the concurrency, but its volumes fit into one page.
+//! the faults, but its volumes fit into one page, and it seldom reaches the races here.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::*;
 use crate::{
     bitmap::BlockSet,
-    block::{BLOCK_BYTES, BLOCK_LENGTH, cover_bytes},
+    block::{BLOCK_BYTES, BLOCK_LENGTH, Extent, cover_bytes},
     coordinator::{AllocationRun, IoError, IoReply, IoRequest},
 };
 
@@ -24,6 +24,7 @@ const PARENT_RUNS: [Range<u64>; 3] = [
     LAYOUT.block_count - 2..LAYOUT.block_count,
 ];
 const PARENT_BYTE: u8 = 7;
+const FIRST_BLOCK: u64 = PARENT_RUNS[0].start;
 
 #[derive(Default)]
 struct MemoryHost {
@@ -32,7 +33,11 @@ struct MemoryHost {
     blocks: BTreeMap<u64, Vec<u8>>,
     request_count: u64,
     parent_read_block_count: u64,
-    results: BTreeMap<Handle, IoReply>,
+    /// Writes take effect, but their results wait in `held_writes`.
+    holds_writes: bool,
+    held_writes: Vec<Handle>,
+    holds_queries: bool,
+    results: BTreeMap<Handle, Result<IoReply, IoError>>,
     client_result: Option<Result<IoReply, IoError>>,
     queries: VecDeque<(u64, ParentQuery)>,
 }
@@ -102,12 +107,17 @@ impl CloneHost for MemoryHost {
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle {
         let mut replies = Vec::from_iter(writes.into_iter().map(|it| self.execute_request(it)));
         self.request_count += 1;
-        self.results.insert(Handle(self.request_count), replies.remove(0));
+        match replies.remove(0) {
+            IoReply::Written if self.holds_writes => {
+                self.held_writes.push(Handle(self.request_count))
+            }
+            reply => _ = self.results.insert(Handle(self.request_count), Ok(reply)),
+        }
         Handle(self.request_count)
     }
 
     fn poll_request(&mut self, handle: Handle) -> Option<Result<IoReply, IoError>> {
-        self.results.remove(&handle).map(Ok)
+        self.results.remove(&handle)
     }
 
     fn cancel_request(&mut self, handle: Handle) {
@@ -123,6 +133,12 @@ impl CloneHost for MemoryHost {
     fn query_parent(&mut self, id: u64, query: ParentQuery) {
         self.queries.push_back((id, query));
     }
+}
+
+fn build_trim(blocks: Range<u64>) -> IoRequest {
+    let [offset_bytes, length_bytes] =
+        [blocks.start, blocks.end - blocks.start].map(|it| it * BLOCK_LENGTH);
+    IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated: false }
 }
 
 struct Fixture {
@@ -142,7 +158,9 @@ impl Fixture {
 
     fn run_pass(&mut self, mode: CopyMode) {
         self.host.now += Duration::from_millis(1);
-        while let Some((id, query)) = self.host.queries.pop_front() {
+        while !self.host.holds_queries
+            && let Some((id, query)) = self.host.queries.pop_front()
+        {
             self.layer.handle_parent_reply(id, Ok(self.host.answer_query(query)));
         }
         self.layer.run_pass(&mut self.host, mode);
@@ -160,23 +178,42 @@ impl Fixture {
     }
 
     fn trim_blocks(&mut self, blocks: Range<u64>) {
-        let [offset_bytes, length_bytes] =
-            [blocks.start, blocks.end - blocks.start].map(|it| it * BLOCK_LENGTH);
-        self.execute_request(IoRequest::WriteZeros {
-            offset_bytes,
-            length_bytes,
-            keep_allocated: false,
-        });
+        self.execute_request(build_trim(blocks));
     }
 
     /// Returns the first byte of each block.
     fn read_blocks(&mut self, blocks: Range<u64>) -> Vec<u8> {
-        let request = host::build_read(crate::block::Extent::from_range(blocks));
+        let request = host::build_read(Extent::from_range(blocks));
         host::extract_data(self.execute_request(request))
             .iter()
             .copied()
             .step_by(BLOCK_BYTES)
             .collect()
+    }
+
+    fn run_passes(&mut self, mode: CopyMode) {
+        (0..10).for_each(|_| self.run_pass(mode));
+    }
+
+    /// Runs the copy until it has read the first run's start as unset, and waits for the parent.
+    fn pause_first_fill(&mut self) {
+        while !matches!(self.host.queries.front(), Some((_, ParentQuery::Read(..)))) {
+            self.run_pass(CopyMode::Paced);
+        }
+        self.host.holds_queries = true;
+    }
+
+    /// Submits `request`, and runs it until it has a write without a result.
+    fn start_held_write(&mut self, handle: Handle, request: IoRequest, mode: CopyMode) {
+        self.host.holds_writes = true;
+        self.layer.submit_request(handle, request);
+        self.run_passes(mode);
+        self.host.holds_writes = false;
+    }
+
+    fn finish_held_writes(&mut self, result: Result<IoReply, IoError>) {
+        let handles = self.host.held_writes.drain(..);
+        self.host.results.extend(handles.map(|handle| (handle, result.clone())));
     }
 
     fn finish_copy(&mut self) {
@@ -254,4 +291,68 @@ fn flat_clone_writes_its_lost_header_again() {
         LAYOUT.decode_cursor(&fixture.host.blocks[&LAYOUT.header_block]),
         LAYOUT.block_count
     );
+}
+
+#[test]
+fn copy_keeps_a_write_that_failed_during_its_read_of_the_parent() {
+    let mut fixture = Fixture::new();
+    fixture.pause_first_fill();
+    let write = host::build_write(FIRST_BLOCK, vec![1; BLOCK_BYTES].into());
+    fixture.start_held_write(Handle(1), write, CopyMode::Paced);
+    fixture.finish_held_writes(Err(IoError::Timeout));
+    fixture.run_passes(CopyMode::Paced);
+    fixture.host.holds_queries = false;
+    fixture.finish_copy();
+    assert_eq!(fixture.host.blocks[&FIRST_BLOCK][0], 1);
+}
+
+#[test]
+fn copy_does_not_fill_a_block_behind_its_running_mark() {
+    let mut fixture = Fixture::new();
+    fixture.pause_first_fill();
+    fixture.start_held_write(Handle(1), build_trim(FIRST_BLOCK..FIRST_BLOCK + 1), CopyMode::Paced);
+    fixture.host.holds_queries = false;
+    fixture.run_passes(CopyMode::Paced);
+    assert!(!fixture.host.blocks.contains_key(&FIRST_BLOCK), "the zeroed block has data again");
+}
+
+#[test]
+fn owners_agree_on_a_mark_whose_write_was_cancelled() {
+    let mut fixture = Fixture::new();
+    fixture.start_held_write(
+        Handle(1),
+        build_trim(FIRST_BLOCK..FIRST_BLOCK + 1),
+        CopyMode::Stopped,
+    );
+    fixture.layer.cancel_request(&mut fixture.host, Handle(1));
+    assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 2), [0, PARENT_BYTE]);
+}
+
+#[test]
+fn write_does_not_overtake_a_trim_that_waits_for_its_mark() {
+    let mut fixture = Fixture::new();
+    fixture.start_held_write(
+        Handle(1),
+        build_trim(FIRST_BLOCK..FIRST_BLOCK + 1),
+        CopyMode::Stopped,
+    );
+    fixture
+        .layer
+        .submit_request(Handle(2), host::build_write(FIRST_BLOCK, vec![1; BLOCK_BYTES].into()));
+    fixture.run_passes(CopyMode::Stopped);
+    fixture.finish_held_writes(Ok(IoReply::Written));
+    fixture.run_passes(CopyMode::Stopped);
+    assert_eq!(fixture.host.blocks.get(&FIRST_BLOCK).map(|block| block[0]), Some(1));
+}
+
+#[test]
+fn read_sees_a_mark_that_an_earlier_owner_wrote_after_the_page_was_cached() {
+    let (mut fixture, mut earlier) = (Fixture::new(), Fixture::new());
+    assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 1), [PARENT_BYTE]);
+    earlier.trim_blocks(FIRST_BLOCK..FIRST_BLOCK + 1);
+    fixture.host.blocks = earlier.host.blocks;
+    fixture
+        .layer
+        .note_inherited_write(&mut fixture.host, Extent::from_block(LAYOUT.get_page_block(0)));
+    assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 1), [0]);
 }

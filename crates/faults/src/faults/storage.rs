@@ -75,10 +75,10 @@ impl FileCopy {
         Ok(copy)
     }
 
-    /// Keeps images sparse and the log allocated.
+    /// Keeps the replicas' files sparse, and the node's own, such as the log, allocated.
     fn write_file(&self, path: &Path) -> io::Result<()> {
         let mut file = File::create(path)?;
-        if !path.extension().is_some_and(|it| it == "img" || it == "orphaned") {
+        if path.file_stem().is_some_and(|stem| stem == "mirrorvol") {
             file.write_all(&vec![0; self.length_bytes as usize])?;
         }
         file.set_len(self.length_bytes)?;

@@ -10,6 +10,7 @@ mod attachment_scenarios;
 mod attachment_socket_scenarios;
 mod bitmap_scenarios;
 mod blocked_request_scenarios;
+mod clone_scenarios;
 mod confirmation_scenarios;
 mod conflict_scenarios;
 mod crash_scenarios;

@@ -110,6 +110,15 @@ impl Script {
             min_write_replicas,
             &[A, B, C],
         );
+        Self::start_with_record(seed, node_count, record, layout)
+    }
+
+    pub fn start_with_record(
+        seed: u64,
+        node_count: usize,
+        record: VolumeRecord,
+        layout: Layout,
+    ) -> Self {
         let config = ClusterConfig {
             node_count,
             volumes: vec![(record, layout)],

@@ -54,7 +54,7 @@ impl Script {
     }
 
     /// Leaves every process stopped, with `blocks` corrupt on A and B.
-    fn lose_blocks_without_c(&mut self, blocks: &[u64]) {
+    pub fn lose_blocks_without_c(&mut self, blocks: &[u64]) {
         self.release_writer();
         self.run_for(60 * SECOND);
         for (node, block) in blocks.iter().flat_map(|&block| [(A, block), (B, block)]) {

@@ -1,0 +1,43 @@
+//! Clones whose replicas differ in the progress of the copy.
+
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
+    block::{BLOCK_LENGTH, Extent},
+    snapshot::{SnapshotArea, SnapshotReadError},
+};
+use mirrorvol_sim::{
+    cluster::{convert_to_clone, create_record},
+    content::Layout,
+    simulation::{Fault, Query},
+};
+
+use crate::script::{A, B, C, Script};
+
+const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
+
+#[test]
+fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
+    let mut record = create_record(0, BLOCK_COUNT * BLOCK_LENGTH, 2, &[A, B, C]);
+    let area = SnapshotArea { first_block: BLOCK_COUNT, end_block: 4 * BLOCK_COUNT, slot_count: 3 };
+    convert_to_clone(&mut record, BLOCK_COUNT * BLOCK_LENGTH, area);
+    let mut script = Script::start_with_record(1, 3, record, Layout::new(0..3));
+    script.simulation.parent.behavior.error_percent = 100;
+    script.attach_writer();
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    script.wait_until_in_sync(&[A, B, C]);
+
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.simulation.parent.behavior.error_percent = 0;
+    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    script.lose_blocks_without_c(&[1]);
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.write_after_removal_of_c(1);
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+
+    let snapshot = script.get_record().snapshots.published[0].clone();
+    let outcome = script.run_query(Query::Read(snapshot, Extent::from_block(1)), Some(A));
+    assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
+}
