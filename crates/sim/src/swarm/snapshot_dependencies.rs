@@ -124,6 +124,9 @@ impl Run {
             {
                 return run.may_have_unreadable_dependency(volume);
             }
+            if run.is_copy_stopped_by_lost_block(volume) {
+                return true;
+            }
             if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
                 return run.may_have_lost_directory(volume);
             }
