@@ -70,3 +70,41 @@ No request failed or returned wrong data, with 99.5 GiB read back. 5,990 volumes
 One run, with one core for each node and 3,333 writes/s. The probe alone had a p99 of 30 ms for three answers and 11 ms for two, with 17 to 33% steal in that phase.
 The writes' p50 and p99 were 3.3 and 13.5 ms when healthy, and 3.0 and 9.5 ms in the resync. The resync took 22 s, a catch-up ratio of 2.7.
 A returning node's pacer allowed 80 to 440 MiB/s, and it copied 3 to 14 MiB/s with 25% of its core. The first guess was round trips. It was wrong: the sources' pacers were at 1 to 20 MiB/s, for the same reason as at full size.
+
+## Ninety nodes, after the pacer's allowance and the new detector
+
+Full size was not repeated: its machines decide its latency, and 90 nodes show the same pacer and detector. The builds alternated on the same 90 machines of 2 cores, in this order, with two other runs after the first.
+The rack was killed without a power loss. Latencies are in ms, with the light probe's in parentheses.
+
+| | 6142089b | 4bd4037b | 6142089b | 4bd4037b |
+| --- | --- | --- | --- | --- |
+| the probe alone: p50; p99 | 9.7; 68 | 11; 95 | 12; 93 | 13; 101 |
+| healthy: p50; p99 | 11; 292 (178) | 9.5; 101 (115) | 9.3; 85 (95) | 10; 128 (108) |
+| resync: p50; p99 | 11; 230 (137) | 9.3; 174 (143) | 10; 120 (120) | 11; 198 (123) |
+| every replica is ejected: the median node; the last | 1.7; 9.4 s | 0.24; 0.34 s | 0.30; 0.30 s | 0.51; 0.51 s |
+| every resync has started | 2.5; 2.9 s | 3.0; 3.2 s | 1.9; 3.0 s | 2.9; 2.9 s |
+| each of the three nodes is in sync | 65, 67 s, killed | 7.8, 16, 22 s | 63, 65 s, killed | 6.6, 37 s, killed |
+| the limit: the most that a node copied, at the 21 MiB/s of the fast probe at full size | 4 s | 6 s | 4 s | 5 s |
+| a dead node's rebuild: 50%; 90%; the last | 21; 25; 29 s | 3.9; 23; 28 s | 19; 32; 35 s | 4.1; 22; 23 s |
+| degraded volumes when healthy | 70 | 97 | 127 | 112 |
+| the median gateway in the resync, %: daemon; generator; network; steal; idle | 16; 7; 23; 16; 37 | 17; 7; 25; 8; 40 | 17; 7; 25; 11; 41 | 17; 7; 24; 10; 40 |
+| the median node in the resync, %: daemon; network; steal; idle; disk busy | 9; 19; 9; 60; 38 | 9; 21; 10; 56; 41 | 9; 20; 10; 57; 41 | 10; 21; 13; 57; 41 |
+
+"Killed" is the node that the scenario stops for good 35 s after the return. The old build's resyncs ended only after the load had, 60 s after the return.
+In the first run the script stopped the nodes while the slowest gateway still read back, so 33 of its reads failed. A leftover gateway of that run then reported the next run's new etcd as rolled back, which lost that run.
+
+- **The catch-up is two to ten times faster, and the median rebuild five times.** The resync's p99 went from 1.0 to 1.7 times the probe's to 1.2 to 1.6, which these runs cannot tell apart.
+- **The last are last because their machine is slow.** The resync's last nodes had 21 to 24% steal against 4 to 13% for the first. Of the rebuild's last six targets, five had 29 to 50%, and their pacers allowed 1 to 4 MiB/s on average.
+  So the rebuild does not get faster with the fleet: among 20 targets one is always slow. The controller would have to avoid slow nodes as targets, or reassign a slow copy.
+- **The new detector keeps as many volumes degraded as the old one.** A tenth of the nodes lose over 40% of their time to steal, so many of these verdicts are true.
+- **What stands between these figures and 10 ms is the machines.** The probe alone has a p50 of 10 to 13 ms, and 85 to 90% of a write's time is outside the nodes' commits.
+
+## Faults on nine nodes
+
+`docs/scale.md` has the faults and the counts, at 6142089b and 7978b57b. Nothing was lost. Both runs showed one weakness. Two of three racks lost power within a second, so every volume was below `min_write_replicas`.
+The controller assigned replacements in racks whose leases had not yet expired, and then on the first node that returned. That node ended with 46 or 47 of 68 volumes, so its later death made them all wait. This is not fixed.
+
+## A mocked threefold fleet
+
+The earlier 503 ms of `cluster status` were measured beside 2,700 processes. A controller with only their entries needs 130 to 156 ms of CPU time, 4 times that of 900 nodes.
+`volume list` needed 343 and 2,566 ms, because each page of 250 assessed every later volume. It now assesses only its page, and needs 221 and 930 ms. Each page still scans the names, to count the matches.
