@@ -102,7 +102,7 @@ In the first run the script stopped the nodes while the slowest gateway still re
 ## Faults on nine nodes
 
 `docs/scale.md` has the faults and the counts, at 6142089b and 7978b57b. Nothing was lost. Both runs showed one weakness. Two of three racks lost power within a second, so every volume was below `min_write_replicas`.
-The controller assigned replacements in racks whose leases had not yet expired, and then on the first node that returned. That node ended with 46 or 47 of 68 volumes, so its later death made them all wait. This is not fixed.
+The controller assigned 99 and 98 replacements in those same racks, on nodes whose leases had not yet expired or that had just returned. One node got 21 and 27 of them besides its own replicas, so its later death made 46 and 47 of 68 volumes wait. This is not fixed.
 
 ## A mocked threefold fleet
 
