@@ -94,5 +94,14 @@ Cells have thousands of requests/s. The host stole much time in the third run. T
 
 Reads gain nothing with any threshold, and lose up to 30%. So only write data counts now, and reads have the first row's rule. A write then takes 59 to 61 us of CPU time, against 48 to 53 us on one thread.
 
+The threshold for leaving is 144 KiB, not 48, and a link counts its queue too. That keeps a depth of 32 on one thread, where a move costs half as much gateway CPU time again.
+It was compared only on a busy machine, with the load limits lowered so that tasks moved, in two runs each:
+
+| KiB to leave | depth 32, thousands of writes/s (the gateway's us) | four connections |
+| --- | --- | --- |
+| no move | 16 (30), 16 (24) | 19, 26 |
+| 48 | 21 (44), 20 (44) | 54, 51 |
+| **144** | 17 (24), 17 (24) | 53, 59 |
+
 **400,000 reads/s is out of reach of this design.** Even with all tasks offloaded, the gateway's shard sequences, verifies and completes each read. Its profile is flat: allocation 11%, the checksum 7%, and the request tables about 7%.
 It would need reads that bypass the coordinator's thread. The rebuild of one blank replica on tmpfs ran at 920 MiB/s on the busy machine. The target's shard took 35% of the samples, and spinning on the image's inode lock at least 13%.

@@ -147,7 +147,10 @@ impl Link {
         connection.transmit_batch(context, &mut self.queue, |request| {
             record_written_bytes(request.get_payload().map_or(0, Bytes::len));
             usage.record_request(request);
-        })
+        })?;
+        // A batch has at most 128 KiB, so only the rest of the queue shows its depth.
+        record_written_bytes(self.queue.get_backlog_bytes());
+        Ok(())
     }
 
     fn deliver_replies(&self, Batch { messages: mut replies, frame_bytes }: Batch<Reply>) {

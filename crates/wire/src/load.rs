@@ -15,10 +15,10 @@ const MAX_LOAD: f64 = 0.8;
 const TARGET_LOAD: f64 = 0.6;
 /// A move must lower the load of the busier thread by this much.
 const MIN_LOAD_GAIN: f64 = 0.1;
-/// A move adds wake-ups to each batch, which cost more than a small batch saves its thread. On a
-/// saturated thread with deep queues, a poll passes on this much write data. Reads do not count: their
+/// A move adds wake-ups to each batch, which cost more than a small batch saves its thread. So a poll
+/// must find this much write data, which 32 writes of 4 KiB do not have. Reads do not count: their
 /// limit is the shard's own work, and a move made them slower.
-const MIN_BATCH_BYTES: usize = 48 << 10;
+const MIN_BATCH_BYTES: usize = 144 << 10;
 /// An offloaded task keeps up with its input, so its batches are smaller.
 const MIN_OFFLOADED_BATCH_BYTES: usize = 16 << 10;
 /// A poll of this length counts too, whatever its work is.
@@ -304,7 +304,7 @@ mod tests {
     #[test]
     fn short_polls_of_a_fast_processor_count_by_their_bytes() {
         for (written_kib, is_on_shard, expected) in
-            [(64, true, true), (24, true, false), (24, false, true), (8, false, false)]
+            [(192, true, true), (128, true, false), (24, false, true), (8, false, false)]
         {
             let (now, duration) = (Instant::now(), Duration::from_micros(80));
             let work = PollWork { duration, written_bytes: written_kib << 10, is_on_shard };

@@ -22,7 +22,7 @@ use crate::{
 };
 
 thread_local! {
-    /// The write data that the present poll of a movable task has passed on.
+    /// The write data that the present poll of a movable task has passed on or left queued.
     static WRITTEN_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
