@@ -82,7 +82,7 @@ pub enum VolumeCommand {
         /// Only volumes that are not healthy or need an operator, the most urgent first
         #[arg(long)]
         needs_attention: bool,
-        /// Only volumes with a replica on this node
+        /// Only volumes with a replica on this node, host or rack
         #[arg(long)]
         node: Option<Name>,
         /// Only volumes with an attachment on this gateway

@@ -89,7 +89,9 @@ fn volume_list_names_each_match_once_and_refuses_an_unknown_node() {
     cluster.run(&arguments);
     let list = cluster.run(&["volume", "list", "--search", VOLUME, "--json"]);
     assert_eq!(serde_json::from_str::<Vec<serde_json::Value>>(&list).unwrap().len(), 301);
-    cluster.assert_refused(&["volume", "list", "--node", "rack-0"], "rack-0");
+    let list = cluster.run(&["volume", "list", "--node", "rack-0", "--json"]);
+    assert_eq!(serde_json::from_str::<Vec<serde_json::Value>>(&list).unwrap().len(), 301);
+    cluster.assert_refused(&["volume", "list", "--node", "rack-9"], "rack-9");
 }
 
 #[test]
