@@ -8,15 +8,15 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{convert_to_clone, create_record},
     content::Layout,
-    simulation::{Fault, Query},
+    simulation::{Fault, ParentBehavior, Query},
 };
 
 use crate::script::{A, B, C, Script};
 
 const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
 
-#[test]
-fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
+/// Starts with a clone that has a snapshot, and whose parent fails every query.
+fn start_unfinished_clone() -> Script {
     let mut record = create_record(0, BLOCK_COUNT * BLOCK_LENGTH, 2, &[A, B, C]);
     let area = SnapshotArea { first_block: BLOCK_COUNT, end_block: 4 * BLOCK_COUNT, slot_count: 3 };
     convert_to_clone(&mut record, BLOCK_COUNT * BLOCK_LENGTH, area);
@@ -26,7 +26,23 @@ fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
     script.request_snapshot("first");
     script.wait_for_snapshot_count(1);
     script.wait_until_in_sync(&[A, B, C]);
+    script
+}
 
+#[test]
+#[should_panic(expected = "the lost block cannot be overwritten")]
+fn lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten() {
+    let mut script = start_unfinished_clone();
+    script.simulation.parent.behavior =
+        ParentBehavior { corrupt_block: Some(1), ..ParentBehavior::default() };
+    script.write_block(0);
+    let write = script.submit_write(1);
+    assert!(script.wait_for_acknowledgement(write), "the lost block cannot be overwritten");
+}
+
+#[test]
+fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
+    let mut script = start_unfinished_clone();
     script.inject_fault(Fault::ShutDownNode(C));
     script.simulation.parent.behavior.error_percent = 0;
     script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
