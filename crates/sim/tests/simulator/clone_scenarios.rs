@@ -57,3 +57,22 @@ fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
     let outcome = script.run_query(Query::Read(snapshot, Extent::from_block(1)), Some(A));
     assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
 }
+
+/// Seed 100397 of `--snapshots --clones` reaches this state too.
+#[test]
+#[should_panic(expected = "the copy cannot finish without its cursor")]
+fn clone_becomes_flat_after_the_loss_of_its_header() {
+    let mut script = start_unfinished_clone();
+    script.simulation.parent.behavior =
+        ParentBehavior { corrupt_block: Some(1), ..ParentBehavior::default() };
+    script.wait_until("the cursor is stored", |script| {
+        script.get_record().clone_state.iter().any(|state| state.progress.cursor == Some(1))
+    });
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[BLOCK_COUNT]);
+    script.simulation.parent.behavior = ParentBehavior::default();
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.run_for(std::time::Duration::from_secs(60));
+    assert!(!script.get_record().needs_parent(), "the copy cannot finish without its cursor");
+}
