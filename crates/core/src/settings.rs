@@ -91,14 +91,19 @@ impl VolumeRecord {
         Some(&self.find_newer_label(replicas)?.name).filter(|name| **name != self.name)
     }
 
-    /// Replaces the settings of a rebuilt record by any newer ones of `replicas`.
-    pub fn rebuild_settings(&mut self, replicas: &[ReplicaDetails]) {
-        // Only the replicas' map shows the progress of a clone, which a rebuild may have reverted.
+    /// Adopts the parent that `replicas` store. Only their map shows the progress of the copy, which
+    /// a rebuild may have reverted.
+    pub fn rebuild_clone_state(&mut self, replicas: &[ReplicaDetails]) {
         let mut all_settings = replicas.iter().filter_map(|it| it.label.settings.as_deref());
         self.clone_state = all_settings.find_map(|settings| {
             let state = CloneState::new(settings.parent.clone()?);
             Some(settings.clone().map(|_| state))
         });
+    }
+
+    /// Replaces the settings of a rebuilt record by any newer ones of `replicas`.
+    pub fn rebuild_settings(&mut self, replicas: &[ReplicaDetails]) {
+        self.rebuild_clone_state(replicas);
         let label = self.find_newer_label(replicas);
         let Some(settings) = label.and_then(|label| label.settings.clone()) else { return };
         self.limits = settings.limits;

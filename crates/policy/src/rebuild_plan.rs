@@ -263,7 +263,9 @@ fn has_given_up_writes(rebuilt: &VolumeRecord) -> bool {
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
     let ReplicaDetails { volume, label, .. } = &replicas[0];
     let nodes = replicas.iter().map(|details| details.member.node.clone());
-    let record = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
+    let mut record = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
+    // A refusal stores this record, which must then pin the parent of a clone.
+    record.rebuild_clone_state(replicas);
     // The lost record may have been one whose comparison had not finished.
     let fallback = VolumeRecord { are_members_compared: false, is_origin_unknown: true, ..record };
     let result = derive_record(survey, Some(&fallback), replicas);
