@@ -21,6 +21,7 @@ use mirrorvol_core::{
     id::{Name, VolumeId},
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{Branch, VolumeRecord},
+    snapshot::RevertIntent,
 };
 use mirrorvol_policy::{choice::has_same_content, lineage::Answer};
 use tokio::sync::mpsc;
@@ -46,11 +47,11 @@ async fn export_replica(
     State(context): State<Arc<Context>>,
     Path((name, node)): Path<(Name, Name)>,
 ) -> Result<impl IntoResponse, Failure> {
-    let VolumeRecord { volume, is_importing, .. } = context.read_volume(&name).await?.record;
+    let record = context.read_volume(&name).await?.record;
     if !context.watcher.read_state().view.nodes.contains_key(&node) {
         return Err(Failure::from_unknown_name("node", &node));
     }
-    let details = read_details(&context, &node, volume.id).await?;
+    let details = read_details(&context, &node, record.volume.id).await?;
     if details.summary.lineage.get_last().is_none() {
         let message =
             format!("the replica on {node} is blank; see `mirrorvol volume lineage {name}`");
@@ -66,7 +67,7 @@ async fn export_replica(
     tokio::spawn(async move {
         tokio::select! {
             () = export.sender.closed() => {}
-            result = export.send_image(volume.size_bytes, is_importing) => {
+            result = export.send_image(&record) => {
                 let fail = |failure: Failure| ExportFrame::Failed { message: failure.to_string() };
                 export.send_frame(result.map_or_else(fail, |()| ExportFrame::End)).await;
             }
@@ -115,21 +116,38 @@ impl Export {
         let _ = self.sender.send(frame.encode_frame()).await;
     }
 
-    /// `size_bytes` is the record's, which a replica that missed a resize has not reached.
-    async fn send_image(&self, size_bytes: u64, is_importing: bool) -> Result<(), Failure> {
+    /// Returns whether the replica's own directory has an active intent, or `None` if it has no
+    /// readable directory. The replica may have missed the start or the end of the record's revert.
+    async fn read_revert_state(&self) -> Option<bool> {
+        let mut copies = Vec::new();
+        for block in self.details.volume.snapshot_area?.get_directory_blocks() {
+            copies.push(self.read_map_block(block).await.ok());
+        }
+        RevertIntent::is_active_in_copies(&copies)
+    }
+
+    async fn send_image(&self, record: &VolumeRecord) -> Result<(), Failure> {
         let ReplicaDetails { member, volume, summary, .. } = &*self.details;
         let mut warnings = Vec::from_iter(summary.resync_epoch.map(|_| {
             "the replica is partly resynced or damaged: its blocks are from different points in time"
         }));
         // A replica that has missed the end of the import shows that in its last generation.
-        if is_importing || summary.lineage.get_last().is_some_and(|last| last.is_importing) {
+        if record.is_importing || summary.lineage.get_last().is_some_and(|last| last.is_importing) {
             warnings
                 .push("the import has not finished on this replica: missing data reads as zeros");
+        }
+        let has_revert = record.snapshots.find_active_revert().is_some();
+        if self.read_revert_state().await.unwrap_or(has_revert) {
+            warnings.push(
+                "a revert or an import has not ended on this replica: its blocks are from different \
+                 points in time",
+            );
         }
         let parent_warning = self.parent.as_ref().and_then(ParentBlocks::get_warning);
         warnings.extend(parent_warning.as_deref());
         let warning = (!warnings.is_empty()).then(|| warnings.join("; "));
-        let size_bytes = size_bytes.max(volume.size_bytes);
+        // A replica that missed a resize has not reached the record's size.
+        let size_bytes = record.volume.size_bytes.max(volume.size_bytes);
         self.send_frame(ExportFrame::Start { size_bytes, warning }).await;
         let (sender, receiver) = mpsc::channel(WINDOW_COUNT);
         tokio::try_join!(self.scan_checksums(sender), self.send_chunks(receiver))?;

@@ -11,9 +11,9 @@
 //! - While the directory has an active intent, the record has an active `Revert` or an unconfirmed
 //!   list. Either makes an owner read the directory before it serves a client.
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 
-use super::{Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest};
+use super::{Directory, Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest};
 use crate::{
     counter::Epoch,
     format::{ActiveFormat, Feature, FeatureDisabled},
@@ -139,6 +139,13 @@ impl RevertIntent {
         let (revert_id, snapshot_id) = (data.get_u64_le(), SnapshotId(data.get_u64_le()));
         let mut states = [Reverting, RevertingWithZeros, Importing, Completed, Undone].into_iter();
         Some(Self { revert_id, snapshot_id, state: states.find(|&it| it as u8 == data[0])? })
+    }
+
+    /// Returns whether `SnapshotArea::get_directory_blocks` have an active intent, or `None` if
+    /// `blocks` hold no directory.
+    pub fn is_active_in_copies(blocks: &[Option<Bytes>]) -> Option<bool> {
+        let intent = Self::from_directory_block(Directory::select_copy(blocks)?);
+        Some(intent.is_some_and(|intent| intent.is_active()))
     }
 
     pub fn write_to_directory_block(&self, data: &mut [u8]) {

@@ -256,9 +256,19 @@ fn interrupted_imports_are_undone() {
         shell.assert_failure(&format!("mirrorvol {command}"), "has not ended");
     }
     shell.assert_failure("write copy 'read 0 4k'", "has not ended");
+    let has_export_warning = || {
+        let export = "mirrorvol replica export copy --node node-0-0 --output - 2>&1 >/dev/null";
+        let output = wait_until("the replica is idle", || {
+            let output = shell.build_command(export).output().unwrap();
+            if output.status.success() { Ok(output.stdout) } else { Err(output) }
+        });
+        String::from_utf8_lossy(&output).contains("a revert or an import has not ended")
+    };
+    assert!(has_export_warning(), "a partly imported replica was exported without a warning");
     import.kill().unwrap();
     import.wait().unwrap();
     wait_for_cancellation();
+    assert!(!has_export_warning());
 
     // Only the replicas know of this import.
     let import = shell.start_partial_import("copy", "2", 3);
