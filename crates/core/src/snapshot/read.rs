@@ -65,7 +65,8 @@ impl SnapshotRead {
             snapshot,
             page_index,
             contents: vec![None; blocks.len()],
-            needs_all_replicas: !record.are_members_compared,
+            // No earlier format has written a clone, and its replicas differ by the fills that they lack.
+            needs_all_replicas: !record.are_members_compared && record.clone_state.is_none(),
             missing_indexes: (0..blocks.len()).collect(),
             blocks,
             index: PageIndex::default(),
