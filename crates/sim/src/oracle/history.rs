@@ -120,11 +120,14 @@ impl History {
     }
 
     /// Returns whether a replica or a resync target has ever stored write `sequence` of `generation`.
-    /// Until a prepared generation is committed, its writes have positions in its parent.
+    /// Until a prepared generation is committed, its writes have positions in its parent. Any other
+    /// generation has discarded its parent's writes after its start.
     pub fn has_stored_write(&self, generation: &Generation, sequence: Sequence) -> bool {
         let has_image = |id| self.images.contains_key(&(id, sequence));
+        let shares_parent_writes = sequence <= generation.start_sequence
+            || self.prepare_times.contains_key(&generation.id);
         has_image(generation.id)
-            || has_image(generation.parent_id)
+            || (shares_parent_writes && has_image(generation.parent_id))
             || self.streamed_writes.contains_key(&(generation.epoch, sequence))
     }
 

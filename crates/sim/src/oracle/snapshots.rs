@@ -74,6 +74,8 @@ pub(super) struct SnapshotModel {
     overwritten_blocks: BlockSet,
     /// The last client request and the registers at the time of each request, by its `created_millis`.
     requests: BTreeMap<u64, (Stamp, Vec<Register>)>,
+    /// The `created_millis` of the last group request. Its command repeats an aborted attempt.
+    last_group_millis: Option<u64>,
     /// Published by a writable owner or within the acked position, with no deletion requested since.
     required: BTreeSet<SnapshotId>,
     deletion_requests: BTreeSet<SnapshotId>,
@@ -281,7 +283,9 @@ impl Oracle {
             SnapshotRequest::Create { created_millis, .. } => Some(created_millis),
             _ => None,
         });
-        for created_millis in request_times.chain(list.group.as_ref().map(|it| it.created_millis)) {
+        let group_millis = list.group.as_ref().map(|it| it.created_millis);
+        model.last_group_millis = group_millis.or(model.last_group_millis);
+        for created_millis in request_times.chain(group_millis) {
             model
                 .requests
                 .entry(created_millis)
@@ -329,6 +333,10 @@ impl Oracle {
             head.is_partial == Some(true)
                 && head.inherited.as_ref().is_some_and(|it| it.contains(&id))
         })
+    }
+
+    pub fn is_deletion_requested(&self, id: SnapshotId) -> bool {
+        self.snapshots.deletion_requests.contains(&id)
     }
 
     fn may_be_damaged(&self, id: SnapshotId) -> bool {
@@ -493,7 +501,7 @@ impl Oracle {
                     before != after
                         || before.contains(&Stamp::ZERO)
                         || self.snapshots.uncertain_blocks.contains(block)
-                        || self.has_seen_revert()
+                        || new.is_some_and(|new| self.is_reverted_between(block, old, new))
                         || self.may_be_lost(block)
                         || self.may_have_lost_page(block)
                 }

@@ -76,10 +76,17 @@ impl Run {
         for snapshot in &snapshots {
             // The faults can make a promotion necessary. The operator chooses any replica, and deletes
             // the snapshots that this damages.
-            if self.simulation.cluster.get_oracle(volume).must_be_damaged(snapshot.id) {
+            let oracle = self.simulation.cluster.get_oracle(volume);
+            let is_damaged = oracle.must_be_damaged(snapshot.id);
+            ensure!(
+                list.published.contains(snapshot)
+                    || (is_damaged && oracle.is_deletion_requested(snapshot.id)),
+                LastCopyRemoved,
+                "{snapshot:?} is missing"
+            );
+            if is_damaged {
                 continue;
             }
-            ensure!(list.published.contains(snapshot), LastCopyRemoved, "{snapshot:?} is missing");
             let lost = list.list_lost_extents(snapshot);
             ensure!(
                 lost.is_empty(),

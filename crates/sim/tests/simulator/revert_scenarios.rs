@@ -3,6 +3,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use mirrorvol_core::{
+    bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent},
     format::{ActiveFormat, Format},
     id::SnapshotId,
@@ -115,6 +116,24 @@ fn start_with_two_snapshots() -> (Script, [Content; 2]) {
     let second = script.take_snapshot("second", AREA);
     script.release_writer();
     (script, [first, second])
+}
+
+#[test]
+fn oracle_lets_a_diff_list_an_equal_block_only_if_a_revert_between_its_snapshots_wrote_it() {
+    let (mut script, _) = start_with_two_snapshots();
+    script.request_first_snapshot(false);
+    script.wait_for_revert(RevertOutcome::Completed);
+    script.take_snapshot("third", AREA);
+    script.take_snapshot("fourth", AREA);
+    let is_accepted = |old, new, block| {
+        let mut found = BlockSet::default();
+        found.insert_range(block..block + 1);
+        let (old, new) = (script.get_snapshot(old).id, script.get_snapshot(new).id);
+        script.simulation.cluster.get_oracle(0).check_snapshot_scan(old, Some(new), &found).is_ok()
+    };
+    assert!(is_accepted(0, 2, BLOCKS[0]));
+    assert!(!is_accepted(0, 2, BLOCKS[2]));
+    assert!(!is_accepted(2, 3, BLOCKS[0]));
 }
 
 #[derive(Clone, Copy, Debug)]

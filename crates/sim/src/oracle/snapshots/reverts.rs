@@ -5,7 +5,9 @@
 //! registers, a revert is one write of every sector.
 
 use mirrorvol_core::{
+    block::Extent,
     counter::{Epoch, Sequence},
+    id::SnapshotId,
     lineage::GenerationId,
     record::VolumeRecord,
     replica::{Content, Fence, Write},
@@ -37,6 +39,8 @@ enum Event {
 pub struct RevertModel {
     /// Empty until the first intent. A replayed write has an item for each fence.
     events: Vec<(Sequence, Fence, Event)>,
+    /// The write of each `Event::Change`.
+    changed_extents: Vec<(Sequence, Extent)>,
 }
 
 fn get_stamp(revert_id: u64) -> Stamp {
@@ -51,8 +55,12 @@ impl Event {
 }
 
 impl Oracle {
-    pub fn has_seen_revert(&self) -> bool {
-        !self.snapshots.reverts.events.is_empty()
+    /// Returns whether a revert or an import has written `block` between the creations of `old` and `new`.
+    pub(super) fn is_reverted_between(&self, block: u64, old: SnapshotId, new: SnapshotId) -> bool {
+        let [start, end] = [old, new].map(|id| self.snapshots.creations[&id].0);
+        self.snapshots.reverts.changed_extents.iter().any(|(sequence, extent)| {
+            (start..end).contains(sequence) && extent.to_range().contains(&block)
+        })
     }
 
     /// Returns the events in the history of `head` before `end`, newest first.
@@ -103,6 +111,9 @@ impl Oracle {
         };
         if !self.snapshots.reverts.events.contains(&(write.sequence, fence, event)) {
             self.snapshots.reverts.events.push((write.sequence, fence, event));
+            if !is_directory {
+                self.snapshots.reverts.changed_extents.push((write.sequence, write.extent));
+            }
         }
         match (event, previous.map(|it| it.1)) {
             (Event::Change { intent, epoch }, _)
@@ -142,6 +153,14 @@ impl Oracle {
             if let SnapshotRequest::Create { created_millis, .. } = request {
                 self.snapshots.requests.entry(*created_millis).and_modify(|it| it.1.clear());
             }
+        }
+        // A revert can run between two attempts of a group, and the next one is checked from its own start.
+        let list = &self.record.snapshots;
+        if let Some(created_millis) = self.snapshots.last_group_millis
+            && list.group.is_none()
+            && list.published.iter().all(|it| it.created_millis != created_millis)
+        {
+            self.snapshots.requests.remove(&created_millis);
         }
         let now = self.advance_clock();
         let (stamp, image) =
