@@ -12,7 +12,7 @@ use mirrorvol_core::lineage::WriteQuorum;
 
 use rustix::process::Signal;
 
-use super::{Fault, storage::copy_directory};
+use super::{Fault, site::set_pinned, storage::copy_directory};
 use crate::{
     cluster::get_names,
     disk::{OperationFilter, PowerCut},
@@ -221,6 +221,14 @@ impl<'a> Fault<'a> {
         ];
         let (run, cluster) = (self.run, &self.run.cluster);
         let (absent_nodes, other_nodes) = self.choose_rack();
+        // An owner that loses its last client while both members restart has no clean release, and
+        // the volume then waits for the absent rack.
+        run.stop_all_clients();
+        for slot in &run.volumes {
+            set_pinned(slot, true);
+            slot.start_clients(&mut self.random);
+        }
+        run.wait_for_writes()?;
         cluster.kill_processes(&absent_nodes)?;
         for (filter, max_count) in FILTERS {
             run.wait_for_writes()?;
@@ -231,6 +239,7 @@ impl<'a> Fault<'a> {
             run.count_effect("power_cuts_between_bitmap_and_data", has_occurred.into());
             cluster.start_processes(&other_nodes)?;
         }
+        run.volumes.iter().for_each(|slot| set_pinned(slot, false));
         cluster.start_processes(&absent_nodes)
     }
 }
