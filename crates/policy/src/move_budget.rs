@@ -11,10 +11,10 @@ use crate::{space::find_volume_bytes, view::View};
 
 const NODES_PER_SLOT: usize = 10;
 /// The cost of a copy that shares nothing. The move of a nearly empty replica costs 1.
-const SLOT_COST: usize = 32;
+const SLOT_COST: usize = 16;
 const MAX_NEARLY_EMPTY_BYTES: u64 = 16 << 20;
 /// Sharing never raises the number of copies above this, since each writes about 20 times to etcd.
-const MAX_SHARED_COPY_COUNT: usize = 64;
+const MAX_SHARED_COPY_COUNT: usize = 32;
 
 /// A volume whose usage no member has reported counts as full.
 pub fn compute_move_cost(view: &View, record: &VolumeRecord) -> usize {

@@ -314,7 +314,7 @@ fn report_usage(fleet: &mut Fleet, used_bytes: u64) {
 
 #[test]
 fn only_nearly_empty_replicas_share_a_slot_and_a_node() {
-    for (used_bytes, expected_count) in [(16 << 20, 32), (17 << 20, 1)] {
+    for (used_bytes, expected_count) in [(16 << 20, 16), (17 << 20, 1)] {
         let mut scenario = Scenario::new(3, 3, 120);
         scenario.fleet.add_node(3, 0);
         report_usage(&mut scenario.fleet, used_bytes);
