@@ -76,12 +76,11 @@ impl Run {
         }
     }
 
-    /// Sometimes corrupts one block of an intact snapshot area on every node, unnoticed.
+    /// Sometimes corrupts one block of the snapshot area on every node, unnoticed.
     fn corrupt_saved_block(&mut self, volume: VolumeIndex) -> CheckResult {
         let blocks =
             Vec::from_iter(self.simulation.cluster.get_oracle(volume).list_snapshot_blocks());
-        let is_enabled = self.profile.disruptions.contains(&Disruption::IsolateLastCopy)
-            && !self.simulation.cluster.get_oracle(volume).has_corruption();
+        let is_enabled = self.profile.disruptions.contains(&Disruption::IsolateLastCopy);
         let rng = &mut self.simulation.rng;
         let Some(block) = rng.choice(blocks).filter(|_| is_enabled && rng.u8(..8) == 0) else {
             return Ok(());

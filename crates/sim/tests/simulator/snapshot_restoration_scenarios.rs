@@ -1185,3 +1185,28 @@ fn writes_do_not_wait_for_a_saved_block_whose_checksum_the_only_source_has_lost(
     script.start_nodes(&[B]);
     script.assert_snapshots_are_whole();
 }
+
+/// The crashed owner's write supplies a repair of the directory, which no read-only owner can send.
+/// Until the snapshots are listed, none can be deleted for a resync that writes need.
+#[test]
+fn read_only_owner_lists_the_snapshots_while_a_repair_of_the_directory_is_queued() {
+    let mut script = Script::start_with_outdated_replica();
+    script.run_for(SECOND);
+    // A creation writes the header, the directory and its copy.
+    let end_sequence = script.get_summary(A).sequence + 3;
+    script.request_snapshot("second");
+    script.wait_until("the creation is stored", |script| {
+        [A, B].iter().all(|&node| script.get_summary(node).sequence >= end_sequence)
+    });
+    script.crash_writer();
+    script.run_for(60 * SECOND);
+    let (block, corruption) = (script.get_area().get_directory_block(), Corruption::DataBit);
+    for node in [A, B] {
+        script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+    }
+    script.update_record(|record| record.min_write_replicas = 3);
+    script.rebuild_lost_record();
+    script.wait_until("the snapshots are listed", |it| !it.get_record().snapshots.is_unconfirmed);
+    let list = &script.get_record().snapshots;
+    assert_eq!((list.published.len(), list.damaged.len(), list.is_provisional), (2, 0, true));
+}

@@ -335,7 +335,9 @@ impl Reads {
         // member's read errors may have ended. A fetch awaits no repair, since a repair needs it.
         let is_client_read = matches!(read.purpose, Purpose::Client { .. });
         if is_client_read || delays_writes {
-            let is_repair_ready = is_client_read && is_repair_ready(block);
+            // A read-only owner sequences no repair, and its resyncs may depend on its own reads.
+            let awaits_repair = is_for_guest || !matches!(state, IoState::ReadOnly);
+            let is_repair_ready = is_client_read && awaits_repair && is_repair_ready(block);
             let read = self.pending.get_mut(&id).expect("the read is pending");
             if is_repair_ready || !read.is_last_pass {
                 read.is_last_pass = !is_repair_ready;
