@@ -28,4 +28,4 @@ The simulator's checks and the product were written by the same model, and no ot
 - `--skip-corrupt-blocks` trimmed every block of a lost map page. In a clone that was not flat, a snapshot then saved unset blocks as zeros. Such a revert now compares first.
 
 Two of 8,000 seeds did not converge while the profile still destroyed all copies of several blocks of the snapshot area in one run. Neither had started a revert.
-In one, a write waited for an unreadable pool, which is a documented limit. In the other, the volume stayed read-only after it lost its directory, a header and a map page. That was not diagnosed, and the profile now destroys one block in each run.
+In one, a write waited for an unreadable pool, which is a documented limit. In the other, the volume stayed read-only after it lost its directory, a header and a map page. The profile then destroyed only one block in each run, which hid that bug. A [review](combined-features.md) has fixed it and restored the damage.

@@ -377,3 +377,23 @@ fn snapshot_whose_request_a_rebuild_has_dropped_is_listed_as_unconfirmed() {
     assert_eq!((record.snapshots.published.len(), record.snapshots.open_creations.len()), (1, 1));
     assert_eq!(creation.find_snapshot(record), None);
 }
+
+/// The command has not returned yet. Only a rebuild keeps an owner from aborting the restored request.
+#[test]
+#[should_panic(expected = "the restore has split the group")]
+fn undetected_restore_between_the_confirmations_of_a_group_keeps_all_its_snapshots() {
+    let mut run = GroupRun::start(1);
+    run.begin_command();
+    run.run_command_until(|phase| matches!(phase, GroupPhase::Taken(_)));
+    let (backup, host) = (run.list_records().remove(0).snapshots, run.find_host(0));
+    run.inject_fault(Fault::SetPaused(Process::Host(host), true));
+    assert_eq!(run.advance_command(), GroupStep::Committing);
+    run.creations.clear();
+    run.run_for(4 * MAX_HOLD);
+
+    run.inject_fault(Fault::CrashHost(host));
+    expect_no_violation(run.simulation.update_record(0, "restore", |it| it.snapshots = backup));
+    run.wait_for_cleanup();
+    let counts = Vec::from_iter(run.list_records().iter().map(|it| it.snapshots.published.len()));
+    assert_eq!(counts, [1; VOLUME_COUNT], "the restore has split the group");
+}
