@@ -95,7 +95,7 @@ fn f12_nodes_restart_on_full_disks_and_keep_their_data() {
     let disk = cluster.attach(VOLUME);
     disk.verify_range(0..MIB);
     cluster.detach(VOLUME, disk);
-    cluster.wait_for_status_text("1. Free some space on");
+    cluster.wait_for_status_text("the safest first:\n  - Free some space on");
     let disk = cluster.attach(VOLUME);
     disks.iter().for_each(|disk| disk.set_fault(None));
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);

@@ -238,8 +238,9 @@ fn f10_volume_waits_for_the_operator_if_the_erased_member_wrote_alone() {
     cluster.start_processes(&["node"]);
     cluster.assert_unavailable();
     cluster.forget_clients(VOLUME);
-    let options = cluster.wait_for_status_text(&format!("2. Give up the writes that {NODE_B}"));
-    assert!(options.contains("1. Mount the former disk"), "{options}");
+    let second_option = format!("loses no data.\n  - Give up the writes that {NODE_B}");
+    let options = cluster.wait_for_status_text(&second_option);
+    assert!(options.contains("the safest first:\n  - Mount the former disk"), "{options}");
     assert!(
         !options.contains(&format!("--node {NODE_C}")),
         "a blank replica is offered: {options}"
