@@ -28,7 +28,8 @@ With the damage restored, 4 of the first 24,000 seeds of `--profile reverts --sn
 | 2778, with `--clones` | `WrongSnapshot` | The last snapshot was deleted, and the directory was lost before the record showed that. The empty copy counts as never written, so the deleted snapshot is listed as damaged |
 | 17034, and 380 with `--clones` | `NoConvergence` | A write waits while map pages have no intact copy. This looks like the documented limit of an unreadable pool, and was not traced further |
 
-Two more follow from the code, and were not reproduced:
+Two more follow from the code:
 
 - A group command succeeds after 15 s even if an owner has not confirmed its snapshot. The window of seed 13875 then outlasts the command.
-- A repeated bulk deletion resolves its remaining names again, so it can delete a successor of the same name. The command sends ids, which prevents that.
+- A repeated bulk deletion resolves its remaining names again, so it could delete a successor of the same name. That was reproduced later, and the creation time now spares the successor.
+  A rename or a wrong clock defeats that check. The complete fix stores the resolved ids with the request's first write. The command sends ids.

@@ -431,3 +431,15 @@ Two stay open, and lose nothing:
 
 - 160085558: one member of a just committed generation is rolled back, and the operator keeps its parent. The rebuild does not fence the running owner, which activates the generation on the other member. The volume then needs a second rebuild.
 - 160324656: as 132133748. A prepared entry names a replacement whose copy the power cut erased, so the record's confirmation needs the dead node.
+
+### Seeds from 170000000 on
+
+285,000 seeds from 170000000 on ran with those corrections, before clones, reverts and the new failure detector. One failed: 170244747 power-cut S, a refusal that waits for the dead node. It is not traced.
+
+Later seeds ran at 8f5acf60, and [others](combined-features.md#open) with more damage to snapshots.
+
+| seed | check | cause |
+| --- | --- | --- |
+| 180023390 stale-metadata | `NoConvergence` | A prepared entry names a node that was wiped since, so the record is not confirmed after etcd's restart. That is the known refusal beside a blank successor |
+| 180037592 reverts | `NoConvergence` | The revert rightly waits for a former disk. The modelled operator removes one only for a client's write |
+| 302003951 restores S | `LostWrite` | With `min_write_replicas` 1 the sole member is wiped, and `--lost-node` returns to the parent. By its trace the check is wrong. It is not corrected |

@@ -189,6 +189,35 @@ fn interrupted_creation_and_deletions_have_one_effect() {
 }
 
 #[test]
+fn resumed_bulk_deletion_spares_a_later_volume_of_a_name_that_it_had_not_reached() {
+    let cluster = TestCluster::start(Topology::default());
+    let (trigger, api) = (Trigger::install(&cluster), Api::new(&cluster, CONTROLLER));
+    let mut resumed_count = 0;
+    for write_count in 1..=3 {
+        let volume = &format!("vm-{write_count}");
+        create_volume(&api, volume);
+        let first_id = read_id(&api, volume);
+        let body = json!({"volumes": [volume]});
+        let request = Request::new("POST", "/v1/volume-deletions", body).add_random_key();
+        trigger.arm(&cluster, write_count, Signal::KILL);
+        let _ = api.try_send(&request);
+        if trigger.disarm() {
+            cluster.kill(&[CONTROLLER]);
+            cluster.start_processes(&[CONTROLLER]);
+        }
+        if read_id(&api, volume) == first_id {
+            resumed_count += 1;
+            api.execute(build_deletion(volume));
+        }
+        create_volume(&api, volume);
+        let expected_id = read_id(&api, volume);
+        api.send_until_final(&request);
+        assert_eq!(read_id(&api, volume), expected_id);
+    }
+    assert_ne!(resumed_count, 0, "no crash has preceded the deletion");
+}
+
+#[test]
 fn interrupted_attachment_has_one_effect() {
     check_every_crash(&[ATTACHMENT, Scenario { revert_effect: |_, _| false, ..ATTACHMENT }]);
 }
