@@ -442,4 +442,6 @@ Later seeds ran at 8f5acf60, and [others](combined-features.md#open) with more d
 | --- | --- | --- |
 | 180023390 stale-metadata | `NoConvergence` | A prepared entry names a node that was wiped since, so the record is not confirmed after etcd's restart. That is the known refusal beside a blank successor |
 | 180037592 reverts | `NoConvergence` | The revert rightly waits for a former disk. The modelled operator removes one only for a client's write |
+| 180066055 witnesses S | `WrongSnapshot` | A snapshot is missing after a group command and an undetected restore of etcd. It resembles seed 13875, a product bug, and is not traced further |
+| 304001171 reverts S `--clones` | `WrongSnapshot` | An uncommitted member of a group is listed again after two promotions and a rebuild. Not confirmed as a fault of the oracle |
 | 302003951 restores S | `LostWrite` | With `min_write_replicas` 1 the sole member is wiped, and `--lost-node` returns to the parent. By its trace the check is wrong. It is not corrected |
