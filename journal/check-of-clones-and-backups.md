@@ -39,6 +39,13 @@ In seed 9203, a write through one gateway stayed unanswered for 5 s while both m
 The first gateway then repeated the write and answered it. That is the documented repetition, seen by a second writer, so the later-answered write won and the history is not linearizable.
 Without the 14 reads that returned another gateway's unanswered write, the rest of that history passes. The checker stays as it is, since an exemption would also excuse a duplicate over NBD.
 
+## Repetition at 4ae3bebc
+
+The fault runner passed seed 9301 over NBD and seed 9302 over vhost-user, with 103 faults. The recorder ran three times, with 70 faults. It now also requires the former content whenever a failed command says so.
+
+One run reported a volume with a delta's content but without its snapshot. That was the recorder's error: the source had been reverted, so two of its snapshots were equal, the volume had imported the first,
+and the second's delta was rightly refused. The check now requires that the content has changed, and the third run repeats that seed.
+
 ## Other findings
 
 - Two renames failed with "changed during each of 10 attempts". In the traced one, another controller took the degraded volume for its resync after each clean release. An idle cluster did not reproduce it.
