@@ -192,6 +192,9 @@ fn active_tcp_client_of_format_4_keeps_its_export_name_and_fenced_ones_stay_refu
         cluster.run_etcdctl("etcd-0", &["get", "--prefix", "--keys-only", "/mirrorvol/entries/"]);
     assert!(!keys.contains("/fences/") && !keys.contains("/known-gateways/"), "{keys}");
 
+    // The fixture's third node has missed the deletion, and only etcd has the tombstone.
+    let image = cluster.get_process("node-2-0").get_data_dir().join("907bfa37f90ae755.img");
+    wait_until("the deleted volume's image is gone", || (!image.exists()).then_some(()).ok_or(()));
     // The first owner has stored the converted attachments on the replicas.
     cluster.wait_for_state("attached", VolumeState::Healthy);
     rebuild_metadata(&cluster, None);
