@@ -1,0 +1,23 @@
+# The nodes' CPU time with 900 nodes, before and after the new pacers
+
+The failure detector, the pacers, the checkpoints' schedule and the node's default memory changed between 6142089b and cf613573. Both ran
+`scripts/measure-rack-outage fleet-tmpfs --healthy 6s --outage 15s --rate-steps 10000,12500,15000` three times, alternately, on an otherwise idle guest with 32 AMD EPYC vCPUs.
+[scale.md](../docs/scale.md#900-nodes-and-6000-volumes-on-tmpfs) has the later build's latencies.
+
+The host stole up to 2.5 cores in the first run of 6142089b and up to 0.23 in the first of cf613573, so the cores below are those of the other two runs.
+
+| phase | 6142089b: write p99, ms | the nodes' cores: 6142089b | cf613573 | etcd's cores: 6142089b | cf613573 |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 5.1, 4.1, 4.7 | 4.3, 4.4 | 4.3, 4.1 | 2.1, 2.4 | 2.8, 2.2 |
+| failure | 19, 20, 17 | 4.1, 4.3 | **6.2, 6.3** | 2.6, 2.8 | 3.3, 3.4 |
+| rack away | 6.0, 3.2, 2.9 | 4.6, 4.7 | **6.2, 6.1** | 1.7, 1.9 | 2.6, 2.7 |
+| resync | 15, 5.5, 5.7 | 13.6, 12.7 | 10.6, 10.4 | 5.4, 5.7 | 6.7, 7.2 |
+| after the resync | 3.0, 3.1, 9.2 | 4.6, 4.4 | 4.2, 4.1 | 1.8, 1.8 | 1.9, 2.5 |
+| 10,000 writes/s | 3.9, 3.0, 3.4 | 6.4, 6.3 | **9.3, 9.2** | 1.4, 1.5 | 2.5, 2.7 |
+| 12,500 writes/s | 127, 4.7, 4.4 | 10.9, 10.4 | 10.5, 10.5 | 2.1, 2.2 | 2.4, 2.3 |
+| 15,000 writes/s | 23, 2.8, 2.9 | 9.2, 9.1 | **12.4, 12.2** | 1.6, 1.6 | 2.1, 2.0 |
+
+Those runs took 1,210 and 1,228 s of CPU time with 6142089b, and 1,353 s each with cf613573: 11% more. Full redundancy took 3.2, 2.5 and 2.6 s with 6142089b.
+
+The cause is not profiled. 6142089b has a peak at 12,500 writes/s, above its cost at 15,000, which suggests that its nodes checkpoint in the same phase.
+The later build starts checkpoints earlier, so it may run more of them. A count of checkpoints for each phase would test that hypothesis.
