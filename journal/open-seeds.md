@@ -436,12 +436,15 @@ Two stay open, and lose nothing:
 
 285,000 seeds from 170000000 on ran with those corrections, before clones, reverts and the new failure detector. One failed: 170244747 power-cut S, a refusal that waits for the dead node. It is not traced.
 
-Later seeds ran at 8f5acf60, and [others](combined-features.md#open) with more damage to snapshots.
+Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are of other runs. Still [others](combined-features.md#open) had more damage to snapshots.
 
 | seed | check | cause |
 | --- | --- | --- |
 | 180023390 stale-metadata | `NoConvergence` | A prepared entry names a node that was wiped since, so the record is not confirmed after etcd's restart. That is the known refusal beside a blank successor |
 | 180037592 reverts | `NoConvergence` | The revert rightly waits for a former disk. The modelled operator removes one only for a client's write |
 | 180066055 witnesses S | `WrongSnapshot` | A snapshot is missing after a group command and an undetected restore of etcd. It resembles seed 13875, a product bug, and is not traced further |
+| 180123467 general S `--clones` | `WrongSnapshot` | A snapshot is missing after group commands between several promotions. Not traced further |
+| 180126292 restores S `--clones` | `WrongSnapshot` | A diff lacks a changed block, at the moment at which the promotion of a partly resynced replica is committed. That promotion damages both snapshots. Not traced further |
+| 180122884 general, 180143820 stale-metadata, 180152419 slow-targets; all S `--clones` | `Unavailable` | The working nodes serve no write or no read. Not traced |
 | 304001171 reverts S `--clones` | `WrongSnapshot` | An uncommitted member of a group is listed again after two promotions and a rebuild. Not confirmed as a fault of the oracle |
 | 302003951 restores S | `LostWrite` | With `min_write_replicas` 1 the sole member is wiped, and `--lost-node` returns to the parent. By its trace the check is wrong. It is not corrected |
