@@ -85,6 +85,11 @@ fn assert_return_without_quarantine(cluster: &TestCluster, selector: &str) {
 #[test]
 fn volumes_proceed_without_a_dead_node_which_later_gets_only_the_missed_writes() {
     let (cluster, affected) = start_after_power_cut(&[NODE_A]);
+    // Until its lease expires, the node counts as up, and the status need not name it.
+    wait_until("the node's lease has expired", || {
+        let status = cluster.run(&["cluster", "status"]);
+        status.contains("5 of 6 up").then_some(()).ok_or(status)
+    });
     wait_for_awaited(&cluster, &[(NODE_A, AwaitedKind::Node, affected.len())]);
     assert!((1..VOLUMES.len()).contains(&affected.len()), "affected={affected:?}");
     for volume in VOLUMES.iter().filter(|volume| !affected.contains(*volume)) {
