@@ -1,6 +1,6 @@
 //! What the request handlers and the background tasks share.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_api::{ErrorCode, VolumeStatus};
 use mirrorvol_core::{
@@ -21,9 +21,9 @@ use tokio_util::task::TaskTracker;
 use crate::{
     Policy,
     actor::{edit_effects, get_actor_name},
+    counters::Counters,
     failure::Failure,
-    http::volume_pin::check_pinned_id,
-    metrics::Counters,
+    pin::check_pinned_id,
     snapshot_space::SnapshotSpace,
     watcher::Watcher,
 };
@@ -35,7 +35,7 @@ pub struct Context {
     pub metadata: Client,
     pub owners: OwnerPool,
     pub leadership: Leadership,
-    pub watcher: Watcher,
+    pub watcher: Arc<Watcher>,
     pub counters: Counters,
     /// The number of `ownership::Claim`s on each volume.
     pub claims: Mutex<HashMap<VolumeId, usize>>,

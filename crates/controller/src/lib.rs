@@ -9,6 +9,7 @@ mod allocation;
 mod certificates;
 mod config;
 mod context;
+mod counters;
 mod daemon_records;
 mod failure;
 mod http;
@@ -16,6 +17,7 @@ mod inventory;
 mod member_lag;
 mod metrics;
 mod ownership;
+mod pin;
 mod reconciler;
 mod replicas;
 mod saved_files;
@@ -41,7 +43,10 @@ use mirrorvol_wire::{
 use prometheus_client::registry::Registry;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use crate::{context::Context, http::Server, metrics::Counters, watcher::Watcher};
+use crate::{
+    context::Context, counters::Counters, http::Server, snapshot_space::SnapshotSpace,
+    watcher::Watcher,
+};
 
 /// How long a stopping controller waits for the release of its volumes.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -97,6 +102,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tracing::info!(url, "serving the API");
     let registration =
         metadata.register_process(ControllerRegistration { name: name.clone(), incarnation, url });
+    let watcher = Arc::new(Watcher::new());
+    let snapshot_space = SnapshotSpace::new(owners.clone(), watcher.clone());
     let context = Arc::new(Context {
         name,
         incarnation,
@@ -104,10 +111,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         metadata,
         owners,
         leadership: registration.join_election(),
-        watcher: Watcher::new(),
+        watcher,
         counters: Counters::new(own_registry),
         claims: Default::default(),
-        snapshot_space: Default::default(),
+        snapshot_space,
         surveyed_nodes: Default::default(),
         allocation_lock: Default::default(),
         releases: TaskTracker::new(),
@@ -123,8 +130,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     };
     // Separate tasks, so that a pass over the fleet delays neither the view nor a response.
     let mut tasks = tokio::task::JoinSet::new();
-    tasks.spawn(watcher::follow_metadata(context.clone()));
-    tasks.spawn(watcher::follow_etcd_health(context.clone()));
+    tasks.spawn(watcher::follow_metadata(context.watcher.clone(), context.metadata.clone()));
+    tasks.spawn(watcher::follow_etcd_health(context.watcher.clone(), context.metadata.clone()));
     tasks.spawn(certificates::follow_expiries(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(daemon_records::record_daemons(context.clone()));

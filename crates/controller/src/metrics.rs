@@ -1,4 +1,4 @@
-//! The controller's metrics. The gauges are computed from the view at each scrape.
+//! The controller's gauges, which are computed from the view at each scrape.
 
 use std::{fmt, sync::Arc};
 
@@ -10,30 +10,10 @@ use mirrorvol_policy::{
     summary::{get_node_state, summarize_cluster},
 };
 use prometheus_client::{
-    collector::Collector,
-    encoding::DescriptorEncoder,
-    metrics::{MetricType, counter::Counter},
-    registry::Registry,
+    collector::Collector, encoding::DescriptorEncoder, metrics::MetricType, registry::Registry,
 };
 
 use crate::context::Context;
-
-#[derive(Default)]
-pub struct Counters {
-    pub record_updates: Counter,
-    pub deleted_replicas: Counter,
-}
-
-impl Counters {
-    pub fn new(registry: &mut Registry) -> Self {
-        let counters = Self::default();
-        let help = "Volume records changed for repair, rebalancing or a periodic scrub";
-        registry.register("reassignments", help, counters.record_updates.clone());
-        let help = "Surplus replicas and replicas of deleted volumes that were deleted";
-        registry.register("deleted_replicas", help, counters.deleted_replicas.clone());
-        counters
-    }
-}
 
 pub fn register_gauges(registry: &mut Registry, context: Arc<Context>) {
     registry.register_collector(Box::new(FleetGauges(context)));

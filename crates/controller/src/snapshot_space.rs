@@ -15,14 +15,14 @@ use mirrorvol_core::{
     record::VolumeRecord,
     snapshot::{Snapshot, SnapshotScan},
 };
-use mirrorvol_owner::SnapshotReader;
+use mirrorvol_owner::{OwnerPool, SnapshotReader};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
     time::{Instant, timeout_at},
 };
 
-use crate::context::Context;
+use crate::watcher::Watcher;
 
 /// A request waits this long. A measurement that ends later serves a later request.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -64,22 +64,68 @@ struct Backlog {
 }
 
 pub struct SnapshotSpace {
+    owners: OwnerPool,
+    watcher: Arc<Watcher>,
     entries: Mutex<HashMap<Key, Entry>>,
     backlog: Mutex<Weak<Backlog>>,
     permits: Arc<Semaphore>,
 }
 
-impl Default for SnapshotSpace {
-    fn default() -> Self {
-        Self {
-            entries: Mutex::default(),
-            backlog: Mutex::default(),
-            permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)),
-        }
-    }
-}
-
 impl SnapshotSpace {
+    pub fn new(owners: OwnerPool, watcher: Arc<Watcher>) -> Self {
+        let permits = Arc::new(Semaphore::new(MAX_RUNNING_COUNT));
+        Self { owners, watcher, entries: Mutex::default(), backlog: Mutex::default(), permits }
+    }
+
+    /// Returns the space on each replica of those snapshots of `record` that `is_selected` accepts.
+    /// It omits a damaged snapshot, and one that could not be measured within `WAIT_TIMEOUT`. With
+    /// `is_paged`, that starts with the `Backlog`, so that the pages of one listing share it.
+    pub async fn measure_snapshots(
+        &self,
+        record: &VolumeRecord,
+        is_selected: impl Fn(&Snapshot) -> bool,
+        is_paged: bool,
+    ) -> HashMap<SnapshotId, u64> {
+        let list = &record.snapshots;
+        let (mut shared_reader, mut entries, backlog) = (None, Vec::new(), self.join_backlog());
+        for (index, snapshot) in list.published.iter().enumerate() {
+            if list.is_damaged(snapshot) || !is_selected(snapshot) {
+                continue;
+            }
+            let next = list.published.get(index + 1).map(|next| next.id);
+            let (volume, is_reclaiming) = (record.volume.id, list.is_reclaiming);
+            let key = Key { volume, snapshot: snapshot.id, next, is_reclaiming };
+            let (entry, sender) = self.find_entry(key);
+            entries.push((snapshot.id, entry));
+            let Some(sender) = sender else { continue };
+            let reader = shared_reader.get_or_insert_with(|| self.create_reader(record)).clone();
+            let (snapshot, permits, backlog) =
+                (snapshot.clone(), self.permits.clone(), backlog.clone());
+            tokio::spawn(async move {
+                let _permit = permits.acquire().await;
+                let measurement = measure_snapshot(&reader, &snapshot, key).await;
+                drop(backlog);
+                sender.send_replace(Some(measurement));
+            });
+        }
+        let deadline = if is_paged { backlog.deadline } else { Instant::now() + WAIT_TIMEOUT };
+        drop(backlog);
+        let results = entries.into_iter().map(|(id, mut entry)| async move {
+            let measurement =
+                *timeout_at(deadline, entry.wait_for(Option::is_some)).await.ok()?.ok()?;
+            Some((id, measurement?.used_bytes?))
+        });
+        join_all(results).await.into_iter().flatten().collect()
+    }
+
+    /// The reader asks no node that is known to be down.
+    fn create_reader(&self, record: &VolumeRecord) -> Arc<SnapshotReader> {
+        let mut record = record.clone();
+        let view = &self.watcher.read_state().view;
+        record.assignments.retain(|assignment| view.find_live_process(&assignment.node).is_some());
+        Arc::new(SnapshotReader::new(self.owners.clone(), record, Duration::ZERO))
+    }
+
     fn join_backlog(&self) -> Arc<Backlog> {
         let mut current = self.backlog.lock();
         let create_backlog = || Arc::new(Backlog { deadline: Instant::now() + WAIT_TIMEOUT });
@@ -102,55 +148,6 @@ impl SnapshotSpace {
         entries.insert(key, entry.clone());
         (entry, Some(sender))
     }
-}
-
-/// Returns the space on each replica of those snapshots of `record` that `is_selected` accepts.
-/// It omits a damaged snapshot, and one that could not be measured within `WAIT_TIMEOUT`. With
-/// `is_paged`, that starts with the `Backlog`, so that the pages of one listing share it.
-pub async fn measure_snapshots(
-    context: &Context,
-    record: &VolumeRecord,
-    is_selected: impl Fn(&Snapshot) -> bool,
-    is_paged: bool,
-) -> HashMap<SnapshotId, u64> {
-    let (list, space) = (&record.snapshots, &context.snapshot_space);
-    let (mut shared_reader, mut entries, backlog) = (None, Vec::new(), space.join_backlog());
-    for (index, snapshot) in list.published.iter().enumerate() {
-        if list.is_damaged(snapshot) || !is_selected(snapshot) {
-            continue;
-        }
-        let next = list.published.get(index + 1).map(|next| next.id);
-        let (volume, is_reclaiming) = (record.volume.id, list.is_reclaiming);
-        let key = Key { volume, snapshot: snapshot.id, next, is_reclaiming };
-        let (entry, sender) = space.find_entry(key);
-        entries.push((snapshot.id, entry));
-        let Some(sender) = sender else { continue };
-        let reader = shared_reader.get_or_insert_with(|| create_reader(context, record)).clone();
-        let (snapshot, permits, backlog) =
-            (snapshot.clone(), space.permits.clone(), backlog.clone());
-        tokio::spawn(async move {
-            let _permit = permits.acquire().await;
-            let measurement = measure_snapshot(&reader, &snapshot, key).await;
-            drop(backlog);
-            sender.send_replace(Some(measurement));
-        });
-    }
-    let deadline = if is_paged { backlog.deadline } else { Instant::now() + WAIT_TIMEOUT };
-    drop(backlog);
-    let results = entries.into_iter().map(|(id, mut entry)| async move {
-        let measurement =
-            *timeout_at(deadline, entry.wait_for(Option::is_some)).await.ok()?.ok()?;
-        Some((id, measurement?.used_bytes?))
-    });
-    join_all(results).await.into_iter().flatten().collect()
-}
-
-/// The reader asks no node that is known to be down.
-fn create_reader(context: &Context, record: &VolumeRecord) -> Arc<SnapshotReader> {
-    let mut record = record.clone();
-    let view = &context.watcher.read_state().view;
-    record.assignments.retain(|assignment| view.find_live_process(&assignment.node).is_some());
-    Arc::new(SnapshotReader::new(context.owners.clone(), record, Duration::ZERO))
 }
 
 async fn measure_snapshot(reader: &SnapshotReader, snapshot: &Snapshot, key: Key) -> Measurement {

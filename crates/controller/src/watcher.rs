@@ -13,7 +13,7 @@ use mirrorvol_core::{
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
-    Change, ControllerRecord, ControllerRegistration, Entry, EtcdHealth, GatewayRecord,
+    Change, Client, ControllerRecord, ControllerRegistration, Entry, EtcdHealth, GatewayRecord,
     GatewayRegistration, MaintenanceQueue, NodeRecord, NodeRegistration, SnapshotSocket,
     StoreUpdate, Stored, Version,
 };
@@ -25,7 +25,7 @@ use mirrorvol_policy::{
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use crate::{context::Context, failure::Failure};
+use crate::failure::Failure;
 
 /// Covers the detection of a silent watch, and a new listing.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -147,11 +147,11 @@ impl Watcher {
     }
 }
 
-pub async fn follow_metadata(context: Arc<Context>) {
-    let (mut watch, mut updates) = (context.metadata.watch_store(), Vec::new());
+pub async fn follow_metadata(watcher: Arc<Watcher>, metadata: Client) {
+    let (mut watch, mut updates) = (metadata.watch_store(), Vec::new());
     while watch.recv_many(&mut updates, MAX_UPDATES_PER_LOCK).await > 0 {
-        let now = context.watcher.get_time();
-        context.watcher.edit_state(|state| {
+        let now = watcher.get_time();
+        watcher.edit_state(|state| {
             for update in updates.drain(..) {
                 state.apply_update::<VolumeRecord>(&update, now);
                 state.apply_update::<MaintenanceQueue>(&update, now);
@@ -167,18 +167,18 @@ pub async fn follow_metadata(context: Arc<Context>) {
                 state.load_count += u64::from(update.is_snapshot);
             }
             if let Some(record) = state.lost_record.take() {
-                context.metadata.report_rolled_back_record(&record);
+                metadata.report_rolled_back_record(&record);
             }
         });
     }
 }
 
-pub async fn follow_etcd_health(context: Arc<Context>) {
+pub async fn follow_etcd_health(watcher: Arc<Watcher>, metadata: Client) {
     loop {
-        let health = context.metadata.read_etcd_health().await;
-        if context.watcher.read_state().etcd_health != health {
+        let health = metadata.read_etcd_health().await;
+        if watcher.read_state().etcd_health != health {
             health.list_warnings().for_each(|warning| tracing::warn!("{warning}"));
-            context.watcher.edit_state(|state| {
+            watcher.edit_state(|state| {
                 state.view.has_metadata_alarm = !health.alarms.is_empty();
                 state.etcd_health = health;
             });

@@ -19,7 +19,7 @@ use mirrorvol_metadata::{find_attempt, run_in_attempt};
 use mirrorvol_policy::lineage::Answer;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{attachments::wait_for_record, lifecycle::check_record_current};
+use super::volume_state::{check_record_current, wait_for_record};
 use crate::{
     actor::edit_effects,
     context::Context,

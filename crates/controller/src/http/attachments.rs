@@ -1,6 +1,6 @@
 //! The routes that decide which clients may use a volume.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -8,32 +8,27 @@ use axum::{
 };
 use futures_util::{StreamExt, stream};
 use mirrorvol_api::{
-    AttachVolume, AttachmentStatus, DetachVolume, ErrorCode, EvacuatedGateway, Protocol,
-    SetEnabled, TakeOverVolume, VolumeStatus,
+    AttachVolume, AttachmentStatus, DetachVolume, ErrorCode, EvacuatedGateway, SetEnabled,
+    TakeOverVolume, VolumeStatus,
     routes::{ATTACH_VOLUME, DETACH_VOLUME, EVACUATE_GATEWAY, SET_SHARING, TAKE_OVER_VOLUME},
 };
-use mirrorvol_core::{
-    attachment::{Access, Attachment, Command, Principal, SocketState},
-    format::Feature,
-    id::{AttachmentId, Name},
-    record::VolumeRecord,
-};
-use mirrorvol_metadata::GatewayRegistration;
+use mirrorvol_core::{attachment::Command, id::Name, record::VolumeRecord};
 use mirrorvol_policy::status::describe_attachment;
-use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
     attachment_commands::{execute_command, needs_list_check, wait_for_stored_list, write_command},
-    idempotency::{get_request_random_id, is_request_resumed},
+    attachment_requests::{
+        SOCKET_TIMEOUT, build_attachment, check_gateway, check_socket, is_gateway_registered,
+        parse_id,
+    },
+    idempotency::is_request_resumed,
     snapshot_attachments::end_gateway_attachments,
-    volumes::read_status,
+    volume_state::{read_status, wait_for_record},
 };
-use crate::{context::Context, failure::Failure, http::volume_pin::check_pinned_id};
+use crate::{context::Context, failure::Failure};
 
-/// How long a gateway gets to listen for a new attachment.
-pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most volumes that an evacuation takes over at a time.
 const MAX_CONCURRENT_VOLUMES: usize = 128;
 
@@ -91,48 +86,6 @@ async fn attach_volume(
         Err(_) => {}
     }
     Ok(Json(describe_attachment(&name, &result?)))
-}
-
-pub async fn build_attachment(
-    context: &Context,
-    request: AttachVolume,
-) -> Result<Attachment, Failure> {
-    let AttachVolume { gateway, protocol, is_read_only, owner_uid, certificate, id, .. } = request;
-    let reject = |message| Err(Failure::new(ErrorCode::InvalidRequest, message));
-    let principal = match (protocol, owner_uid, certificate) {
-        (Protocol::NbdUnix, uid, None) => Principal::User { uid },
-        (Protocol::NbdTcp, None, name) => Principal::Certificate { name },
-        (Protocol::VhostUser, uid, None) => Principal::VhostUser(
-            context.metadata.get_active_format().gate_value(Feature::VhostUser, uid)?,
-        ),
-        (Protocol::NbdUnix | Protocol::VhostUser, ..) => {
-            return reject("certificate applies only to nbd-tcp: omit it, or set that protocol");
-        }
-        (Protocol::NbdTcp, ..) => {
-            return reject(
-                "owner_uid applies only to nbd-unix and vhost-user: omit it, and name a certificate",
-            );
-        }
-    };
-    let id = parse_id(id)?.unwrap_or_else(|| AttachmentId(get_request_random_id()));
-    check_gateway(context, &gateway).await?;
-    let access = if is_read_only { Access::ReadOnly } else { Access::ReadWrite };
-    Ok(Attachment::new(id, gateway, principal, access))
-}
-
-/// `reported` is the attachment with the report of `gateway`, or `None` after `SOCKET_TIMEOUT`.
-pub fn check_socket(gateway: &Name, reported: Option<Attachment>) -> Result<Attachment, Failure> {
-    let (code, reason) = match reported {
-        None => {
-            (ErrorCode::GatewayUnavailable, format!("it did not answer within {SOCKET_TIMEOUT:?}"))
-        }
-        Some(Attachment { socket: Some(SocketState::Failed { reason }), .. }) => {
-            (ErrorCode::Conflict, reason)
-        }
-        Some(attachment) => return Ok(attachment),
-    };
-    let message = format!("gateway {gateway} cannot serve the attachment: {reason}; see its log");
-    Err(Failure::new(code, message))
 }
 
 /// Ends attachments. When it succeeds, no request of their clients can succeed.
@@ -245,47 +198,7 @@ async fn take_over_volume(
     report_change(&context, &name, format!("an operator reserved it for {gateway}")).await
 }
 
-pub fn parse_id(text: Option<String>) -> Result<Option<AttachmentId>, Failure> {
-    let Some(text) = text else { return Ok(None) };
-    let id = u64::from_str_radix(&text, 16).ok().filter(|_| !text.starts_with('+'));
-    id.map(|id| Some(AttachmentId(id))).ok_or_else(|| {
-        let message = format!("invalid attachment id {text:?}: use 1 to 16 hexadecimal digits");
-        Failure::new(ErrorCode::InvalidRequest, message)
-    })
-}
-
 async fn report_change(context: &Context, name: &Name, message: String) -> Reply<VolumeStatus> {
     context.publish_volume_event(name, message);
     read_status(context, name).await
-}
-
-/// Returns the first result of `find` for the view's record, or `None` after `time_limit`.
-pub async fn wait_for_record<T>(
-    context: &Context,
-    name: &Name,
-    time_limit: Duration,
-    find: impl Fn(&VolumeRecord) -> Option<T>,
-) -> Option<T> {
-    let mut changes = context.watcher.subscribe_to_changes();
-    let find_now = || {
-        let state = context.watcher.read_state();
-        let record = &state.view.volumes.get(name)?.record;
-        check_pinned_id(record).ok().and_then(|()| find(record))
-    };
-    let wait = async { while find_now().is_none() && changes.changed().await.is_ok() {} };
-    timeout(time_limit, wait).await.ok();
-    find_now()
-}
-
-async fn is_gateway_registered(context: &Context, gateway: &Name) -> Result<bool, Failure> {
-    Ok(context.metadata.get_entry::<GatewayRegistration>(gateway).await?.is_some())
-}
-
-/// A stopped gateway leaves no entry, so it cannot be told from an unknown one.
-async fn check_gateway(context: &Context, gateway: &Name) -> Result<(), Failure> {
-    if is_gateway_registered(context, gateway).await? {
-        return Ok(());
-    }
-    let message = format!("gateway {gateway} is not running; see `mirrorvol cluster status`");
-    Err(Failure::new(ErrorCode::GatewayUnavailable, message))
 }

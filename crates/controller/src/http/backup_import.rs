@@ -28,12 +28,12 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::wait_for_record,
     backup_upload::{Upload, write_blocks},
     creation::{confirm_import, create_volumes},
     deletion::delete_volume,
-    lifecycle::resize_volume,
+    resize::resize_volume,
     revert::{find_stage, start_revert},
+    volume_state::wait_for_record,
 };
 use crate::{
     actor::run_until_client_exit,

@@ -30,8 +30,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    lifecycle::{check_detached, read_detached_volume},
-    volumes::read_status,
+    volume_state::{check_detached, read_detached_volume, read_status},
 };
 use crate::{
     context::Context,

@@ -34,8 +34,8 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, attachments::wait_for_record, clones::Source, deletion::delete_record,
-    idempotency::is_request_resumed, io_limits::validate_limits, lifecycle::check_size,
+    ApiRouter, Reply, clones::Source, deletion::delete_record, idempotency::is_request_resumed,
+    io_limits::validate_limits, resize::check_size, volume_state::wait_for_record,
 };
 use crate::{
     allocation::lock_allocations,

@@ -27,12 +27,15 @@ use super::{
     ApiRouter, Reply,
     attachment_commands::{fence_refused_volume, wait_for_stored_list, write_command},
     clones::lock_unneeded_volume,
-    lifecycle::{check_record_current, read_detached_volume},
     snapshot_attachments::remove_attachments,
-    volume_pin::{find_pinned_id, find_removed_record, parse_volume_id, run_with_pin},
+    volume_pin::{find_removed_record, parse_volume_id},
+    volume_state::{check_record_current, read_detached_volume},
 };
 use crate::{
-    context::Context, failure::Failure, reconciler::MAX_CONCURRENT_WRITES,
+    context::Context,
+    failure::Failure,
+    pin::{find_pinned_id, run_with_pin},
+    reconciler::MAX_CONCURRENT_WRITES,
     tombstone::build_tombstone,
 };
 

@@ -23,7 +23,10 @@ use mirrorvol_metadata::{
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::{Instant, sleep};
 
-use super::volume_pin::{RequestedTarget, find_requested_volume};
+use super::{
+    failure_response::convert_rejection,
+    volume_pin::{RequestedTarget, find_requested_volume},
+};
 use crate::{
     actor::{edit_effects, get_actor_name},
     context::Context,
@@ -269,7 +272,7 @@ async fn run_attempt(
         Ok(attempt) => {
             let response = run_in_attempt(Some(attempt.clone()), handler).await;
             attempt.mark_ended();
-            explain_interruption(attempt, super::convert_rejection(response).await)
+            explain_interruption(attempt, convert_rejection(response).await)
         }
         Err(error) => Failure::from(error.clone()).into_response(),
     };

@@ -15,7 +15,8 @@ use mirrorvol_core::{
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, lifecycle::check_record_current, replica_settings::wait_for_stored_settings,
+    ApiRouter, Reply, replica_settings::wait_for_stored_settings,
+    volume_state::check_record_current,
 };
 use crate::{context::Context, failure::Failure};
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod attachment_commands;
+mod attachment_requests;
 mod attachments;
 mod backup_export;
 mod backup_import;
@@ -17,10 +18,10 @@ mod description;
 mod events;
 mod export;
 mod export_parent;
+mod failure_response;
 mod idempotency;
 mod io_limits;
 mod labels;
-mod lifecycle;
 mod limits;
 mod load;
 mod maintenance;
@@ -28,6 +29,7 @@ mod nodes;
 mod recovery;
 mod rename;
 mod replica_settings;
+mod resize;
 mod revert;
 mod snapshot_attachments;
 mod snapshot_details;
@@ -36,18 +38,18 @@ mod snapshot_list;
 mod snapshot_requests;
 mod snapshots;
 mod upgrade;
-pub mod volume_pin;
+mod volume_pin;
+mod volume_state;
 mod volumes;
 
 use std::{io, net::SocketAddr, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
-    body::to_bytes,
     extract::{DefaultBodyLimit, FromRequestParts, Request, State},
-    http::{HeaderValue, StatusCode, header, request::Parts},
+    http::{HeaderValue, request::Parts},
     middleware::{self, Next},
-    response::{IntoResponse, Response},
+    response::Response,
     routing::get,
 };
 use mirrorvol_api::{
@@ -66,6 +68,7 @@ use utoipa_axum::router::OpenApiRouter;
 pub use self::access::RunningChanges;
 use self::{
     description::{ApiDescription, complete_description},
+    failure_response::convert_rejection,
     limits::{MAX_CONNECTIONS, apply_limits},
 };
 use crate::{context::Context, failure::Failure, web};
@@ -128,7 +131,7 @@ fn build_api() -> (Router<Arc<Context>>, openapi::OpenApi) {
         .merge(creation::build_routes())
         .merge(clones::build_routes())
         .merge(io_limits::build_routes())
-        .merge(lifecycle::build_routes())
+        .merge(resize::build_routes())
         .merge(deletion::build_routes())
         .merge(rename::build_routes())
         .merge(labels::build_routes())
@@ -213,40 +216,4 @@ async fn refresh_view(
 ) -> Result<Response, Failure> {
     context.refresh_view().await?;
     Ok(next.run(request).await)
-}
-
-/// Gives axum's own plain-text errors, such as those for malformed JSON, the API's error format.
-async fn convert_rejection(response: Response) -> Response {
-    let content_type = response.headers().get(header::CONTENT_TYPE);
-    let status = response.status();
-    if !status.is_client_error() || content_type.is_some_and(|value| value == "application/json") {
-        return response;
-    }
-    let failure = match status {
-        StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED => {
-            Failure::new(ErrorCode::UnknownRoute, "there is no such route; see /openapi.json")
-        }
-        StatusCode::PAYLOAD_TOO_LARGE => {
-            let message = format!("the body exceeds {MAX_BODY_BYTES} bytes; split the request");
-            Failure::new(ErrorCode::TooLarge, message)
-        }
-        _ => {
-            let text = to_bytes(response.into_body(), MAX_BODY_BYTES).await.unwrap_or_default();
-            Failure::new(ErrorCode::InvalidRequest, String::from_utf8_lossy(&text))
-        }
-    };
-    failure.into_response()
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("codes are valid");
-        let mut response = (status, Extension(self.0.clone()), Json(self.0)).into_response();
-        if status == StatusCode::UNAUTHORIZED {
-            response
-                .headers_mut()
-                .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        response
-    }
 }

@@ -21,16 +21,16 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    lifecycle::read_detached_volume,
     replica_settings::wait_for_stored_settings,
     snapshot_attachments::list_attachments,
-    volume_pin::{find_pinned_id, find_removed_record},
-    volumes::read_status,
+    volume_pin::find_removed_record,
+    volume_state::{read_detached_volume, read_status},
 };
 use crate::{
     context::Context,
     failure::Failure,
     ownership::{Claim, Ownership},
+    pin::find_pinned_id,
 };
 
 const MAX_ATTEMPTS: usize = 10;

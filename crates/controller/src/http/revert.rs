@@ -22,11 +22,9 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::wait_for_record,
     idempotency::{get_request_random_id, has_earlier_writes},
-    lifecycle::read_detached_volume,
     snapshot_requests::REQUEST_TIMEOUT,
-    volumes::check_available,
+    volume_state::{check_available, read_detached_volume, wait_for_record},
 };
 use crate::{actor::edit_effects, context::Context, failure::Failure, ownership::Ownership};
 

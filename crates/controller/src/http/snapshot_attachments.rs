@@ -22,7 +22,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::{SOCKET_TIMEOUT, build_attachment, check_socket, parse_id},
+    attachment_requests::{SOCKET_TIMEOUT, build_attachment, check_socket, parse_id},
     idempotency::has_earlier_writes,
 };
 use crate::{context::Context, failure::Failure, watcher::WatchedState};

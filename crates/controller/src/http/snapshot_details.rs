@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use mirrorvol_api::SnapshotStatus;
 use mirrorvol_core::{id::Name, snapshot::Snapshot};
 
-use crate::{context::Context, snapshot_space::measure_snapshots};
+use crate::context::Context;
 
 pub fn format_group_id(group_id: &u64) -> String {
     format!("{group_id:016x}")
@@ -27,7 +27,7 @@ pub async fn add_details(
         );
         let is_selected = |snapshot: &Snapshot| statuses.contains_key(&snapshot.id.to_string());
         for (id, used_bytes) in
-            measure_snapshots(context, &stored.record, is_selected, is_paged).await
+            context.snapshot_space.measure_snapshots(&stored.record, is_selected, is_paged).await
         {
             statuses.get_mut(&id.to_string()).into_iter().for_each(|it| **it = Some(used_bytes));
         }

@@ -26,7 +26,7 @@ use super::{
     snapshot_details::add_group_snapshots,
     snapshot_requests::REQUEST_TIMEOUT,
     snapshots::{check_requested_area, check_space, describe_snapshot},
-    volumes::check_available,
+    volume_state::check_available,
 };
 use crate::{
     actor::{edit_effects, run_until_client_exit},

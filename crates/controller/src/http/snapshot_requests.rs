@@ -12,13 +12,14 @@ use mirrorvol_core::{
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    attachments::wait_for_record, clones::lock_unneeded_snapshots, volumes::check_available,
+    clones::lock_unneeded_snapshots,
+    volume_state::{check_available, wait_for_record},
 };
 use crate::{
     context::Context,
     failure::Failure,
-    http::volume_pin::inherit_pin,
     ownership::{Claim, Ownership},
+    pin::inherit_pin,
 };
 
 /// How long the owner gets to execute a request, and the nodes to serve a comparison.

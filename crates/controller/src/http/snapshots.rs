@@ -30,15 +30,14 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachments::wait_for_record,
     idempotency::get_request_time_millis,
-    lifecycle::check_record_current,
     snapshot_attachments::{list_attachments, remove_attachments},
     snapshot_details::{add_details, format_group_id},
     snapshot_requests::{
         REQUEST_TIMEOUT, abandon_request, describe_timeout, execute_guarded_request,
         execute_request,
     },
+    volume_state::{check_record_current, wait_for_record},
 };
 use crate::{
     actor::{edit_effects, run_until_client_exit},
@@ -96,22 +95,18 @@ pub fn describe_snapshot(
         attachments.map(|it| describe_attachment(&it.volume, &it.attachment)).collect();
     let to_range = |extent| to_byte_range(extent, size_bytes);
     let lost_ranges = list.list_lost_extents(snapshot).into_iter().map(to_range).collect();
-    let id = id.to_string();
     let is_open = list.open_creations.contains_key(&name);
     let creation = if is_open { CreationState::Unconfirmed } else { CreationState::Complete };
     SnapshotStatus {
-        name,
-        id,
+        id: id.to_string(),
         content_id: snapshot.get_content_id().to_string(),
         size_bytes,
-        used_bytes: None,
         group_id: snapshot.group_id.as_deref().map(format_group_id),
-        group_snapshots: Vec::new(),
-        created_millis,
         creation,
         is_damaged,
         lost_ranges,
         attachments,
+        ..describe_pending((&name, &created_millis))
     }
 }
 

@@ -1,10 +1,9 @@
 //! Resolves the volume in a request's path to an id once, and evaluates `If-Match`.
 //!
 //! The id is the one in the path, that of the request's first attempt, or that of the first record that
-//! the request reads. `Context` refuses every read or change of a record with another id, or with one
-//! that `If-Match` does not list.
+//! the request reads.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use axum::{
     extract::{RawPathParams, Request, State},
@@ -20,26 +19,11 @@ use mirrorvol_core::{
     id::{Name, VolumeId},
     record::VolumeRecord,
 };
-use mirrorvol_metadata::{Attempt, Error, find_attempt, run_in_attempt};
+use mirrorvol_metadata::{Attempt, Error, find_attempt};
 use mirrorvol_wire::credentials::TokenVerifier;
 
 use super::access::verify_bearer_token;
-use crate::{context::Context, failure::Failure};
-
-struct VolumePin {
-    /// The tags of `If-Match`, without their quotes. `None` accepts any volume.
-    expected_tags: Option<Vec<String>>,
-    id: OnceLock<VolumeId>,
-}
-
-tokio::task_local! {
-    /// `None` or unset in a task that is not limited to one volume.
-    static PIN: Option<Arc<VolumePin>>;
-}
-
-fn get_pin() -> Option<Arc<VolumePin>> {
-    PIN.try_with(Clone::clone).ok().flatten()
-}
+use crate::{context::Context, failure::Failure, pin::VolumePin};
 
 /// The request's target as the client has sent it.
 #[derive(Clone)]
@@ -125,7 +109,7 @@ pub async fn pin_volume(
     };
     let path_id = request.extensions().get::<RequestedTarget>().and_then(|it| it.volume_id);
     let id = path_id.or(find_attempt().and_then(|attempt| attempt.get_record().volume_id));
-    let pin = Arc::new(VolumePin { expected_tags, id: id.map(OnceLock::from).unwrap_or_default() });
+    let pin = VolumePin::new(expected_tags, id);
     // A handler may answer, or change another table, before it reads the record.
     if let (Ok(name), None) = (name.parse::<Name>(), find_removed_record(id)?) {
         let stored = context.watcher.read_state().view.volumes.get(&name).cloned();
@@ -141,8 +125,8 @@ pub async fn pin_volume(
             return Err(Error::Interrupted(format!("the volume was renamed to {name}")).into());
         }
     }
-    let mut response = PIN.scope(Some(pin.clone()), next.run(request)).await;
-    if let Some(id) = pin.id.get() {
+    let mut response = pin.clone().run_request(next.run(request)).await;
+    if let Some(id) = pin.get_id() {
         let value = id.to_string().try_into().expect("an id consists of hexadecimal digits");
         response.headers_mut().insert(VOLUME_ID_HEADER, value);
     }
@@ -154,42 +138,4 @@ pub fn find_removed_record(id: Option<VolumeId>) -> Result<Option<VolumeRecord>,
     let Some(attempt) = find_attempt() else { return Ok(None) };
     let records = attempt.list_deleted_entries::<VolumeRecord>()?;
     Ok(records.into_iter().find(|record| Some(record.volume.id) == id))
-}
-
-pub fn find_pinned_id() -> Option<VolumeId> {
-    get_pin()?.id.get().copied()
-}
-
-/// Shares the present request's pin and attempt with `future`, which will run in another task.
-pub fn inherit_pin<F: Future>(future: F) -> impl Future<Output = F::Output> {
-    PIN.scope(get_pin(), run_in_attempt(find_attempt(), future))
-}
-
-/// Limits `future` to volume `id`, in a request that concerns several.
-pub fn run_with_pin<F: Future>(id: VolumeId, future: F) -> impl Future<Output = F::Output> {
-    PIN.scope(Some(Arc::new(VolumePin { expected_tags: None, id: id.into() })), future)
-}
-
-pub fn check_pinned_id(record: &VolumeRecord) -> Result<(), Failure> {
-    get_pin().map_or(Ok(()), |pin| pin.check_record(record))
-}
-
-impl VolumePin {
-    fn check_record(&self, record: &VolumeRecord) -> Result<(), Failure> {
-        let (name, id) = (&record.name, record.volume.id);
-        let (code, expected_id) = match &self.expected_tags {
-            Some(tags) if !tags.iter().any(|tag| tag.eq_ignore_ascii_case(&id.to_string())) => {
-                (ErrorCode::PreconditionFailed, tags.join(" or "))
-            }
-            _ => match *self.id.get_or_init(|| id) {
-                pinned_id if pinned_id == id => return Ok(()),
-                pinned_id => (ErrorCode::NotFound, pinned_id.to_string()),
-            },
-        };
-        let message = format!(
-            "volume {name} with id {expected_id} no longer exists or was renamed. The present volume \
-             of that name has id {id}, and was not changed"
-        );
-        Err(Failure::new(code, message))
-    }
 }

@@ -9,8 +9,7 @@ use axum::{
 };
 use mirrorvol_api::{
     AcknowledgeWrites, DiscardedWrites, ErrorCode, LineageGraph, RECENT_GENERATION_COUNT,
-    SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLineage, VolumeQuery, VolumeState,
-    VolumeStatus,
+    SetWriteQuorum, StartedScrub, VolumeEvent, VolumeLineage, VolumeQuery, VolumeStatus,
     routes::{
         ACKNOWLEDGE_WRITES, GET_LINEAGE, GET_LINEAGE_GRAPH, GET_VOLUME, LIST_EVENTS, LIST_VOLUMES,
         SET_WRITE_QUORUM, START_SCRUB,
@@ -32,7 +31,9 @@ use tokio::{sync::Semaphore, task::block_in_place};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, RepeatedQuery, Reply, attachments::wait_for_record, labels::check_selectors,
+    ApiRouter, RepeatedQuery, Reply,
+    labels::check_selectors,
+    volume_state::{check_available, read_status, wait_for_record},
 };
 use crate::{
     context::Context, failure::Failure, member_lag::survey_members, replicas::survey_volume,
@@ -94,11 +95,6 @@ async fn get_volume(
     Path(name): Path<Name>,
 ) -> Reply<VolumeStatus> {
     read_status(&context, &name).await
-}
-
-pub async fn read_status(context: &Context, name: &Name) -> Reply<VolumeStatus> {
-    survey_members(context, |record| record.name == *name).await;
-    Ok(Json(context.describe_volume(&context.read_volume(name).await?.record)))
 }
 
 /// Returns each replica's history and verdict.
@@ -223,14 +219,4 @@ async fn acknowledge_writes(
         context.publish_volume_event(&name, message);
     }
     Ok(Json(context.describe_volume(&stored.record)))
-}
-
-pub fn check_available(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    let (name, status) = (&record.name, context.describe_volume(record));
-    if let (VolumeState::Unavailable, Some(reason)) = (status.state, status.reason) {
-        let message =
-            format!("volume {name} is unavailable: {reason}; see `mirrorvol volume status {name}`");
-        return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
-    }
-    Ok(())
 }

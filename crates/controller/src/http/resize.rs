@@ -1,4 +1,4 @@
-//! The growth of volumes, and the checks that it shares with their deletion and renaming.
+//! The growth of volumes.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,31 +8,19 @@ use axum::{
 };
 use mirrorvol_api::{ErrorCode, ResizeVolume, VolumeStatus, routes::RESIZE_VOLUME};
 use mirrorvol_core::{
-    attachment::Attachment,
-    block::MAX_VOLUME_BYTES,
-    id::Name,
-    message::ReplicaDetails,
-    record::{OwnerKind, StoredRecord, VolumeRecord},
+    block::MAX_VOLUME_BYTES, id::Name, message::ReplicaDetails, record::VolumeRecord,
 };
-use mirrorvol_policy::{assessment::is_metadata_outdated, placement::find_overcommitted_node};
-use tokio::time::{Instant, sleep};
+use mirrorvol_policy::placement::find_overcommitted_node;
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, attachments::wait_for_record, replica_settings::wait_for_replicas,
-    volumes::read_status,
+    ApiRouter, Reply,
+    replica_settings::wait_for_replicas,
+    volume_state::{check_record_current, read_status, wait_for_record},
 };
-use crate::{
-    allocation::lock_allocations,
-    context::Context,
-    failure::Failure,
-    ownership::{OwnerLiveness, read_owner_liveness},
-};
+use crate::{allocation::lock_allocations, context::Context, failure::Failure};
 
 const SECTOR_BYTES: u64 = 512;
-/// A gateway releases a volume shortly after its last client has exited.
-const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
-const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the gateways get to confirm a new size.
 const RESIZE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -123,51 +111,4 @@ pub async fn resize_volume(
     let is_stored = |details: &ReplicaDetails| details.volume.size_bytes >= size_bytes;
     wait_for_replicas(&context, &name, "has grown", "its size", is_stored).await?;
     read_status(&context, &name).await
-}
-
-/// Returns a record that has no attachment, and that no live gateway owns.
-pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<StoredRecord, Failure> {
-    let deadline = Instant::now() + DETACH_TIMEOUT;
-    loop {
-        let stored = context.read_volume(name).await?;
-        match check_detached(context, &stored.record).await {
-            Ok(()) => return Ok(stored),
-            Err(failure) if Instant::now() >= deadline => return Err(failure),
-            Err(_) => sleep(DETACH_POLL_INTERVAL).await,
-        }
-    }
-}
-
-/// Fails if the record may lack attachments or snapshots that the volume has.
-pub fn check_record_current(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    if !is_metadata_outdated(&context.watcher.read_state().view, record) {
-        return Ok(());
-    }
-    let message = format!(
-        "the clients and snapshots of volume {} are unknown, because its record in etcd may be \
-         outdated; start all nodes, then run `mirrorvol cluster rebuild`",
-        record.name
-    );
-    Err(Failure::new(ErrorCode::NeedsRebuild, message))
-}
-
-pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    check_record_current(context, record)?;
-    if let Some(attachment) = record.attachments.iter_all().next() {
-        let Attachment { id, gateway, principal, .. } = attachment;
-        let message = format!(
-            "volume {name} has a client on {gateway} ({principal}, attachment {id}); disconnect it \
-             first, or run `mirrorvol volume detach {name}`",
-            name = record.name
-        );
-        return Err(Failure::new(ErrorCode::Attached, message));
-    }
-    if let Some(owner) = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
-        && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
-    {
-        let message =
-            format!("volume {} has a client on {}; disconnect it first", record.name, owner.name);
-        return Err(Failure::new(ErrorCode::Attached, message));
-    }
-    Ok(())
 }
