@@ -75,7 +75,7 @@ pub async fn list_lagging_nodes(
     query_timeout: Duration,
 ) -> BTreeSet<Name> {
     let records = list_owned_majorities(context, |record| {
-        record.assignments.iter().any(|assignment| nodes.contains(&assignment.node))
+        record.membership.assignments.iter().any(|assignment| nodes.contains(&assignment.node))
     });
     let members = list_unconfirmed_members(context, &records, query_timeout).await;
     members.into_iter().map(|(_, node)| node).collect()
@@ -86,14 +86,16 @@ fn list_owned_majorities(
     is_selected: impl Fn(&VolumeRecord) -> bool,
 ) -> Vec<Arc<StoredRecord>> {
     (context.watcher.read_state().view.volumes.values())
-        .filter(|stored| stored.record.has_majority_head() && stored.record.owner.is_some())
+        .filter(|stored| {
+            stored.record.has_majority_head() && stored.record.membership.owner.is_some()
+        })
         .filter(|stored| is_selected(&stored.record))
         .cloned()
         .collect()
 }
 
 fn iterate_members(record: &VolumeRecord) -> impl Iterator<Item = ReplicaKey> {
-    let members = record.head.iter().flat_map(|head| &head.members);
+    let members = record.membership.head.iter().flat_map(|head| &head.members);
     members.map(|member| (record.volume.id, member.node.clone()))
 }
 
@@ -111,8 +113,11 @@ async fn list_unconfirmed_members(
     for StoredRecord { record, .. } in records.iter().map(Arc::as_ref) {
         let answers: Vec<_> = iterate_members(record).filter_map(|it| sequences.get(&it)).collect();
         // With fewer answers, only silent members may have the last acknowledged write.
-        let has_quorum =
-            record.head.as_ref().is_some_and(|head| answers.len() >= head.count_takeover_quorum());
+        let has_quorum = record
+            .membership
+            .head
+            .as_ref()
+            .is_some_and(|head| answers.len() >= head.count_takeover_quorum());
         let max_sequence = answers.into_iter().max().filter(|_| has_quorum);
         for member in iterate_members(record) {
             if find_report(record, &member.1).is_none_or(|it| it.state != ReplicaState::InSync) {

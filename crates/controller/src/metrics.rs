@@ -110,7 +110,7 @@ impl Collector for FleetGauges {
         }
 
         let is_outdated = view.outdated_reason.is_some() || records.clone().any(is_marked_outdated);
-        let lost_counts = records.map(|record| record.lost_blocks.block_count);
+        let lost_counts = records.map(|record| record.status.lost_blocks.block_count);
         let corrupt_count = lost_counts.clone().filter(|&count| count > 0).count();
         let orphans: std::collections::HashSet<_> = view.orphans.values().flatten().collect();
         for (name, help, value) in [

@@ -134,9 +134,10 @@ pub async fn read_owner_liveness(
     context: &Context,
     record: &VolumeRecord,
 ) -> Result<OwnerLiveness, Failure> {
-    let Some(owner) = &record.owner else { return Ok(OwnerLiveness::Absent) };
+    let Some(owner) = &record.membership.owner else { return Ok(OwnerLiveness::Absent) };
     // An owner ends its heartbeats once it has registered again, so the nodes are asked first.
-    let mut nodes: Vec<_> = record.assignments.iter().map(|assignment| &assignment.node).collect();
+    let mut nodes: Vec<_> =
+        record.membership.assignments.iter().map(|assignment| &assignment.node).collect();
     {
         let view = &context.watcher.read_state().view;
         if view.is_owner_live(owner) {

@@ -83,7 +83,8 @@ pub async fn reconcile_volumes(context: Arc<Context>) {
 pub async fn apply_update(context: &Context, update: RecordUpdate, view_revision: i64) {
     let RecordUpdate { expected_revision, record, reasons } = update;
     // A drain that starts after the plan must not end before this write assigns its node.
-    let mut added_nodes = Vec::from_iter(record.assignments.iter().map(|it| it.node.clone()));
+    let mut added_nodes =
+        Vec::from_iter(record.membership.assignments.iter().map(|it| it.node.clone()));
     if let Some(previous) = context.watcher.read_state().view.volumes.get(&record.name) {
         added_nodes.retain(|node| previous.record.find_assignment(node).is_none());
     } else {
@@ -118,7 +119,7 @@ async fn wait_for_owner(
 }
 
 async fn settle_volume(context: &Arc<Context>, stored: &StoredRecord) -> Result<(), Failure> {
-    if let Some(owner) = &stored.record.owner
+    if let Some(owner) = &stored.record.membership.owner
         && owner.incarnation != context.incarnation
         && wait_for_owner(context, &stored.record, &owner.name).await? == OwnerLiveness::Registered
     {

@@ -121,7 +121,12 @@ pub async fn survey_volume(
     const MAX_ATTEMPTS: usize = 10;
     let mut before = context.read_volume(name).await?.record;
     for _ in 0..MAX_ATTEMPTS {
-        let nodes = before.assignments.iter().map(|assignment| assignment.node.clone()).collect();
+        let nodes = before
+            .membership
+            .assignments
+            .iter()
+            .map(|assignment| assignment.node.clone())
+            .collect();
         let answers = query_replicas(context, nodes, before.volume.id).await;
         let stored = context.read_volume(name).await?;
         if is_survey_consistent(&before, &stored.record) {

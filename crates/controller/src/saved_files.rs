@@ -25,7 +25,7 @@ pub async fn report_saved_file(
 ) -> Result<(), Failure> {
     let add_file = |record: &mut VolumeRecord| {
         if record.volume.id == id {
-            record.discarded_writes.add_file(file.clone());
+            record.status.discarded_writes.add_file(file.clone());
         }
         Ok(())
     };

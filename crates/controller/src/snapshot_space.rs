@@ -122,7 +122,10 @@ impl SnapshotSpace {
     fn create_reader(&self, record: &VolumeRecord) -> Arc<SnapshotReader> {
         let mut record = record.clone();
         let view = &self.watcher.read_state().view;
-        record.assignments.retain(|assignment| view.find_live_process(&assignment.node).is_some());
+        record
+            .membership
+            .assignments
+            .retain(|assignment| view.find_live_process(&assignment.node).is_some());
         Arc::new(SnapshotReader::new(self.owners.clone(), record, Duration::ZERO))
     }
 

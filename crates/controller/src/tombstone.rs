@@ -50,7 +50,7 @@ pub async fn build_tombstone(
     };
     let mut tombstone = Tombstone::new(record, continuity.terms.last);
     if is_marked_outdated(record) {
-        let nodes = record.assignments.iter().map(|entry| entry.node.clone()).collect();
+        let nodes = record.membership.assignments.iter().map(|entry| entry.node.clone()).collect();
         let answers = query_replicas(context, nodes, record.volume.id).await;
         for details in answers.values().filter_map(Answer::get_details) {
             tombstone.epoch = tombstone.epoch.max(details.fence.epoch);
@@ -89,14 +89,17 @@ fn iterate_last_generations(details: &ReplicaDetails) -> impl Iterator<Item = Ge
 
 impl Tombstone {
     fn new(record: &VolumeRecord, term: Term) -> Self {
-        let positions =
-            record.forks.values().chain(record.quarantined.iter().map(|it| &it.position));
-        let head_ids = record.head.iter().flat_map(|head| [head.id, head.parent_id]);
+        let positions = record
+            .membership
+            .forks
+            .values()
+            .chain(record.membership.quarantined.iter().map(|it| &it.position));
+        let head_ids = record.membership.head.iter().flat_map(|head| [head.id, head.parent_id]);
         Self {
             key: Self::format_key(record.volume.id),
             deleted_at_ms: get_unix_time_ms(),
             term,
-            epoch: record.epoch,
+            epoch: record.membership.epoch,
             generations: positions.map(|position| position.generation).chain(head_ids).collect(),
         }
     }
@@ -193,8 +196,9 @@ mod tests {
             summary: ReplicaSummary::default(),
         };
         details.summary.lineage.append_generation(head.clone());
-        let record = VolumeRecord::new(details.label.name.clone(), details.volume, 1, []);
-        let record = VolumeRecord { epoch: Epoch(1), head: Some(head), ..record };
+        let mut record = VolumeRecord::new(details.label.name.clone(), details.volume, 1, []);
+        record.membership.epoch = Epoch(1);
+        record.membership.head = Some(head);
         (details, Tombstone::new(&record, DELETION_TERM))
     }
 
@@ -211,7 +215,8 @@ mod tests {
             term: Term::default(),
             min_epoch: compute_min_epoch(rebuild_ms),
         });
-        details.fence = Fence { epoch: Epoch(rebuilt.unwrap().epoch.0 + 1), owner_id: OwnerId(2) };
+        details.fence =
+            Fence { epoch: Epoch(rebuilt.unwrap().membership.epoch.0 + 1), owner_id: OwnerId(2) };
         details
     }
 

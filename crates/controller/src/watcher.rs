@@ -307,7 +307,7 @@ impl WatchedEntry for VolumeRecord {
         }
         let Some(old) = old.as_ref().map(|old| &old.record) else { return };
         let new = new.as_ref().map(|new| &new.record).filter(|new| new.volume.id == old.volume.id);
-        let nodes = old.assignments.iter().map(|assignment| &assignment.node);
+        let nodes = old.membership.assignments.iter().map(|assignment| &assignment.node);
         let unassigned =
             nodes.filter(|node| new.is_none_or(|new| new.find_assignment(node).is_none()));
         state.changed_nodes.extend(unassigned.cloned());

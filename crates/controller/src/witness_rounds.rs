@@ -76,7 +76,8 @@ fn is_round_due(view: &View, last_round: Option<&FinishedRound>) -> bool {
     let records = view.volumes.values().map(|stored| &stored.record);
     let mut waiting = records.filter(|it| PendingDecisions::from_record(it).is_some()).peekable();
     let has_decision = waiting.peek().is_some();
-    let is_urgent = waiting.any(|record| record.report.availability != Availability::Writable);
+    let is_urgent =
+        waiting.any(|record| record.status.report.availability != Availability::Writable);
     let pause = if is_urgent { URGENT_PAUSE_PER_NODE } else { PAUSE_PER_NODE };
     let has_new_witnesses = || {
         let known = last_round.filter(|round| round.etcd_restart == get_etcd_restart(view));

@@ -104,7 +104,11 @@ pub fn settle_prepared(
 ) -> bool {
     let is_committed = summary.prepared.as_ref().is_some_and(|entry| {
         // The head names its parent, even while no replica supplies `ancestry`.
-        record.head.as_ref().is_some_and(|head| [head.id, head.parent_id].contains(&entry.id))
+        record
+            .membership
+            .head
+            .as_ref()
+            .is_some_and(|head| [head.id, head.parent_id].contains(&entry.id))
             || ancestry.is_some_and(|chain| chain.contains(entry))
     });
     if is_committed {
@@ -115,7 +119,7 @@ pub fn settle_prepared(
 
 /// Returns whether the replica's lineage ends with the head, and the head names this replica.
 pub fn is_member_at_head(record: &VolumeRecord, member: &Member, summary: &ReplicaSummary) -> bool {
-    record.head.as_ref().is_some_and(|head| {
+    record.membership.head.as_ref().is_some_and(|head| {
         head.id == summary.lineage.get_last_id()
             && head.find_member(&member.node).is_some_and(|named| {
                 (named.disk_id, named.instance) == (member.disk_id, member.instance)
@@ -146,7 +150,7 @@ fn find_stream_divergence(
     member: &Member,
     summary: &ReplicaSummary,
 ) -> Option<Divergence> {
-    if summary.resync_epoch? < record.last_forced_epoch {
+    if summary.resync_epoch? < record.membership.last_forced_epoch {
         return Some(Divergence::ResyncBeforeForce);
     }
     let Some(successors) = list_stream_successors(ancestry, summary) else {
@@ -186,11 +190,11 @@ pub fn classify_replica(
     if last.is_none() && summary.resync_epoch.is_none() {
         return Verdict::Blank;
     }
-    let is_ahead = match &record.head {
+    let is_ahead = match &record.membership.head {
         Some(head) => summary.lineage.find_child(head).is_some(),
         None => last.is_some(),
     };
-    if is_ahead || last.is_some_and(|last| last.epoch > record.epoch) {
+    if is_ahead || last.is_some_and(|last| last.epoch > record.membership.epoch) {
         return Verdict::MetadataOutdated;
     }
     let Some(ancestry) = ancestry else { return Verdict::Pending };
@@ -215,7 +219,12 @@ pub fn classify_replica(
             None if summary.stream_generation.is_some() => {
                 common_sequence = Some(summary.acked_sequence.max(last.start_sequence));
             }
-            None => match record.forks.get(&member.node).filter(|it| it.generation == last.id) {
+            None => match record
+                .membership
+                .forks
+                .get(&member.node)
+                .filter(|it| it.generation == last.id)
+            {
                 Some(fork) => common_sequence = Some(summary.sequence.min(fork.sequence)),
                 None => return Verdict::Diverged(Divergence::BeyondHistory),
             },
@@ -232,7 +241,8 @@ pub fn classify_replica(
         return Verdict::HoldsHead;
     }
     // A promoted replica may have been partly resynced, so its position does not give its content.
-    let is_across_forced = last.is_some_and(|last| record.last_forced_epoch > last.epoch);
+    let is_across_forced =
+        last.is_some_and(|last| record.membership.last_forced_epoch > last.epoch);
     Verdict::Behind { common_sequence: common_sequence.filter(|_| !is_across_forced) }
 }
 

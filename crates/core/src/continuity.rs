@@ -92,7 +92,7 @@ pub struct Continuity {
 impl Continuity {
     /// Returns whether no etcd restart has followed the last confirmation of `record`.
     pub fn covers_record(&self, record: &VolumeRecord) -> bool {
-        self.terms.first <= record.confirmed_term
+        self.terms.first <= record.membership.confirmed_term
     }
 }
 
@@ -100,8 +100,8 @@ impl Continuity {
 /// `next`. A restore can bring back the value that a displaced owner's swap expects. Any other swap
 /// leaves a restored record as unconfirmed as it was.
 pub fn needs_continuity(previous: &VolumeRecord, next: &VolumeRecord) -> bool {
-    next.head != previous.head
-        || next.confirmed_term != previous.confirmed_term
+    next.membership.head != previous.membership.head
+        || next.membership.confirmed_term != previous.membership.confirmed_term
         || next.needs_confirmed_record(previous)
 }
 
@@ -122,10 +122,10 @@ impl NodeHistory {
     /// `summary` is the answer of `node`, after `settle_prepared`.
     fn from_summary(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> Self {
         // A wiped member of generation 1 looks like a node that has never had a replica.
-        let Some(head) = &record.head else { return Self::Lost };
+        let Some(head) = &record.membership.head else { return Self::Lost };
         let is_later = |entry: &Generation| {
             entry.epoch > head.epoch
-                || (entry.is_forced() && entry.epoch > record.last_forced_epoch)
+                || (entry.is_forced() && entry.epoch > record.membership.last_forced_epoch)
         };
         let has_expected_history = if head.find_member(node).is_some() {
             // A member of a majority may lag behind the acked position without a rollback.
@@ -189,7 +189,7 @@ impl<'a> NodeSurvey<'a> {
 
     /// Starts a survey for the owner that committed the head, and has abandoned all its later entries.
     pub fn for_head_owner(record: &'a VolumeRecord) -> Self {
-        Self { abandoned_epoch: Some(record.epoch), ..Self::new(record) }
+        Self { abandoned_epoch: Some(record.membership.epoch), ..Self::new(record) }
     }
 
     pub fn add_answer(&mut self, node: &'a Name, summary: &'a ReplicaSummary) {
@@ -242,7 +242,7 @@ impl<'a> NodeSurvey<'a> {
     }
 
     fn iterate_members(&self) -> impl Iterator<Item = &'a Name> + use<'a> {
-        self.record.head.iter().flat_map(|head| &head.members).map(|member| &member.node)
+        self.record.membership.head.iter().flat_map(|head| &head.members).map(|member| &member.node)
     }
 
     /// Returns a node whose answer shows that the record is outdated.
@@ -261,7 +261,8 @@ impl<'a> NodeSurvey<'a> {
     pub fn confirm_record(&self) -> Result<(), ConfirmationWait> {
         let record = self.record;
         let is_waived = |node: &Name| self.waived_nodes.contains(node);
-        let assigned = || record.assignments.iter().map(|it| &it.node).filter(|it| !is_waived(it));
+        let assigned =
+            || record.membership.assignments.iter().map(|it| &it.node).filter(|it| !is_waived(it));
         // An absent node may have been promoted, or have continued with another absent one.
         let absent_nodes = assigned().filter(|node| !self.histories.contains_key(node));
         let absent_nodes = BTreeSet::from_iter(absent_nodes.cloned());
@@ -269,7 +270,7 @@ impl<'a> NodeSurvey<'a> {
             return Err(ConfirmationWait::AbsentNodes(absent_nodes));
         }
         // A wiped member of generation 1 looks like a node that has never had a replica.
-        if record.head.is_none() {
+        if record.membership.head.is_none() {
             return Ok(());
         }
         let members = BTreeSet::from_iter(self.iterate_members());
@@ -290,7 +291,8 @@ impl<'a> NodeSurvey<'a> {
             && uncertain_nodes.intersection(&continuing_nodes).all(is_given_up);
         let is_confirmed = has_all_members
             || has_sufficient_waiver
-            || (intact_count >= 2 && uncertain_nodes.len() < record.min_write_replicas.min(2))
+            || (intact_count >= 2
+                && uncertain_nodes.len() < record.specification.min_write_replicas.min(2))
             || uncertain_nodes.iter().all(is_given_up);
         if is_confirmed {
             return Ok(());
@@ -304,7 +306,7 @@ impl<'a> NodeSurvey<'a> {
 /// may lower the version, but then raises the epoch.
 pub fn is_record_rolled_back(earlier: &VolumeRecord, later: &VolumeRecord) -> bool {
     earlier.volume.id == later.volume.id
-        && (later.epoch, later.version) < (earlier.epoch, earlier.version)
+        && (later.membership.epoch, later.version) < (earlier.membership.epoch, earlier.version)
 }
 
 #[cfg(test)]

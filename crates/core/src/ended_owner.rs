@@ -11,10 +11,10 @@ pub fn build_release(
     record: &VolumeRecord,
     has_ended: impl FnOnce(&Owner) -> bool,
 ) -> Option<VolumeRecord> {
-    record.owner.as_ref().is_some_and(has_ended).then(|| VolumeRecord {
-        version: record.version + 1,
-        owner: None,
-        report: OwnerReport::default(),
-        ..record.clone()
+    record.membership.owner.as_ref().is_some_and(has_ended).then(|| {
+        let mut released = VolumeRecord { version: record.version + 1, ..record.clone() };
+        released.membership.owner = None;
+        released.status.report = OwnerReport::default();
+        released
     })
 }

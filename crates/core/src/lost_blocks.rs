@@ -89,7 +89,7 @@ impl LostBlocks {
 impl VolumeRecord {
     /// Returns whether the members have been compared, and carry the mark of each known conflict.
     pub fn can_trust_one_member(&self) -> bool {
-        !self.needs_second_member() && !self.lost_blocks.has_unmigrated_conflicts()
+        !self.needs_second_member() && !self.status.lost_blocks.has_unmigrated_conflicts()
     }
 }
 
@@ -118,7 +118,7 @@ pub fn find_unverified_resync_epoch(
     .or(summary.lineage.get_last())
     .filter(|entry| entry.find_member(&member.node).is_none_or(|it| it.instance != member.instance))
     .map(|entry| entry.epoch);
-    let unscrubbed_epochs = record.last_scrub.epoch..record.epoch;
+    let unscrubbed_epochs = record.status.last_scrub.epoch..record.membership.epoch;
     let epoch = summary.resync_epoch.or(finished_epoch);
     epoch.filter(|epoch| !summary.is_damaged && unscrubbed_epochs.contains(epoch))
 }

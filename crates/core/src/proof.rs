@@ -91,7 +91,7 @@ impl<'a> Evidence<'a> {
         if self.has_lost_acked_position {
             return Err(MissingProof::LostAckedPosition);
         }
-        let Some(head) = &self.record.head else { return Ok(Current::Empty) };
+        let Some(head) = &self.record.membership.head else { return Ok(Current::Empty) };
         // Every proof of a member also holds for one with a higher position.
         let members = self.replicas.iter().filter(|it| it.head_state == HeadState::Intact);
         let candidate = members.max_by_key(|it| it.sequence);
@@ -216,11 +216,11 @@ impl<'a> Evidence<'a> {
 /// A replica that is damaged or resyncing counts too: it can lose an `acked_sequence`, but it never
 /// stores one that an owner did not send.
 pub fn compute_acked_position(record: &VolumeRecord, answers: &[Answer]) -> Sequence {
-    let Some(head) = &record.head else { return Sequence::ZERO };
+    let Some(head) = &record.membership.head else { return Sequence::ZERO };
     let holders = answers.iter().filter(|answer| answer.summary.lineage.get_last_id() == head.id);
     // Sequences continue across generations, and only a forced one gives up acknowledged writes.
     let targets = answers.iter().filter(|answer| {
-        answer.summary.resync_epoch >= Some(record.last_forced_epoch)
+        answer.summary.resync_epoch >= Some(record.membership.last_forced_epoch)
             && !matches!(answer.verdict, Verdict::Pending | Verdict::Diverged(_))
     });
     (holders.map(|answer| answer.summary.acked_sequence))

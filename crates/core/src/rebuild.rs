@@ -28,7 +28,10 @@ use crate::{
     id::{Name, OwnerId, join_names},
     lineage::{GenerationId, Position},
     message::ReplicaDetails,
-    record::{AckedPosition, Assignment, Branch, REPLICA_COUNT, VolumeRecord},
+    record::{
+        AckedPosition, Assignment, Branch, Membership, REPLICA_COUNT, Specification, Status,
+        VolumeRecord,
+    },
 };
 
 /// A rebuilt epoch exceeds every known one by this, and so also those of owners that only absent nodes
@@ -130,7 +133,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let stored_sequence =
         rebuilt.get_head_acked_position().map(|acked_position| acked_position.position.sequence);
     let sequence = find_acked_sequence(input, head).max(stored_sequence.unwrap_or_default());
-    rebuilt.acked_position = AckedPosition {
+    rebuilt.membership.acked_position = AckedPosition {
         position: Position { generation: head.entry.id, sequence },
         is_clean_release: false,
     };
@@ -139,12 +142,12 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         let is_retained = !summary.is_quarantined && summary.stream_generation.is_none();
         if summary.sequence > sequence && is_retained {
             let position = Position { generation: head.entry.id, sequence: summary.sequence };
-            rebuilt.stored_positions.raise_position(&member.node, position);
+            rebuilt.membership.stored_positions.raise_position(&member.node, position);
         }
     }
     let has_given_up_writes = may_give_up_writes(input, head);
     if has_given_up_writes {
-        rebuilt.min_acked_position_epoch = Some(rebuilt.epoch);
+        rebuilt.membership.min_acked_position_epoch = Some(rebuilt.membership.epoch);
     }
     let is_complete = rebuilt.has_running_members(input.replicas)
         && !input.kept_generations.contains(&head.entry.id);
@@ -204,31 +207,42 @@ fn select_blank_nodes(input: &RebuildInput, nodes: &BTreeSet<Name>) -> BTreeSet<
 /// Returns what a rebuild takes from a stored record. Every other field starts as in a new volume.
 fn copy_retained_fields(record: &VolumeRecord) -> VolumeRecord {
     let record = record.clone();
+    let VolumeRecord { specification, membership, status, .. } = record;
+    let blank = VolumeRecord::new(record.name, record.volume, specification.min_write_replicas, []);
     VolumeRecord {
-        // Settings.
-        write_quorum: record.write_quorum,
-        has_shared_rack: record.has_shared_rack,
-        limits: record.limits,
-        properties: record.properties,
-        min_connection_bytes: record.min_connection_bytes,
-        // Counters, which must not repeat.
         version: record.version,
-        epoch: record.epoch,
-        writer_permit_count: record.writer_permit_count,
-        scrub_request: record.scrub_request,
-        periodic_scrub_millis: record.periodic_scrub_millis,
-        last_scrub: record.last_scrub,
-        // Evidence of writes and of losses.
-        acked_position: record.acked_position,
-        saved_acked_positions: record.saved_acked_positions,
-        stored_positions: record.stored_positions,
-        min_takeover_position: record.min_takeover_position,
-        successor_sequences: record.successor_sequences,
-        lost_blocks: record.lost_blocks,
-        discarded_writes: record.discarded_writes,
+        // The settings, and counters that must not repeat.
+        specification: Specification {
+            write_quorum: specification.write_quorum,
+            limits: specification.limits,
+            properties: specification.properties,
+            min_connection_bytes: specification.min_connection_bytes,
+            writer_permit_count: specification.writer_permit_count,
+            scrub_request: specification.scrub_request,
+            periodic_scrub_millis: specification.periodic_scrub_millis,
+            ..blank.specification
+        },
+        membership: Membership {
+            has_shared_rack: membership.has_shared_rack,
+            epoch: membership.epoch,
+            // Evidence of writes.
+            acked_position: membership.acked_position,
+            saved_acked_positions: membership.saved_acked_positions,
+            stored_positions: membership.stored_positions,
+            min_takeover_position: membership.min_takeover_position,
+            successor_sequences: membership.successor_sequences,
+            ..blank.membership
+        },
+        // Evidence of losses.
+        status: Status {
+            last_scrub: status.last_scrub,
+            lost_blocks: status.lost_blocks,
+            discarded_writes: status.discarded_writes,
+            ..blank.status
+        },
         // It is provisional until an owner has read the replicas' directory.
         snapshots: record.snapshots,
-        ..VolumeRecord::new(record.name, record.volume, record.min_write_replicas, [])
+        ..blank
     }
 }
 
@@ -243,12 +257,15 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let members: BTreeSet<_> = head.members.iter().map(|member| member.node.clone()).collect();
     let label = &newest.label;
     let mut base = record.map(copy_retained_fields).unwrap_or_else(|| {
-        let record =
+        let mut record =
             VolumeRecord::new(label.name.clone(), newest.volume, label.min_write_replicas, []);
-        VolumeRecord { write_quorum: head.quorum, ..record }
+        record.specification.write_quorum = head.quorum;
+        record
     });
-    record.inspect(|record| base.lost_blocks.note_rebuild(record.head.as_ref(), head));
-    let found_epoch = base.epoch.max(newest.fence.epoch);
+    record.inspect(|record| {
+        base.status.lost_blocks.note_rebuild(record.membership.head.as_ref(), head)
+    });
+    let found_epoch = base.membership.epoch.max(newest.fence.epoch);
     // Members go first, because the earliest assignments are kept when there is a surplus.
     let others =
         replicas.iter().map(|details| &details.member.node).filter(|node| !members.contains(node));
@@ -262,20 +279,28 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     let quarantined = replicas.iter().filter(|details| details.summary.is_quarantined);
     let mut rebuilt = VolumeRecord {
         version: base.version + 1,
-        assignments: nodes.map(|node| Assignment::new(node.clone())).collect(),
-        is_importing: head.is_importing,
-        are_members_compared: record.is_some_and(|record| record.are_members_compared),
-        is_origin_unknown: head.is_compared && record.is_none_or(|record| record.is_origin_unknown),
-        required_scrub_request: base.last_scrub.request + 1,
-        epoch: input.min_epoch.max(found_epoch + REBUILD_EPOCH_STEP),
-        head: Some(head.clone()),
-        last_forced_epoch: forced_epochs.fold(Epoch::ZERO, Epoch::max),
-        last_forced_id: promotions.last().map(|entry| entry.id),
-        confirmed_term: term,
-        removed_members: &members & input.lost_nodes,
-        quarantined: quarantined
-            .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
-            .collect(),
+        specification: Specification {
+            is_importing: head.is_importing,
+            required_scrub_request: base.status.last_scrub.request + 1,
+            ..base.specification
+        },
+        membership: Membership {
+            assignments: nodes.map(|node| Assignment::new(node.clone())).collect(),
+            are_members_compared: record
+                .is_some_and(|record| record.membership.are_members_compared),
+            is_origin_unknown: head.is_compared
+                && record.is_none_or(|record| record.membership.is_origin_unknown),
+            epoch: input.min_epoch.max(found_epoch + REBUILD_EPOCH_STEP),
+            head: Some(head.clone()),
+            last_forced_epoch: forced_epochs.fold(Epoch::ZERO, Epoch::max),
+            last_forced_id: promotions.last().map(|entry| entry.id),
+            confirmed_term: term,
+            removed_members: &members & input.lost_nodes,
+            quarantined: quarantined
+                .map(|entry| Branch::from_summary(entry.member.node.clone(), &entry.summary))
+                .collect(),
+            ..base.membership
+        },
         ..base
     };
     let area = replicas.iter().find_map(|details| details.volume.snapshot_area);
@@ -287,16 +312,19 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     rebuilt.volume.size_bytes = sizes.fold(recorded_bytes, u64::max);
     if rebuilt.volume.snapshot_area.is_some() {
         rebuilt.snapshots.note_rebuild();
-        if rebuilt.last_forced_epoch > record.map_or(Epoch::ZERO, |it| it.last_forced_epoch) {
+        if rebuilt.membership.last_forced_epoch
+            > record.map_or(Epoch::ZERO, |it| it.membership.last_forced_epoch)
+        {
             let intact_epochs = holders.filter_map(|it| it.summary.intact_snapshot_epoch);
             rebuilt.snapshots.unknown_damage_epoch =
-                Some(intact_epochs.fold(rebuilt.last_forced_epoch, Epoch::min));
+                Some(intact_epochs.fold(rebuilt.membership.last_forced_epoch, Epoch::min));
         }
     }
     // The lost record may have been keeping a surplus replica for the last valid copy of a block.
-    if rebuilt.assignments.len() > REPLICA_COUNT {
-        rebuilt.lost_blocks.extents = vec![Extent::from_range(0..rebuilt.volume.get_block_count())];
-        rebuilt.lost_blocks.is_check_pending = true;
+    if rebuilt.membership.assignments.len() > REPLICA_COUNT {
+        rebuilt.status.lost_blocks.extents =
+            vec![Extent::from_range(0..rebuilt.volume.get_block_count())];
+        rebuilt.status.lost_blocks.is_check_pending = true;
     }
     rebuilt
 }
@@ -305,7 +333,7 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
 fn list_involved_nodes(input: &RebuildInput, head: Candidate) -> BTreeSet<Name> {
     // A replica that was ejected recently may have been promoted since, so it counts too.
     let mut involved = head.list_recent_members();
-    let assignments = input.record.iter().flat_map(|record| &record.assignments);
+    let assignments = input.record.iter().flat_map(|record| &record.membership.assignments);
     involved.extend(assignments.map(|entry| entry.node.clone()));
     let targets = head.iterate_holders(input).flat_map(|details| &details.summary.copy_targets);
     involved.extend(targets.map(|target| target.node.clone()));

@@ -58,7 +58,9 @@ pub fn classify_acked_position(
             it.number < acked_position.generation_number && it.epoch <= acked_position.epoch
         }) {
             Some(ancestor) => generation = ancestor.id,
-            None if record.head.is_none() && acked_position.sequence > Sequence::ZERO => {
+            None if record.membership.head.is_none()
+                && acked_position.sequence > Sequence::ZERO =>
+            {
                 return AckedPositionVerdict::Lost;
             }
             None => {}
@@ -85,8 +87,10 @@ impl VolumeRecord {
     /// `acked_position`. After a restore, that promotion can have any epoch, also that of the
     /// promotion before `acked_position`.
     pub fn may_have_given_up(&self, acked_position: SavedAckedPosition) -> bool {
-        ![Epoch::ZERO, acked_position.last_forced_epoch].contains(&self.last_forced_epoch)
+        ![Epoch::ZERO, acked_position.last_forced_epoch]
+            .contains(&self.membership.last_forced_epoch)
             || self
+                .membership
                 .last_forced_id
                 .zip(acked_position.last_forced_id)
                 .is_some_and(|(own, other)| own != other)
@@ -95,15 +99,17 @@ impl VolumeRecord {
 
     /// Returns the epoch below which a rebuild has given up the saved acked positions.
     pub fn get_min_acked_position_epoch(&self) -> Option<Epoch> {
-        self.min_acked_position_epoch
-            .max(self.head.as_ref().and_then(|head| head.min_acked_position_epoch))
+        self.membership
+            .min_acked_position_epoch
+            .max(self.membership.head.as_ref().and_then(|head| head.min_acked_position_epoch))
     }
 
     /// Returns false if the head's gateway saved its acked positions in another file than
     /// `file_id`. That file may be intact and not mounted, so the gateway must not call
     /// `add_final_acked_position`.
     pub fn matches_acked_position_file(&self, file_id: Option<AckedPositionFileId>) -> bool {
-        self.head
+        self.membership
+            .head
             .as_ref()
             .and_then(|head| head.acked_position_file_id)
             .is_none_or(|id| Some(id) == file_id)
@@ -111,7 +117,7 @@ impl VolumeRecord {
 
     /// Returns whether the head can have continued from `acked_position`.
     pub fn may_descend_from(&self, acked_position: SavedAckedPosition) -> bool {
-        (self.head.as_ref()).is_some_and(|head| {
+        (self.membership.head.as_ref()).is_some_and(|head| {
             head.number > acked_position.generation_number
                 && head.epoch >= acked_position.epoch
                 && head.start_sequence >= acked_position.sequence
@@ -121,16 +127,21 @@ impl VolumeRecord {
     /// Returns the gateway that may have acknowledged writes in the head which no acked position
     /// here includes.
     pub fn find_awaited_gateway(&self) -> Option<&Name> {
-        let head = self.head.as_ref()?;
-        let is_final =
-            self.is_clean_release() || self.final_acked_position_generation == Some(head.id);
+        let head = self.membership.head.as_ref()?;
+        let is_final = self.is_clean_release()
+            || self.membership.final_acked_position_generation == Some(head.id);
         head.gateway.as_ref().filter(|_| !is_final)
     }
 
     /// Like `find_awaited_gateway`, once a later owner has found no proof.
     pub fn find_requested_gateway(&self) -> Option<&Name> {
-        let is_refused = matches!(self.report.availability, Availability::Unavailable { .. })
-            && self.head.as_ref().is_some_and(|head| head.epoch < self.epoch);
+        let is_refused =
+            matches!(self.status.report.availability, Availability::Unavailable { .. })
+                && self
+                    .membership
+                    .head
+                    .as_ref()
+                    .is_some_and(|head| head.epoch < self.membership.epoch);
         self.find_awaited_gateway().filter(|_| is_refused)
     }
 
@@ -143,7 +154,7 @@ impl VolumeRecord {
     ) -> bool {
         let is_awaited = self.find_awaited_gateway() == Some(gateway);
         if is_awaited {
-            self.final_acked_position_generation = Some(self.get_head_id());
+            self.membership.final_acked_position_generation = Some(self.get_head_id());
             acked_position
                 .inspect(|&acked_position| _ = self.add_saved_acked_position(acked_position));
         }
@@ -154,18 +165,22 @@ impl VolumeRecord {
     /// `add_saved_acked_position`. Until then its gateway adds it after each etcd restart, since
     /// etcd may lose the record.
     pub fn is_acked_position_pending(&self, acked_position: SavedAckedPosition) -> bool {
-        self.saved_acked_positions.iter().any(|it| it.generation == acked_position.generation)
+        self.membership
+            .saved_acked_positions
+            .iter()
+            .any(|it| it.generation == acked_position.generation)
             || (self.get_head_id() == acked_position.generation && !self.is_clean_release())
     }
 
     /// Adds `acked_position` to `saved_acked_positions`, unless the record implies it. Returns
     /// whether it did.
     pub fn add_saved_acked_position(&mut self, acked_position: SavedAckedPosition) -> bool {
-        let head_start = (self.head.as_ref())
+        let head_start = (self.membership.head.as_ref())
             .map(|head| Position { generation: head.parent_id, sequence: head.start_sequence });
         let head_acked_position =
             self.get_head_acked_position().map(|acked_position| acked_position.position);
         let is_implied = (self
+            .membership
             .saved_acked_positions
             .iter()
             .map(|it| it.get_position())
@@ -175,7 +190,7 @@ impl VolumeRecord {
             it.generation == acked_position.generation && it.sequence >= acked_position.sequence
         });
         if !is_implied {
-            self.saved_acked_positions.push(acked_position);
+            self.membership.saved_acked_positions.push(acked_position);
         }
         !is_implied
     }

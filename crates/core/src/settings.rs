@@ -43,12 +43,12 @@ impl VolumeLabel {
 
 impl VolumeRecord {
     pub fn get_settings_version(&self) -> Option<u64> {
-        self.properties.as_ref().map(|properties| properties.version)
+        self.specification.properties.as_ref().map(|properties| properties.version)
     }
 
     pub fn get_labels(&self) -> &Labels {
         static NO_LABELS: Labels = Labels::new();
-        self.properties.as_ref().map_or(&NO_LABELS, |properties| &properties.labels)
+        self.specification.properties.as_ref().map_or(&NO_LABELS, |properties| &properties.labels)
     }
 
     /// Raises the version, so it must accompany each change of a field of `VolumeSettings`.
@@ -57,7 +57,7 @@ impl VolumeRecord {
         active_format: &ActiveFormat,
     ) -> Result<&mut VolumeProperties, FeatureDisabled> {
         let initial = active_format.gate_value(Feature::VolumeSettings, Default::default())?;
-        let properties = self.properties.get_or_insert(initial);
+        let properties = self.specification.properties.get_or_insert(initial);
         properties.version += 1;
         Ok(properties)
     }
@@ -65,15 +65,15 @@ impl VolumeRecord {
     pub fn build_settings(&self) -> Option<Box<Gated<VolumeSettings>>> {
         let parent = self.clone_state.as_ref().map(|state| state.parent.clone());
         let build_settings =
-            |properties| VolumeSettings { properties, limits: self.limits, parent };
-        Some(self.properties.clone()?.map(build_settings).into())
+            |properties| VolumeSettings { properties, limits: self.specification.limits, parent };
+        Some(self.specification.properties.clone()?.map(build_settings).into())
     }
 
     /// Returns what each replica stores of this record.
     pub fn build_label(&self) -> VolumeLabel {
         VolumeLabel {
             name: self.name.clone(),
-            min_write_replicas: self.min_write_replicas,
+            min_write_replicas: self.specification.min_write_replicas,
             attachments: self.attachments.build_list(),
             settings: self.build_settings(),
         }
@@ -106,7 +106,7 @@ impl VolumeRecord {
         self.rebuild_clone_state(replicas);
         let label = self.find_newer_label(replicas);
         let Some(settings) = label.and_then(|label| label.settings.clone()) else { return };
-        self.limits = settings.limits;
-        self.properties = Some(settings.map(|settings| settings.properties));
+        self.specification.limits = settings.limits;
+        self.specification.properties = Some(settings.map(|settings| settings.properties));
     }
 }

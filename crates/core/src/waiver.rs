@@ -44,7 +44,7 @@ impl VolumeRecord {
     pub fn list_waived_nodes(&self, continuity: Option<Continuity>) -> &BTreeSet<Name> {
         static NO_NODES: BTreeSet<Name> = BTreeSet::new();
         let outage = continuity.map(|continuity| self.identify_outage(continuity));
-        let waiver = self.waiver.as_ref().filter(|waiver| Some(waiver.outage) == outage);
+        let waiver = self.membership.waiver.as_ref().filter(|waiver| Some(waiver.outage) == outage);
         waiver.map_or(&NO_NODES, |waiver| &waiver.nodes)
     }
 
@@ -52,16 +52,16 @@ impl VolumeRecord {
     pub fn waive_node(&mut self, node: &Name, continuity: Continuity) {
         let mut nodes = self.list_waived_nodes(Some(continuity)).clone();
         nodes.insert(node.clone());
-        self.waiver = Some(Waiver { outage: self.identify_outage(continuity), nodes });
+        self.membership.waiver = Some(Waiver { outage: self.identify_outage(continuity), nodes });
     }
 
     /// Ends the waiver of each node that has answered from its recorded disk, or all of it after a commit.
     pub fn expire_waiver<'a>(&mut self, answers: impl Iterator<Item = &'a Member>) {
-        let Some(mut waiver) = self.waiver.take() else { return };
+        let Some(mut waiver) = self.membership.waiver.take() else { return };
         for member in answers.filter(|it| !self.awaits_former_disk(&it.node, it.disk_id)) {
             waiver.nodes.remove(&member.node);
         }
         let is_in_force = waiver.outage.head_id == self.get_head_id() && !waiver.nodes.is_empty();
-        self.waiver = is_in_force.then_some(waiver);
+        self.membership.waiver = is_in_force.then_some(waiver);
     }
 }

@@ -165,13 +165,13 @@ pub struct PendingDecisions {
 
 impl PendingDecisions {
     pub fn from_record(record: &VolumeRecord) -> Option<Self> {
-        let assignments = BTreeMap::from_iter(
-            record
-                .assignments
-                .iter()
-                .filter_map(|it| it.unwitnessed_version.map(|version| (it.node.clone(), version))),
-        );
-        let promotion_epoch = record.unwitnessed_promotion;
+        let assignments =
+            BTreeMap::from_iter(
+                record.membership.assignments.iter().filter_map(|it| {
+                    it.unwitnessed_version.map(|version| (it.node.clone(), version))
+                }),
+            );
+        let promotion_epoch = record.membership.unwitnessed_promotion;
         (!assignments.is_empty() || promotion_epoch.is_some()).then_some(Self {
             volume: record.volume.id,
             assignments,
@@ -181,7 +181,7 @@ impl PendingDecisions {
 
     /// Returns the promotion alone, which an operator may force without a round.
     pub fn from_promotion(record: &VolumeRecord) -> Option<Self> {
-        let promotion_epoch = Some(record.unwitnessed_promotion?);
+        let promotion_epoch = Some(record.membership.unwitnessed_promotion?);
         Some(Self { volume: record.volume.id, assignments: BTreeMap::new(), promotion_epoch })
     }
 
@@ -190,19 +190,25 @@ impl PendingDecisions {
         if record.volume.id != self.volume {
             return;
         }
-        for assignment in &mut record.assignments {
+        for assignment in &mut record.membership.assignments {
             let witnessed_version = self.assignments.get(&assignment.node);
             assignment.unwitnessed_version.take_if(|version| Some(&*version) == witnessed_version);
         }
-        record.unwitnessed_promotion.take_if(|epoch| Some(*epoch) == self.promotion_epoch);
+        record
+            .membership
+            .unwitnessed_promotion
+            .take_if(|epoch| Some(*epoch) == self.promotion_epoch);
     }
 }
 
 impl VolumeRecord {
     /// Makes the nodes that `previous` does not assign wait for a round.
     pub fn require_witnesses(&mut self, previous: &VolumeRecord) {
-        let added =
-            self.assignments.iter_mut().filter(|it| previous.find_assignment(&it.node).is_none());
+        let added = self
+            .membership
+            .assignments
+            .iter_mut()
+            .filter(|it| previous.find_assignment(&it.node).is_none());
         added.for_each(|assignment| assignment.unwitnessed_version = Some(previous.version));
     }
 

@@ -91,7 +91,9 @@ impl VolumeExport {
 
     /// Returns the volume's `limits` and `min_connection_bytes`.
     fn get_settings(&self) -> (IoLimits, u64) {
-        let select_settings = |record: &VolumeRecord| (record.limits, record.min_connection_bytes);
+        let select_settings = |record: &VolumeRecord| {
+            (record.specification.limits, record.specification.min_connection_bytes)
+        };
         self.record.borrow().as_deref().map(select_settings).unwrap_or_default()
     }
 

@@ -163,9 +163,9 @@ impl Source {
     /// It never returns.
     async fn follow_record(&self, metadata: &Client, name: &Name, id: VolumeId) {
         let may_exist = |record: Option<&VolumeRecord>| {
-            record.is_some_and(|VolumeRecord { volume, snapshots, report, .. }| {
+            record.is_some_and(|VolumeRecord { volume, snapshots, status, .. }| {
                 let is_listed = snapshots.published.iter().any(|it| it.id == self.snapshot.id);
-                matches!(report.availability, Availability::MetadataOutdated { .. })
+                matches!(status.report.availability, Availability::MetadataOutdated { .. })
                     || (volume.id == id && (is_listed || snapshots.is_unconfirmed))
             })
         };

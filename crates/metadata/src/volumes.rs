@@ -56,7 +56,10 @@ impl Client {
         let deadline = Instant::now() + SNAPSHOT_LIST_TIMEOUT;
         let awaits_owner = |StoredRecord { record, .. }: &StoredRecord| {
             record.snapshots.is_unconfirmed
-                && !matches!(record.report.availability, Availability::MetadataOutdated { .. })
+                && !matches!(
+                    record.status.report.availability,
+                    Availability::MetadataOutdated { .. }
+                )
         };
         loop {
             // A rebuild rewrites the records before it clears the cluster's mark.
@@ -97,11 +100,15 @@ impl Client {
             false => Some(Cow::Borrowed(self)),
         };
         let Some(client) = client else { return SwapOutcome::Unknown };
-        let is_commit = record.head != previous.head;
+        let is_commit = record.membership.head != previous.membership.head;
         let result = match is_commit {
             true => {
                 // A takeover's commit is an ordinary write, so that a mass attachment fills its batches.
-                let is_serving = previous.head.as_ref().is_some_and(|it| it.epoch == record.epoch);
+                let is_serving = previous
+                    .membership
+                    .head
+                    .as_ref()
+                    .is_some_and(|it| it.epoch == record.membership.epoch);
                 let client = client.create_expedited_client(is_serving);
                 client.commit_record(expected_revision, previous, record).await
             }

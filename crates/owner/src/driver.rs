@@ -345,7 +345,8 @@ impl Driver {
             Ok(continuity) if may_send_swap(&known, &record, etcd_restart_id, continuity) => {
                 // A takeover omits the change if etcd has restarted before its swap.
                 let list_change = self.list_change.as_deref().filter(|(list, _)| {
-                    record.epoch > known.epoch && record.attachments.build_list() == *list
+                    record.membership.epoch > known.membership.epoch
+                        && record.attachments.build_list() == *list
                 });
                 let client = list_change.map_or(metadata, |(_, client)| client);
                 client.replace_record(revision, &known, &record).await
@@ -362,7 +363,7 @@ impl Driver {
             outcome = SwapOutcome::Unknown;
         }
         // No write waits for the swap that acquires the record.
-        if record.epoch > known.epoch
+        if record.membership.epoch > known.membership.epoch
             && !matches!(outcome, SwapOutcome::Unknown | SwapOutcome::Refused)
         {
             let _ = metadata.refresh_continuity(&record).await;
@@ -457,11 +458,11 @@ async fn delay_if_outdated(error: &MetadataError) {
 
 impl DriverState {
     fn save_acked_position(&mut self, acked_positions: &SavedAckedPositions) {
-        let VolumeRecord { volume, name, epoch, .. } = self.coordinator.get_record();
+        let VolumeRecord { volume, name, membership, .. } = self.coordinator.get_record();
         if let Some(position) = self.coordinator.get_acked_position()
             && self.saved_acked_position.is_none_or(|(saved, _)| saved != position)
         {
-            self.saved_acked_position = Some((position, *epoch));
+            self.saved_acked_position = Some((position, membership.epoch));
             acked_positions.save_acked_position(volume.id, name.clone(), position);
         }
     }
@@ -478,7 +479,7 @@ impl DriverState {
             CloseReason::Deleted => {
                 acked_positions.remove_acked_position(record.volume.id, position)
             }
-            CloseReason::Released if record.epoch == epoch => {
+            CloseReason::Released if record.membership.epoch == epoch => {
                 acked_positions.mark_recorded(record.volume.id, position)
             }
             _ => {}

@@ -138,7 +138,7 @@ impl OwnerProcess {
         let continuity = self.metadata.get_continuity();
         let published = self.ended_owners.lock().published_acked_positions.remove(volume);
         let is_outdated = (stored.as_ref()).is_some_and(|it| {
-            matches!(it.record.report.availability, Availability::MetadataOutdated { .. })
+            matches!(it.record.status.report.availability, Availability::MetadataOutdated { .. })
         });
         let current_id = stored.as_ref().map(|it| it.record.volume.id);
         if continuity.is_some()

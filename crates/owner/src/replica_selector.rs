@@ -28,16 +28,16 @@ impl ReplicaSelector {
         head: Option<&Generation>,
         now: Instant,
     ) -> usize {
-        let count = record.assignments.len().max(1);
+        let count = record.membership.assignments.len().max(1);
         let rank_index = |&index: &usize| {
-            let node = &record.assignments.get(index)?.node;
+            let node = &record.membership.assignments.get(index)?.node;
             let is_member = head.is_some_and(|head| head.find_member(node).is_some());
             Some((self.probe_times.get(node).is_some_and(|&time| now < time), !is_member))
         };
         let rotation = (self.query_count..self.query_count + count).map(|index| index % count);
         let index = rotation.min_by_key(rank_index).unwrap_or(0);
         self.query_count = index + 1;
-        let node = record.assignments.get(index).map(|assignment| &assignment.node);
+        let node = record.membership.assignments.get(index).map(|assignment| &assignment.node);
         if let Some(time) = node.and_then(|node| self.probe_times.get_mut(node)) {
             *time = now + PROBE_INTERVAL;
         }

@@ -32,7 +32,7 @@ impl SlowNodes {
     }
 
     pub fn count_degraded_writes(&self, record: &VolumeRecord, samples: &[RequestSample]) {
-        if record.head.as_ref().is_some_and(|head| head.members.len() < REPLICA_COUNT) {
+        if record.membership.head.as_ref().is_some_and(|head| head.members.len() < REPLICA_COUNT) {
             let is_acknowledged_write = |sample: &&RequestSample| {
                 sample.operation == Operation::Write && sample.error.is_none()
             };

@@ -87,7 +87,11 @@ impl SnapshotReader {
 
     /// Also caches the address of each assigned node while etcd works.
     pub fn store_watched_record(&self, record: VolumeRecord) {
-        record.assignments.iter().for_each(|it| self.pool.get_links().cache_address(&it.node));
+        record
+            .membership
+            .assignments
+            .iter()
+            .for_each(|it| self.pool.get_links().cache_address(&it.node));
         *self.watched_record.lock() = Some(record.into());
     }
 
@@ -283,7 +287,7 @@ impl SnapshotReader {
 
     fn get_record(&self) -> Arc<VolumeRecord> {
         let record = self.record.lock().clone();
-        if !record.are_members_compared {
+        if !record.membership.are_members_compared {
             self.refresh_record(record.clone());
         }
         record
@@ -297,7 +301,7 @@ impl SnapshotReader {
     ) -> QueryRunner<Q> {
         let snapshots = snapshots.iter().copied().cloned().collect();
         let watched = self.watched_record.lock().clone();
-        let head = watched.as_ref().unwrap_or(&record).head.as_ref();
+        let head = watched.as_ref().unwrap_or(&record).membership.head.as_ref();
         let first_index = self.selector.lock().select_index(&record, head, Instant::now());
         let format = self.pool.get_process().metadata.get_active_format();
         QueryRunner::new(query, record, snapshots, first_index).with_options(format, self.priority)
@@ -343,7 +347,8 @@ impl SnapshotReader {
     /// A corrupt block says nothing about the node's other blocks.
     fn record_outcome<Q: SnapshotQuery>(&self, runner: &QueryRunner<Q>, has_succeeded: bool) {
         let mut selector = self.selector.lock();
-        let assignment = runner.get_record().assignments.get(runner.get_assignment_index());
+        let assignment =
+            runner.get_record().membership.assignments.get(runner.get_assignment_index());
         if let Some(assignment) = assignment.filter(|_| has_succeeded) {
             selector.record_success(&assignment.node);
         }
@@ -364,7 +369,7 @@ impl SnapshotReader {
         let (metadata, shared) = (self.pool.get_process().metadata.clone(), self.record.clone());
         tokio::spawn(async move {
             if let Ok(Some(stored)) = metadata.read_record(&record.name).await
-                && stored.record.are_members_compared
+                && stored.record.membership.are_members_compared
                 && stored.record.volume.id == record.volume.id
                 && stored.record.volume.can_follow(&record.volume)
             {
@@ -380,7 +385,7 @@ impl SnapshotReader {
         let (now, mut report_times) = (Instant::now(), self.report_times.lock());
         report_times.retain(|_, time| now < *time + REPORT_INTERVAL);
         copies.retain(|(node, block)| {
-            !record.lost_blocks.contains_block(*block) && !report_times.contains_key(node)
+            !record.status.lost_blocks.contains_block(*block) && !report_times.contains_key(node)
         });
         if copies.is_empty() {
             return;

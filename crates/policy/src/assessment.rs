@@ -29,10 +29,11 @@ pub struct Assessment<'a> {
 
 impl<'a> Assessment<'a> {
     pub fn new(view: &View, record: &'a VolumeRecord) -> Self {
-        let has_live_owner = record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
+        let has_live_owner =
+            record.membership.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
         let is_outdated = is_metadata_outdated(view, record);
         let may_be_restored = is_outdated || !view.continuity.covers_record(record);
-        let states = record.assignments.iter().map(|assignment| {
+        let states = record.membership.assignments.iter().map(|assignment| {
             match assess_replica(view, record, has_live_owner, &assignment.node) {
                 ReplicaState::InSync if may_be_restored => ReplicaState::Unproven,
                 ReplicaState::InSync if may_have_unreported_lag(view, record) => {
@@ -57,7 +58,7 @@ impl<'a> Assessment<'a> {
     }
 
     pub fn iter_replicas(&self) -> impl Iterator<Item = (&'a record::Assignment, ReplicaState)> {
-        self.record.assignments.iter().zip(self.replica_states.iter().copied())
+        self.record.membership.assignments.iter().zip(self.replica_states.iter().copied())
     }
 
     pub fn count_replicas(&self, state: ReplicaState) -> usize {
@@ -91,12 +92,16 @@ impl<'a> Assessment<'a> {
 
     /// Returns the gateway to which a client is connected.
     pub fn get_attached_gateway(&self) -> Option<&'a Name> {
-        let owner = self.record.owner.as_ref().filter(|_| self.has_live_owner)?;
+        let owner = self.record.membership.owner.as_ref().filter(|_| self.has_live_owner)?;
         (owner.kind == OwnerKind::Gateway).then_some(&owner.name)
     }
 
     pub fn has_quarantined_replica(&self) -> bool {
-        self.record.assignments.iter().any(|entry| is_quarantined(self.record, &entry.node))
+        self.record
+            .membership
+            .assignments
+            .iter()
+            .any(|entry| is_quarantined(self.record, &entry.node))
     }
 
     /// Returns whether the volume is healthy, but in fewer than `REPLICA_COUNT` racks.
@@ -108,23 +113,23 @@ impl<'a> Assessment<'a> {
 
     pub fn needs_attention(&self, view: &View) -> bool {
         self.state != VolumeState::Healthy
-            || self.record.is_importing
+            || self.record.specification.is_importing
             || crate::reverts::find_obstacle(self.record).is_some()
             || crate::clones::find_copy_error(view, self.record).is_some()
             || self.has_lost_blocks()
             || self.record.iter_unreadable_snapshots().next().is_some()
             || self.record.snapshots.is_pool_unreadable
-            || !self.record.discarded_writes.is_empty()
+            || !self.record.status.discarded_writes.is_empty()
             || self.has_quarantined_replica()
             || self.lacks_rack_diversity(view)
     }
 
     pub fn has_lost_blocks(&self) -> bool {
-        self.record.lost_blocks.block_count > 0
+        self.record.status.lost_blocks.block_count > 0
     }
 
     pub fn is_moving(&self) -> bool {
-        self.record.assignments.iter().any(|assignment| assignment.is_retiring)
+        self.record.membership.assignments.iter().any(|assignment| assignment.is_retiring)
     }
 
     /// A replica on a full disk is `Offline`, but serves reads.
@@ -150,13 +155,13 @@ impl<'a> Assessment<'a> {
             return if is_healthy { VolumeState::Healthy } else { VolumeState::Degraded };
         }
         let is_report_current = self.has_live_owner
-            || record.owner.is_none()
-                && record.assignments.iter().all(|assignment| {
+            || record.membership.owner.is_none()
+                && record.membership.assignments.iter().all(|assignment| {
                     view.find_live_process(&assignment.node).is_none()
                         || find_current_report(view, record, &assignment.node).is_some()
                 });
         let mut usable_count = in_sync_count + self.count_replicas(ReplicaState::Unproven);
-        let has_proof = match &record.report.availability {
+        let has_proof = match &record.status.report.availability {
             Availability::Unavailable { .. } if is_report_current => false,
             Availability::ReadOnly if is_report_current && self.has_live_member(view) => {
                 return VolumeState::ReadOnly;
@@ -177,7 +182,7 @@ impl<'a> Assessment<'a> {
         };
         match usable_count {
             count if count == 0 || !has_proof => VolumeState::Unavailable,
-            count if count < record.min_write_replicas => VolumeState::ReadOnly,
+            count if count < record.specification.min_write_replicas => VolumeState::ReadOnly,
             _ => VolumeState::Degraded,
         }
     }
@@ -192,39 +197,39 @@ fn count_unregistered_members(view: &View, record: &VolumeRecord) -> usize {
             && record.find_assignment(&report.node).is_some()
             && !view.has_metadata_alarm
     };
-    record.report.replicas.iter().filter(is_counted).count()
+    record.status.report.replicas.iter().filter(is_counted).count()
 }
 
 /// Returns whether a majority may be acknowledging writes while its owner cannot report who lacks them.
 pub fn may_have_unreported_lag(view: &View, record: &VolumeRecord) -> bool {
-    view.has_metadata_alarm && record.has_majority_head() && record.owner.is_some()
+    view.has_metadata_alarm && record.has_majority_head() && record.membership.owner.is_some()
 }
 
 pub fn is_quarantined(record: &VolumeRecord, node: &Name) -> bool {
-    record.quarantined.iter().any(|branch| branch.node == *node)
+    record.membership.quarantined.iter().any(|branch| branch.node == *node)
 }
 
 pub fn is_discarded(record: &VolumeRecord, node: &Name) -> bool {
-    record.discards.iter().any(|branch| branch.node == *node)
+    record.membership.discards.iter().any(|branch| branch.node == *node)
 }
 
 pub fn is_head_member(record: &VolumeRecord, node: &Name) -> bool {
-    record.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
+    record.membership.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
 }
 
 /// Returns whether `node` runs on another disk than the one with which it joined the head.
 pub fn has_changed_disk(view: &View, record: &VolumeRecord, node: &Name) -> bool {
-    let member = record.head.as_ref().and_then(|head| head.find_member(node));
+    let member = record.membership.head.as_ref().and_then(|head| head.find_member(node));
     let pair = member.zip(view.find_live_process(node));
     pair.is_some_and(|(member, process)| member.disk_id != process.disk_id)
 }
 
 pub fn is_scrub_pending(record: &VolumeRecord) -> bool {
-    record.scrub_request > record.last_scrub.request
+    record.specification.scrub_request > record.status.last_scrub.request
 }
 
 pub fn is_marked_outdated(record: &VolumeRecord) -> bool {
-    matches!(record.report.availability, Availability::MetadataOutdated { .. })
+    matches!(record.status.report.availability, Availability::MetadataOutdated { .. })
 }
 
 pub fn is_metadata_outdated(view: &View, record: &VolumeRecord) -> bool {
@@ -232,7 +237,7 @@ pub fn is_metadata_outdated(view: &View, record: &VolumeRecord) -> bool {
 }
 
 pub fn find_report<'a>(record: &'a VolumeRecord, node: &Name) -> Option<&'a ReplicaReport> {
-    record.report.replicas.iter().find(|report| report.node == *node)
+    record.status.report.replicas.iter().find(|report| report.node == *node)
 }
 
 /// Returns the last owner's report on `node`, if that owner stopped waiting for the node's answer.
@@ -242,7 +247,7 @@ pub fn find_unanswered_report<'a>(
 ) -> Option<&'a ReplicaReport> {
     find_report(record, node).filter(|report| {
         (report.state, report.incarnation) == (record::ReplicaState::Offline, None)
-            && record.report.availability != Availability::Starting
+            && record.status.report.availability != Availability::Starting
     })
 }
 
@@ -266,10 +271,10 @@ fn assess_replica(
     if is_quarantined(record, node) {
         return ReplicaState::Quarantined;
     }
-    let member = record.head.as_ref().and_then(|head| head.find_member(node));
+    let member = record.membership.head.as_ref().and_then(|head| head.find_member(node));
     let member = member.filter(|member| member.disk_id == process.disk_id);
     let has_not_restarted = member.is_some_and(|member| member.incarnation == process.incarnation);
-    let is_starting = record.report.availability == Availability::Starting;
+    let is_starting = record.status.report.availability == Availability::Starting;
     let report = find_report(record, node).filter(|report| match report.incarnation {
         Some(incarnation) => incarnation == process.incarnation,
         None => has_live_owner && !is_starting,
@@ -298,11 +303,11 @@ fn assess_replica(
         None if has_not_restarted
             && record.is_clean_release()
             && !record.has_majority_head()
-            && record.saved_acked_positions.is_empty() =>
+            && record.membership.saved_acked_positions.is_empty() =>
         {
             ReplicaState::InSync
         }
-        _ if member.is_some() || record.head.is_none() => ReplicaState::Unproven,
+        _ if member.is_some() || record.membership.head.is_none() => ReplicaState::Unproven,
         _ => ReplicaState::Behind,
     }
 }
@@ -338,9 +343,9 @@ mod tests {
     fn cleanly_released_members_without_a_report_are_unproven_while_a_saved_acked_position_is_pending()
      {
         let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.edit_record().report = Default::default();
+        fleet.edit_record().status.report = Default::default();
         assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
-        fleet.edit_record().saved_acked_positions.push(Default::default());
+        fleet.edit_record().membership.saved_acked_positions.push(Default::default());
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
     }
 
@@ -348,9 +353,9 @@ mod tests {
     fn absent_member_of_a_cleanly_released_majority_is_unproven() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.edit_record();
-        record.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        record.membership.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
         assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
-        let report = &mut fleet.edit_record().report.replicas[0];
+        let report = &mut fleet.edit_record().status.report.replicas[0];
         (report.state, report.incarnation) = (record::ReplicaState::Offline, None);
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven, InSync, InSync]));
     }
@@ -360,8 +365,13 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.attach_gateway();
         let record = fleet.edit_record();
-        record.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
-        record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
+        record.membership.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        record
+            .status
+            .report
+            .replicas
+            .iter_mut()
+            .for_each(|it| it.state = record::ReplicaState::Behind);
         assert_eq!(assess_first(&fleet), (Degraded, vec![Behind; 3]));
     }
 
@@ -371,7 +381,7 @@ mod tests {
         fleet.attach_gateway();
         fleet.view.has_metadata_alarm = true;
         assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
-        fleet.edit_record().head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        fleet.edit_record().membership.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
     }
 
@@ -405,7 +415,7 @@ mod tests {
     #[test]
     fn blank_replica_needs_a_resync_once_its_former_disk_is_given_up() {
         let mut fleet = Fleet::with_one_volume(3, 1);
-        let report = &mut fleet.edit_record().report.replicas[0];
+        let report = &mut fleet.edit_record().status.report.replicas[0];
         report.state = record::ReplicaState::Quarantined;
         report.reason = Some(record::ABSENT_QUARANTINE_REASON.into());
         assert_eq!(assess_first(&fleet), (Degraded, vec![Behind, InSync, InSync]));
@@ -417,7 +427,7 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.attach_gateway();
         ["node-0-0", "node-1-0", "node-2-0"].into_iter().for_each(|node| fleet.stop_node(node));
-        assert_eq!(fleet.get_record().report.availability, Availability::Writable);
+        assert_eq!(fleet.get_record().status.report.availability, Availability::Writable);
         assert_eq!(assess_first(&fleet).0, Degraded, "the owner reports the volume as writable");
         fleet.view.has_metadata_alarm = true;
         assert_eq!(assess_first(&fleet).0, Unavailable);
@@ -436,7 +446,7 @@ mod tests {
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
         fleet.attach_gateway();
         assert_eq!(assess_first(&fleet), (Degraded, vec![Unproven; 3]));
-        fleet.edit_record().confirmed_term.raft_term = 5;
+        fleet.edit_record().membership.confirmed_term.raft_term = 5;
         assert_eq!(assess_first(&fleet), (Healthy, vec![InSync; 3]));
     }
 
@@ -444,7 +454,7 @@ mod tests {
     fn outdated_metadata_withdraws_in_sync() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let node = "node-0-0".parse().unwrap();
-        fleet.edit_record().report.availability = Availability::MetadataOutdated { node };
+        fleet.edit_record().status.report.availability = Availability::MetadataOutdated { node };
         assert_eq!(assess_first(&fleet), (Unavailable, vec![Unproven; 3]));
     }
 }

@@ -11,7 +11,7 @@ use mirrorvol_core::{
     id::{Name, SnapshotId},
     lineage::{Generation, Lineage, Position},
     message::ReplicaDetails,
-    record::{Branch, ReplicaState, VolumeRecord},
+    record::{Branch, Membership, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
     saved_acked_position::{AckedPositionVerdict, classify_acked_position},
 };
@@ -59,7 +59,7 @@ pub fn has_same_content(first: &Branch, second: &Branch) -> bool {
 /// replica needs none or does not answer. The report of a commit can precede that decision.
 pub fn is_finding_recorded(record: &VolumeRecord, branch: &Branch) -> bool {
     record.find_assignment(&branch.node).is_none()
-        || record.quarantined.iter().any(|recorded| has_same_content(branch, recorded))
+        || record.membership.quarantined.iter().any(|recorded| has_same_content(branch, recorded))
         || find_report(record, &branch.node).is_some_and(|report| {
             !report.may_have_diverged
                 && (report.incarnation.is_some() || report.state == ReplicaState::Offline)
@@ -112,7 +112,7 @@ pub fn evaluate_choice(
             })
         };
         if let Some(branch) =
-            record.quarantined.iter().find(|it| it.node == *other).filter(is_absent)
+            record.membership.quarantined.iter().find(|it| it.node == *other).filter(is_absent)
         {
             discarded.push(unknown);
             discards.push(branch.clone());
@@ -172,7 +172,9 @@ pub fn evaluate_choice(
 
     let mut hasher = blake3::Hasher::new_derive_key("mirrorvol choice token 1");
     let kept_branch = needs_promotion.then(|| Branch::from_summary(node.clone(), &kept.summary));
-    hasher.update(format!("{} {node} {}", record.volume.id, record.last_forced_epoch).as_bytes());
+    hasher.update(
+        format!("{} {node} {}", record.volume.id, record.membership.last_forced_epoch).as_bytes(),
+    );
     for Branch { node, instance, position, resync_epoch } in kept_branch.iter().chain(&discards) {
         hasher.update(
             format!(" {node} {instance} {} {resync_epoch:?}", position.sequence).as_bytes(),
@@ -236,20 +238,22 @@ fn simulate_promotion(
     record: &VolumeRecord,
     kept: &ReplicaDetails,
 ) -> (VolumeRecord, Option<Lineage>) {
-    let (epoch, mut ancestry) = (record.epoch.get_next(), kept.summary.lineage.clone());
+    let (epoch, mut ancestry) = (record.membership.epoch.get_next(), kept.summary.lineage.clone());
     let (sequence, members) = (kept.summary.sequence, vec![kept.member.clone()]);
     let reason = select_promotion_reason(&kept.summary);
     let head = Generation::new(ancestry.get_last(), sequence, epoch, members, reason, 0);
     ancestry.append_generation(head.clone());
     let (head, forks) = (Some(head), BTreeMap::new());
-    let record = VolumeRecord { epoch, head, last_forced_epoch: epoch, forks, ..record.clone() };
+    let mut record = record.clone();
+    record.membership =
+        Membership { epoch, head, last_forced_epoch: epoch, forks, ..record.membership };
     (record, Some(ancestry))
 }
 
 fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<String> {
     let (node, summary) = (&kept.member.node, &kept.summary);
     let mut risks = Vec::new();
-    if let Some(head) = &record.head {
+    if let Some(head) = &record.membership.head {
         let acked_position = record
             .get_head_acked_position()
             .map_or(head.start_sequence, |acked_position| acked_position.position.sequence);
@@ -260,7 +264,7 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
                 head.number
             ));
         } else if let Some((holder, sequence)) =
-            record.stored_positions.find_write_after(head.id, summary.sequence)
+            record.membership.stored_positions.find_write_after(head.id, summary.sequence)
         {
             risks.push(format!(
                 "{node} ends at write {}. {holder} has stored write {sequence}, which may have been \
@@ -269,7 +273,7 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
             ));
         }
     }
-    let mut acked_positions = record.saved_acked_positions.iter();
+    let mut acked_positions = record.membership.saved_acked_positions.iter();
     if acked_positions.any(|&it| {
         classify_acked_position(record, &summary.lineage, it) == AckedPositionVerdict::Lost
     }) {
@@ -417,7 +421,7 @@ mod tests {
         let (first, last) = (lineage.get_first().unwrap().clone(), lineage.get_last().unwrap());
         let head = Generation { reason: ChangeReason::ForcedIncomplete, ..last.clone() };
         *lineage = Lineage::from_iter([first, head.clone()]);
-        divergence.fleet.edit_record().head = Some(head);
+        divergence.fleet.edit_record().membership.head = Some(head);
         let choice = evaluate_node(&divergence, "node-2-0").unwrap();
         assert_eq!(Vec::from_iter(list_losses(&choice).iter().map(|it| it.2)), [None, None]);
         assert_eq!(choice.preview.warnings, [INCOMPLETE_PROMOTION_WARNING]);
@@ -566,7 +570,7 @@ mod tests {
             ReplicaSummary { instance: InstanceId(99), ..ReplicaSummary::default() };
         let choice = evaluate_node(&divergence, "node-2-0").unwrap();
         assert_eq!(list_losses(&choice)[0], ("node-0-0", None, None));
-        assert_eq!(choice.discards, divergence.fleet.get_record().quarantined);
+        assert_eq!(choice.discards, divergence.fleet.get_record().membership.quarantined);
     }
 
     #[test]

@@ -71,7 +71,12 @@ pub fn start_collection(
 
 impl SurplusReplica {
     pub fn list_nodes(&self) -> Vec<Name> {
-        self.record.assignments.iter().map(|assignment| assignment.node.clone()).collect()
+        self.record
+            .membership
+            .assignments
+            .iter()
+            .map(|assignment| assignment.node.clone())
+            .collect()
     }
 
     /// `stored` was read after `answers`.
@@ -113,7 +118,7 @@ impl SurplusReplica {
             }
             Disposal::Quarantine => {
                 let branch = Branch::from_summary(node.clone(), &settled.summary);
-                record.quarantined.push(branch);
+                record.membership.quarantined.push(branch);
                 "it returned with a diverged history"
             }
             Disposal::Reassign => "it returned with data that the volume may need",
@@ -123,9 +128,9 @@ impl SurplusReplica {
         let target_disk_id = Some(self.details.member.disk_id);
         let assignment =
             Assignment { is_retiring, target_disk_id, ..Assignment::new(node.clone()) };
-        record.assignments.push(assignment);
+        record.membership.assignments.push(assignment);
         record.require_witnesses(&previous);
-        record.surplus_scrub = None;
+        record.specification.surplus_scrub = None;
         build_update(revision, record, format!("assigned {node}: {reason}"))
     }
 }

@@ -26,7 +26,7 @@ pub fn plan_evacuations<'a>(
     let mut sources: BTreeMap<_, Vec<&VolumeRecord>> = BTreeMap::new();
     // The old replica of a volume with lost blocks is kept, so its move would free nothing.
     for &record in volumes.iter().filter(|record| !record.requires_all_replicas()) {
-        for node in record.assignments.iter().map(|assignment| &assignment.node) {
+        for node in record.membership.assignments.iter().map(|assignment| &assignment.node) {
             let space = &view.nodes[node].space;
             if space.is_below(SpaceThreshold::Warning) && !view.nodes[node].is_in_maintenance {
                 sources.entry((space.free_bytes, node)).or_default().push(record);

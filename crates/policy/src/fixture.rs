@@ -127,8 +127,9 @@ impl Fleet {
         let gateway = GatewayView { incarnation, ..GatewayView::default() };
         self.view.gateways.insert(name.clone(), gateway);
         let record = self.edit_record();
-        record.owner = Some(Owner { kind: OwnerKind::Gateway, name, incarnation, id: OwnerId(1) });
-        record.acked_position.is_clean_release = false;
+        record.membership.owner =
+            Some(Owner { kind: OwnerKind::Gateway, name, incarnation, id: OwnerId(1) });
+        record.membership.acked_position.is_clean_release = false;
     }
 
     pub fn settle_volumes(&mut self) {
@@ -143,8 +144,8 @@ impl Fleet {
     pub fn finish_scrubs(&mut self) {
         for stored in self.view.volumes.values_mut() {
             let record = &mut Arc::make_mut(stored).record;
-            (record.last_scrub.request, record.last_scrub.replica_count) =
-                (record.scrub_request, 3);
+            (record.status.last_scrub.request, record.status.last_scrub.replica_count) =
+                (record.specification.scrub_request, 3);
         }
     }
 
@@ -155,7 +156,7 @@ impl Fleet {
         for update in planner.plan_updates(&self.view, self.now, self.now.as_millis() as u64) {
             let stored = Arc::make_mut(self.view.volumes.get_mut(&update.record.name).unwrap());
             assert_eq!(stored.revision, update.expected_revision, "two updates of one volume");
-            for member in stored.record.head.iter().flat_map(|head| &head.members) {
+            for member in stored.record.membership.head.iter().flat_map(|head| &head.members) {
                 let is_assigned = update.record.find_assignment(&member.node).is_some();
                 assert!(is_assigned || self.view.nodes[&member.node].is_removed, "{update:?}");
             }
@@ -189,7 +190,7 @@ impl Fleet {
             member: find_member(&self.view, &node).unwrap(),
             volume: record.volume,
             label: VolumeLabel::new(record.name.clone(), 2),
-            fence: Fence { epoch: record.epoch, owner_id: OwnerId(1) },
+            fence: Fence { epoch: record.membership.epoch, owner_id: OwnerId(1) },
             summary,
         };
         (node, Answer::Replica(Box::new(details)))
@@ -203,7 +204,8 @@ fn find_member(view: &View, node: &Name) -> Option<Member> {
 
 /// Does what an owner would: makes the live replicas the members, and records a clean release.
 fn settle_record(view: &View, record: &mut VolumeRecord) {
-    let usable = record.assignments.iter().filter(|entry| !is_quarantined(record, &entry.node));
+    let usable =
+        record.membership.assignments.iter().filter(|entry| !is_quarantined(record, &entry.node));
     let mut usable: Vec<_> = usable
         .filter_map(|entry| Some((find_member(view, &entry.node)?, entry.is_retiring)))
         .collect();
@@ -214,13 +216,20 @@ fn settle_record(view: &View, record: &mut VolumeRecord) {
     }
     let mut members: Vec<_> = usable.into_iter().map(|(member, _)| member).collect();
     members.sort();
-    let is_unchanged = record.head.as_ref().is_some_and(|head| head.members == members);
-    if members.len() >= record.min_write_replicas && !is_unchanged {
-        record.epoch += 1;
+    let is_unchanged = record.membership.head.as_ref().is_some_and(|head| head.members == members);
+    if members.len() >= record.specification.min_write_replicas && !is_unchanged {
+        record.membership.epoch += 1;
         let reason = ChangeReason::OwnerChanged;
         record_clean_release(
             record,
-            Generation::new(record.head.as_ref(), Sequence::ZERO, record.epoch, members, reason, 0),
+            Generation::new(
+                record.membership.head.as_ref(),
+                Sequence::ZERO,
+                record.membership.epoch,
+                members,
+                reason,
+                0,
+            ),
         );
     }
 }
@@ -238,13 +247,13 @@ fn record_clean_release(record: &mut VolumeRecord, head: Generation) {
         may_have_diverged: false,
         is_mixed: false,
     });
-    record.report = OwnerReport {
+    record.status.report = OwnerReport {
         availability: Availability::Writable,
         replicas: replicas.collect(),
         evidence: None,
     };
     let position = Position { generation: head.id, sequence: head.start_sequence };
-    (record.acked_position, record.head) =
+    (record.membership.acked_position, record.membership.head) =
         (AckedPosition { position, is_clean_release: true }, Some(head));
 }
 
@@ -258,7 +267,7 @@ impl Divergence {
     pub fn new() -> Self {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.edit_record();
-        let first = record.head.clone().unwrap();
+        let first = record.membership.head.clone().unwrap();
         let (old_members, new_members) = (first.members[..2].to_vec(), first.members[2..].to_vec());
         let old = Generation::new(
             Some(&first),
@@ -276,7 +285,7 @@ impl Divergence {
             ChangeReason::Forced,
             0,
         );
-        (record.epoch, record.last_forced_epoch) = (Epoch(3), Epoch(3));
+        (record.membership.epoch, record.membership.last_forced_epoch) = (Epoch(3), Epoch(3));
         record_clean_release(record, forced.clone());
         let mut answers = BTreeMap::from([fleet.build_answer(
             "node-2-0",
@@ -288,7 +297,11 @@ impl Divergence {
                 fleet.build_answer(node, &[first.clone(), old.clone()], Sequence(30));
             let summary = &mut answer.edit_details().summary;
             summary.is_quarantined = true;
-            fleet.edit_record().quarantined.push(Branch::from_summary(node.clone(), summary));
+            fleet
+                .edit_record()
+                .membership
+                .quarantined
+                .push(Branch::from_summary(node.clone(), summary));
             answers.insert(node, answer);
         }
         Self { fleet, answers }

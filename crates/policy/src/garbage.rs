@@ -79,8 +79,8 @@ pub fn decide_disposal(view: &View, survey: &Survey, surplus: &ReplicaDetails) -
 }
 
 fn fills_missing_rack(view: &View, record: &VolumeRecord, node: &Name) -> bool {
-    let locations = view.select_distinct_racks(record.assignments.iter());
-    record.assignments.len() < REPLICA_COUNT
+    let locations = view.select_distinct_racks(record.membership.assignments.iter());
+    record.membership.assignments.len() < REPLICA_COUNT
         && view.nodes.get(node).is_some_and(|node| {
             node.accepts_replicas() && locations.iter().all(|&(_, rack)| *rack != node.rack)
         })
@@ -115,19 +115,19 @@ mod tests {
     }
 
     fn replace_replica_in(mut fleet: Fleet) -> (Fleet, Name, BTreeMap<Name, Answer>) {
-        let old_node = fleet.get_record().assignments[0].node.clone();
-        let mut lineage = vec![fleet.get_record().head.clone().unwrap()];
+        let old_node = fleet.get_record().membership.assignments[0].node.clone();
+        let mut lineage = vec![fleet.get_record().membership.head.clone().unwrap()];
         let mut answers =
             BTreeMap::from([fleet.build_answer(old_node.as_str(), &lineage, Sequence::ZERO)]);
         let spare =
             fleet.view.nodes.keys().find(|node| fleet.get_record().find_assignment(node).is_none());
         let spare = spare.cloned().unwrap();
-        fleet.edit_record().assignments[0].node = spare;
+        fleet.edit_record().membership.assignments[0].node = spare;
         fleet.settle_volumes();
         request_surplus_scrub(fleet.edit_record(), [old_node.clone()]);
         fleet.finish_scrubs();
-        lineage.extend(fleet.get_record().head.clone());
-        let assignments = fleet.get_record().assignments.iter();
+        lineage.extend(fleet.get_record().membership.head.clone());
+        let assignments = fleet.get_record().membership.assignments.iter();
         answers.extend(
             assignments
                 .map(|entry| fleet.build_answer(entry.node.as_str(), &lineage, Sequence::ZERO)),
@@ -153,7 +153,7 @@ mod tests {
     #[test]
     fn stale_replica_of_a_volume_with_lost_blocks_is_assigned_again() {
         let (mut fleet, old_node, answers) = replace_replica();
-        fleet.edit_record().lost_blocks.extents.push(Extent::from_block(0));
+        fleet.edit_record().status.lost_blocks.extents.push(Extent::from_block(0));
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
         assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);
@@ -175,7 +175,7 @@ mod tests {
     #[test]
     fn replica_with_a_history_is_assigned_again_if_its_volume_has_only_two() {
         let (mut fleet, old_node, mut answers) = replace_replica();
-        answers.remove(&fleet.edit_record().assignments.remove(0).node);
+        answers.remove(&fleet.edit_record().membership.assignments.remove(0).node);
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
         assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Reassign);
@@ -197,8 +197,8 @@ mod tests {
         let summary = &mut answers.get_mut(&old_node).unwrap().edit_details().summary;
         *summary = ReplicaSummary { resync_epoch: Some(Epoch(1)), ..Default::default() };
         let record = fleet.edit_record();
-        (record.min_write_replicas, record.surplus_scrub) = (3, None);
-        let member = record.assignments[0].node.clone();
+        (record.specification.min_write_replicas, record.specification.surplus_scrub) = (3, None);
+        let member = record.membership.assignments[0].node.clone();
         fleet.stop_node(member.as_str());
         answers.insert(member, Answer::Missing);
         assert_eq!(Assessment::new(&fleet.view, fleet.get_record()).state, VolumeState::ReadOnly);
@@ -243,8 +243,9 @@ mod tests {
             [(0, 0, Disposal::Scrub), (1, 0, Disposal::Postpone), (1, 1, Disposal::Delete)]
         {
             let record = fleet.edit_record();
-            record.required_scrub_request = 1;
-            (record.scrub_request, record.last_scrub.request) = (requested, finished);
+            record.specification.required_scrub_request = 1;
+            (record.specification.scrub_request, record.status.last_scrub.request) =
+                (requested, finished);
             let survey = Survey::new(fleet.get_record(), answers.clone());
             let surplus = survey.answers[&old_node].get_details().unwrap();
             assert_eq!(decide_disposal(&fleet.view, &survey, surplus), expected);
@@ -255,7 +256,7 @@ mod tests {
     fn surplus_scrub_from_before_a_rebuild_permits_no_deletion() {
         let (mut fleet, old_node, answers) = replace_replica();
         let record = fleet.edit_record();
-        record.required_scrub_request = record.last_scrub.request + 1;
+        record.specification.required_scrub_request = record.status.last_scrub.request + 1;
         assert!(are_members_verified(record, &old_node));
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
@@ -266,9 +267,9 @@ mod tests {
     #[test]
     fn surplus_replica_is_unassigned_only_after_it_has_left_the_head() {
         let (mut fleet, old_node, _) = replace_replica();
-        fleet.edit_record().assignments.push(Assignment::new(old_node.clone()));
+        fleet.edit_record().membership.assignments.push(Assignment::new(old_node.clone()));
         fleet.settle_volumes();
-        fleet.edit_record().assignments[3].is_retiring = true;
+        fleet.edit_record().membership.assignments[3].is_retiring = true;
         assert!(is_head_member(fleet.get_record(), &old_node));
         assert!(are_members_verified(fleet.get_record(), &old_node));
         let mut planner = Planner::new(Policy::default(), 1, fleet.now);
@@ -283,7 +284,7 @@ mod tests {
     #[test]
     fn scrub_from_before_the_replica_became_surplus_permits_no_deletion() {
         let (mut fleet, old_node, answers) = replace_replica();
-        fleet.edit_record().surplus_scrub = None;
+        fleet.edit_record().specification.surplus_scrub = None;
         let survey = Survey::new(fleet.get_record(), answers);
         let surplus = survey.answers[&old_node].get_details().unwrap();
         assert_eq!(decide_disposal(&fleet.view, &survey, surplus), Disposal::Scrub);

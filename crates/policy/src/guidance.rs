@@ -40,10 +40,10 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
         VolumeState::ReadOnly => {
             status.waiting_for = list_unwritable_nodes(view, assessment);
             status.options = list_read_only_options(view, assessment, &status.waiting_for);
-            let minimum = record.min_write_replicas;
+            let minimum = record.specification.min_write_replicas;
             format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
         }
-        VolumeState::Degraded if record.head.is_none() => "it is being created".into(),
+        VolumeState::Degraded if record.membership.head.is_none() => "it is being created".into(),
         VolumeState::Degraded => {
             status.options =
                 list_remedies(view, assessment, &list_unwritable_nodes(view, assessment));
@@ -73,8 +73,12 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     }
     explain_losses(assessment, status);
     status.options.extend(list_quarantine_options(assessment));
-    let needs_node = record.assignments.len() < REPLICA_COUNT
-        || record.assignments.iter().any(|entry| needs_space(view, assessment, &entry.node));
+    let needs_node = record.membership.assignments.len() < REPLICA_COUNT
+        || record
+            .membership
+            .assignments
+            .iter()
+            .any(|entry| needs_space(view, assessment, &entry.node));
     let option = match assessment.state {
         VolumeState::ReadOnly => "Add a node in another rack. It then gets a new replica.",
         VolumeState::Degraded if needs_node => {
@@ -134,7 +138,8 @@ fn lacks_quarantined_replica(record: &VolumeRecord, node: &Name) -> bool {
 /// can be determined and read. Sequences order only the replicas of one generation.
 fn select_quarantined_replica(assessment: &Assessment, nodes: &[Name]) -> Result<Name, Vec<Name>> {
     let record = assessment.record;
-    let find_branch = |node: &Name| record.quarantined.iter().find(|it| it.node == *node);
+    let find_branch =
+        |node: &Name| record.membership.quarantined.iter().find(|it| it.node == *node);
     let branches: Vec<_> = nodes.iter().filter_map(find_branch).collect();
     let is_online = |node: &Name| {
         assessment.get_replica_state(node) != Some(ReplicaState::Offline)
@@ -198,7 +203,7 @@ fn select_current_replica(assessment: &Assessment) -> Result<Name, Vec<Name>> {
 
 /// Returns the last position that `record` knows of the quarantined or current replica on `node`.
 fn find_position(record: &VolumeRecord, node: &Name) -> Position {
-    let branch = record.quarantined.iter().find(|branch| branch.node == *node);
+    let branch = record.membership.quarantined.iter().find(|branch| branch.node == *node);
     let sequence = record
         .get_head_acked_position()
         .map_or(Sequence::ZERO, |acked_position| acked_position.position.sequence);
@@ -248,7 +253,7 @@ fn describe_other_branches(
     nodes: &[Name],
     latest: &Name,
 ) -> Option<String> {
-    let branches = &assessment.record.quarantined;
+    let branches = &assessment.record.membership.quarantined;
     let generation = branches.iter().find(|it| it.node == *latest)?.position.generation;
     let others = branches
         .iter()
@@ -336,11 +341,11 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
     // A resync starts only if it leads to a generation with `min_write_replicas` members.
     let usable = list_nodes(assessment, |node, state| is_usable(state) && !awaited.contains(node));
     let mut options = list_remedies(view, assessment, awaited);
-    if assessment.record.head.as_ref().is_some_and(Generation::is_forced) {
+    if assessment.record.membership.head.as_ref().is_some_and(Generation::is_forced) {
         let warning = " A replica with writes that the promoted one lacks is quarantined.";
         options.iter_mut().for_each(|option| option.push_str(warning));
     }
-    if !returning.is_empty() && usable.len() >= assessment.record.min_write_replicas {
+    if !returning.is_empty() && usable.len() >= assessment.record.specification.min_write_replicas {
         options.insert(0, format!("Wait for the resync of {}.", join_names(&returning)));
     } else if has_spare_node(view, assessment) {
         options.push("Wait for a new replica, which the controller adds in another rack.".into());
@@ -371,11 +376,12 @@ fn list_promotion_options(view: &View, assessment: &Assessment) -> Vec<String> {
         .collect();
     candidates
         .sort_by_key(|&(number, sequence, report)| (report.is_mixed, Reverse((number, sequence))));
-    let start_sequence = record.head.as_ref().map_or(Sequence::ZERO, |head| head.start_sequence);
+    let start_sequence =
+        record.membership.head.as_ref().map_or(Sequence::ZERO, |head| head.start_sequence);
     let acked_sequence =
         record.get_head_acked_position().map_or(start_sequence, |it| it.position.sequence);
     let stored_write =
-        record.stored_positions.find_write_after(record.get_head_id(), acked_sequence);
+        record.membership.stored_positions.find_write_after(record.get_head_id(), acked_sequence);
     let known_sequence = stored_write.map_or(acked_sequence, |(_, sequence)| sequence);
     options.extend(candidates.iter().map(|&(number, sequence, report)| {
         let node = &report.node;
@@ -420,7 +426,7 @@ mod tests {
         for (last_generation_number, option_count) in [(Some(1), 2), (None, 1)] {
             let node: Name = "node-0-0".parse().unwrap();
             let incarnation = fleet.view.find_live_process(&node).map(|it| it.incarnation);
-            let report = &mut fleet.edit_record().report.replicas[0];
+            let report = &mut fleet.edit_record().status.report.replicas[0];
             (report.node, report.incarnation) = (node, incarnation);
             report.last_generation_number = last_generation_number;
             let assessment = Assessment::new(&fleet.view, fleet.get_record());
@@ -447,9 +453,9 @@ mod tests {
             let command = format!("`mirrorvol node remove {arguments}`");
             assert!(status.options[2].contains(&command), "{:?}", status.options);
         };
-        fleet.edit_record().head.as_mut().unwrap().members[2].disk_id.0 += 1;
+        fleet.edit_record().membership.head.as_mut().unwrap().members[2].disk_id.0 += 1;
         assert_awaited(&fleet, "node-2-0 --former-disk");
-        fleet.edit_record().head.as_mut().unwrap().members.truncate(2);
+        fleet.edit_record().membership.head.as_mut().unwrap().members.truncate(2);
         fleet.stop_node("node-2-0");
         assert_awaited(&fleet, "node-2-0");
     }
@@ -477,8 +483,8 @@ mod tests {
         let node: Name = "node-0-0".parse().unwrap();
         let incarnation = fleet.view.find_live_process(&node).map(|it| it.incarnation);
         let record = fleet.edit_record();
-        record.acked_position.position.sequence = Sequence(9);
-        let report = &mut record.report.replicas[0];
+        record.membership.acked_position.position.sequence = Sequence(9);
+        let report = &mut record.status.report.replicas[0];
         (report.node, report.incarnation) = (node, incarnation);
         (report.last_generation_number, report.last_sequence) = (Some(1), Some(Sequence(2)));
         assert!(join_options(&fleet).contains("lacks: at least 7. `"));
@@ -486,7 +492,7 @@ mod tests {
         fleet.edit_record().volume.snapshot_area =
             Some(mirrorvol_core::snapshot::SnapshotArea::DEFAULT);
         assert!(join_options(&fleet).contains("lacks: their number is unknown. `"));
-        fleet.edit_record().report.replicas[0].is_mixed = true;
+        fleet.edit_record().status.report.replicas[0].is_mixed = true;
         assert!(join_options(&fleet).contains("its image is mixed"));
     }
 
@@ -499,7 +505,7 @@ mod tests {
             (WriteQuorum::Majority, 2, false),
         ] {
             let mut fleet = Fleet::with_one_volume(3, 1);
-            fleet.edit_record().head.as_mut().unwrap().quorum = quorum;
+            fleet.edit_record().membership.head.as_mut().unwrap().quorum = quorum;
             fleet.attach_gateway();
             fleet.view.gateways.clear();
             let nodes = ["node-0-0", "node-1-0", "node-2-0"];
@@ -513,7 +519,7 @@ mod tests {
     #[test]
     fn resolution_steps_name_the_latest_quarantined_replica() {
         let mut fleet = Divergence::new().fleet;
-        fleet.edit_record().quarantined[0].position.sequence = Sequence(12);
+        fleet.edit_record().membership.quarantined[0].position.sequence = Sequence(12);
         let options = join_options(&fleet);
         assert!(options.contains("--keep node-1-0") && options.contains("--node node-1-0"));
 
@@ -526,11 +532,11 @@ mod tests {
     #[test]
     fn later_quarantined_generation_outranks_a_higher_sequence() {
         let mut fleet = Divergence::new().fleet;
-        let position = &mut fleet.edit_record().quarantined[1].position;
+        let position = &mut fleet.edit_record().membership.quarantined[1].position;
         (position.generation, position.sequence) = (GenerationId(3), Sequence(25));
         assert!(join_options(&fleet).contains("Start or reconnect node-0-0, node-1-0 first"));
         for (node, number) in [("node-0-0", 2), ("node-1-0", 3)] {
-            let reports = &mut fleet.edit_record().report.replicas;
+            let reports = &mut fleet.edit_record().status.report.replicas;
             let mut report = reports[0].clone();
             (report.node, report.last_generation_number) = (node.parse().unwrap(), Some(number));
             reports.push(report);
@@ -584,7 +590,7 @@ mod tests {
         assert!(options.contains("@tuesday`") && !options.contains("@sunday"), "{options}");
         assert!(options.contains("on node-2-0 is") && options.contains("@monday`"), "{options}");
 
-        fleet.edit_record().assignments[0].has_replaced_disk = true;
+        fleet.edit_record().membership.assignments[0].has_replaced_disk = true;
         let options = join_options(&fleet);
         assert!(options.contains("--former-disk`"), "{options}");
     }
@@ -605,7 +611,7 @@ mod tests {
     #[test]
     fn node_whose_read_errors_delay_writes_is_named() {
         let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.edit_record().lost_blocks.block_count = 1;
+        fleet.edit_record().status.lost_blocks.block_count = 1;
         fleet.edit_record().snapshots.read_error_node = Some("node-2-0".parse().unwrap());
         let options = join_options(&fleet);
         assert!(options.contains("`mirrorvol node remove node-2-0`"), "{options}");
@@ -634,7 +640,7 @@ mod tests {
         let mut assessment = Assessment::new(&fleet.view, fleet.get_record());
         assessment.replica_states[0] = ReplicaState::Behind;
         assessment.replica_states[1] = ReplicaState::Offline;
-        let awaited = [fleet.get_record().assignments[1].node.clone()];
+        let awaited = [fleet.get_record().membership.assignments[1].node.clone()];
         let options = list_read_only_options(&fleet.view, &assessment, &awaited).join(" ");
         assert!(options.starts_with("Wait for the resync"), "{options}");
         assert!(options.contains(&format!("Start or reconnect {}", awaited[0])), "{options}");

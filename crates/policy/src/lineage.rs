@@ -75,7 +75,12 @@ impl<'a> Survey<'a> {
         self.iter_replicas().filter(|details| {
             self.classify_details(details) == Verdict::HoldsHead
                 && !is_newer_than_record(self.record, details)
-                && self.record.head.iter().any(|head| head.members.contains(&details.member))
+                && self
+                    .record
+                    .membership
+                    .head
+                    .iter()
+                    .any(|head| head.members.contains(&details.member))
                 && assessment.get_replica_state(&details.member.node) == Some(ReplicaState::InSync)
         })
     }
@@ -93,8 +98,19 @@ impl Answer {
 /// Returns whether answers that nodes gave between the reads of `before` and `after` all describe
 /// one volume, owner, head and set of assignments.
 pub fn is_survey_consistent(before: &VolumeRecord, after: &VolumeRecord) -> bool {
-    (after.volume.id, after.epoch, &after.owner, &after.head, &after.assignments)
-        == (before.volume.id, before.epoch, &before.owner, &before.head, &before.assignments)
+    (
+        after.volume.id,
+        after.membership.epoch,
+        &after.membership.owner,
+        &after.membership.head,
+        &after.membership.assignments,
+    ) == (
+        before.volume.id,
+        before.membership.epoch,
+        &before.membership.owner,
+        &before.membership.head,
+        &before.membership.assignments,
+    )
 }
 
 /// Returns whether the replica has seen more than `record`, which was read after it answered.
@@ -107,7 +123,7 @@ fn explain_outdated_record(record: &VolumeRecord, details: &ReplicaDetails) -> O
     let (epoch, size_bytes) = (details.fence.epoch, details.volume.size_bytes);
     if verdict == Verdict::MetadataOutdated {
         Some(verdict.to_string())
-    } else if epoch > record.epoch {
+    } else if epoch > record.membership.epoch {
         Some(format!("metadata outdated: it has seen epoch {epoch}, later than the recorded one"))
     } else if size_bytes > record.volume.size_bytes {
         Some(format!("metadata outdated: it has {size_bytes} bytes, more than the recorded size"))
@@ -189,8 +205,8 @@ fn find_common_position(
 
 /// Compares a quarantined replica with the head, and any other replica with the quarantined ones.
 fn find_fork(survey: &Survey, generations: &GenerationIndex, node: &Name) -> Option<Fork> {
-    let (record, head) = (survey.record, survey.record.head.as_ref()?);
-    let branch = record.quarantined.iter().find(|branch| branch.node == *node);
+    let (record, head) = (survey.record, survey.record.membership.head.as_ref()?);
+    let branch = record.membership.quarantined.iter().find(|branch| branch.node == *node);
     let (position, resync_epoch) = match survey.answers.get(node)? {
         Answer::Replica(details) => (details.summary.get_position(), details.summary.resync_epoch),
         Answer::Unreachable(_) => (branch?.position, branch?.resync_epoch),
@@ -203,7 +219,7 @@ fn find_fork(survey: &Survey, generations: &GenerationIndex, node: &Name) -> Opt
         let start = Position { generation: head.id, sequence: head.start_sequence };
         vec![last.or((position.generation != head.id).then_some(start))?]
     } else {
-        record.quarantined.iter().map(|branch| branch.position).collect()
+        record.membership.quarantined.iter().map(|branch| branch.position).collect()
     };
     let forks = other_side.into_iter().map(|other| {
         match find_common_position(generations, position, other) {
@@ -261,8 +277,10 @@ fn list_warnings(survey: &Survey, replicas: &[ReplicaLineage]) -> Vec<String> {
 pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLineage {
     let record = survey.record;
     let histories = survey.iter_replicas().flat_map(|details| details.summary.lineage.iter());
-    let by_number: BTreeMap<_, _> =
-        histories.chain(&record.head).map(|entry| ((entry.number, entry.id), entry)).collect();
+    let by_number: BTreeMap<_, _> = histories
+        .chain(&record.membership.head)
+        .map(|entry| ((entry.number, entry.id), entry))
+        .collect();
     let by_id: GenerationIndex = by_number.values().map(|&entry| (entry.id, entry)).collect();
     let mut ancestor_ids = HashSet::from([record.get_head_id()]);
     let generations = by_number.into_values().rev().map(|entry| {
@@ -296,7 +314,7 @@ pub fn describe_lineage(survey: &Survey, assessment: &Assessment) -> VolumeLinea
     let replicas: Vec<_> = replicas.collect();
     VolumeLineage {
         name: record.name.clone(),
-        head: record.head.as_ref().map(|head| head.id.to_string()),
+        head: record.membership.head.as_ref().map(|head| head.id.to_string()),
         generations: generations.collect(),
         warnings: list_warnings(survey, &replicas),
         replicas,
@@ -417,7 +435,7 @@ mod tests {
         let head = Generation::new(parent, summary.sequence, Epoch(3), members, reason, 1);
         summary.lineage.append_generation(head.clone());
         summary.is_quarantined = false;
-        divergence.fleet.edit_record().head = Some(head);
+        divergence.fleet.edit_record().membership.head = Some(head);
     }
 
     fn build_graph(divergence: &Divergence) -> LineageGraph {
@@ -458,7 +476,7 @@ mod tests {
         let mut divergence = Divergence::new();
         let summary = &divergence.edit_details("node-2-0").summary;
         let branch = Branch::from_summary("node-2-0".parse().unwrap(), summary);
-        divergence.fleet.edit_record().quarantined = vec![branch];
+        divergence.fleet.edit_record().membership.quarantined = vec![branch];
         commit_generation(&mut divergence, "node-0-0", ChangeReason::Forced);
         let graph = build_graph(&divergence);
         assert_eq!(list_counts(&graph), ["20", "20", "5"]);
@@ -489,7 +507,7 @@ mod tests {
     #[test]
     fn replica_that_is_behind_does_not_move_the_fork() {
         let mut divergence = Divergence::new();
-        divergence.fleet.edit_record().quarantined.pop();
+        divergence.fleet.edit_record().membership.quarantined.pop();
         let summary = &mut divergence.edit_details("node-1-0").summary;
         summary.lineage = summary.lineage.iter().take(1).cloned().collect();
         (summary.sequence, summary.is_quarantined) = (Sequence(3), false);

@@ -14,19 +14,19 @@ use mirrorvol_core::{
 use crate::{assessment::Assessment, guidance::list_nodes};
 
 pub fn count_volume_blocks(record: &VolumeRecord) -> u64 {
-    record.lost_blocks.count_client_blocks(record.volume.get_client_block_count())
+    record.status.lost_blocks.count_client_blocks(record.volume.get_client_block_count())
 }
 
 pub fn count_snapshot_blocks(record: &VolumeRecord) -> u64 {
-    record.lost_blocks.block_count - count_volume_blocks(record)
+    record.status.lost_blocks.block_count - count_volume_blocks(record)
 }
 
 pub fn is_check_pending(record: &VolumeRecord) -> bool {
-    record.lost_blocks.is_check_pending || record.snapshots.is_loss_scan_pending
+    record.status.lost_blocks.is_check_pending || record.snapshots.is_loss_scan_pending
 }
 
 pub fn list_volume_ranges(record: &VolumeRecord) -> Vec<ByteRange> {
-    convert_extents(&record.lost_blocks.client_runs, record.volume.size_bytes)
+    convert_extents(&record.status.lost_blocks.client_runs, record.volume.size_bytes)
 }
 
 pub fn list_unreadable_snapshots(record: &VolumeRecord) -> Vec<UnreadableSnapshot> {
@@ -99,7 +99,7 @@ fn explain_volume_losses(record: &VolumeRecord, status: &mut VolumeStatus) {
         &format!("{block_count} block(s) have no valid copy on a replica in sync"),
     );
     // The guest may have overwritten the ranges that an earlier owner listed.
-    if record.lost_blocks.is_check_pending {
+    if record.status.lost_blocks.is_check_pending {
         return;
     }
     status.options.push(format!(
@@ -218,7 +218,7 @@ mod tests {
     fn overwrite_is_not_advised_until_the_owner_has_checked_the_ranges() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         for is_check_pending in [true, false] {
-            let losses = &mut fleet.edit_record().lost_blocks;
+            let losses = &mut fleet.edit_record().status.lost_blocks;
             (losses.block_count, losses.is_check_pending) = (1, is_check_pending);
             losses.extents = vec![Extent::from_block(0)];
             let status =
@@ -232,8 +232,12 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.edit_record();
         record.volume.snapshot_area = Some(SnapshotArea::DEFAULT);
-        record.lost_blocks.block_count = 1;
-        record.lost_blocks.extents.push(Extent::from_block(SnapshotArea::DEFAULT.get_pool().start));
+        record.status.lost_blocks.block_count = 1;
+        record
+            .status
+            .lost_blocks
+            .extents
+            .push(Extent::from_block(SnapshotArea::DEFAULT.get_pool().start));
         let status =
             describe_volume(&fleet.view, &Assessment::new(&fleet.view, fleet.get_record()));
         assert_eq!((status.lost_block_count, status.lost_snapshot_block_count), (0, 1));

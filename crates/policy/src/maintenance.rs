@@ -23,8 +23,9 @@ fn assess_volumes<'a>(
     view: &'a View,
     nodes: &BTreeSet<Name>,
 ) -> impl Iterator<Item = Assessment<'a>> {
-    let is_affected =
-        |record: &&VolumeRecord| record.assignments.iter().any(|it| nodes.contains(&it.node));
+    let is_affected = |record: &&VolumeRecord| {
+        record.membership.assignments.iter().any(|it| nodes.contains(&it.node))
+    };
     let records = view.volumes.values().map(|stored| &stored.record);
     records.filter(is_affected).map(|record| Assessment::new(view, record))
 }
@@ -73,7 +74,7 @@ pub fn check_stop_safety(
             .map(|assignment| &assignment.node)
             .filter(|node| !nodes.contains(node) && !silent_nodes.contains(node))
             .partition(|node| earlier_nodes.contains(node));
-        if earlier.len() + remaining.len() < record.min_write_replicas
+        if earlier.len() + remaining.len() < record.specification.min_write_replicas
             || record.requires_all_replicas()
             || nodes.iter().any(|node| is_quarantined(record, node) && !is_discarded(record, node))
         {
@@ -88,7 +89,7 @@ pub fn check_stop_safety(
         let stopped_count = view.select_distinct_racks(stopped.map(|(entry, _)| entry)).len();
         let writable_count = remaining.iter().filter(|node| !is_node_full(view, node)).count();
         let remaining_count = writable_count.min(REPLICA_COUNT.saturating_sub(stopped_count));
-        if remaining_count < record.min_write_replicas
+        if remaining_count < record.specification.min_write_replicas
             && nodes.iter().any(|node| assessment.is_replica_needed(view, node))
         {
             blocking_volumes.push(&record.name);
@@ -97,7 +98,7 @@ pub fn check_stop_safety(
     }
     // A node keeps its files of discarded writes after its replica is unassigned.
     let with_saved_file = view.volumes.values().map(|stored| &stored.record).filter(|record| {
-        record.discarded_writes.get_files().iter().any(|file| nodes.contains(&file.node))
+        record.status.discarded_writes.get_files().iter().any(|file| nodes.contains(&file.node))
     });
     last_copy_volumes.extend(with_saved_file.map(|record| &record.name));
     for volumes in [&mut blocking_volumes, &mut last_copy_volumes] {
@@ -162,7 +163,7 @@ mod tests {
         for node in ["node-0-0", "node-3-0"] {
             assert_eq!(check_target(&fleet, &[], node).last_copy_volume_count, 0);
             let file = SavedFile { node: node.parse().unwrap(), path: "/data/saved".into() };
-            fleet.edit_record().discarded_writes.add_file(file);
+            fleet.edit_record().status.discarded_writes.add_file(file);
             assert_eq!(join_names(&check_target(&fleet, &[], node).last_copy_volumes), "volume-0");
         }
     }
@@ -171,13 +172,13 @@ mod tests {
     fn removal_names_a_quarantined_history_until_it_is_discarded() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let branch = record::Branch::from_summary("node-0-0".parse().unwrap(), &Default::default());
-        fleet.edit_record().quarantined.push(branch.clone());
+        fleet.edit_record().membership.quarantined.push(branch.clone());
         fleet.stop_node("node-0-0");
         assert_eq!(
             join_names(&check_target(&fleet, &[], "node-0-0").last_copy_volumes),
             "volume-0"
         );
-        fleet.edit_record().discards.push(branch);
+        fleet.edit_record().membership.discards.push(branch);
         assert_eq!(check_target(&fleet, &[], "node-0-0").last_copy_volume_count, 0);
     }
 
@@ -224,11 +225,11 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.stop_node("node-0-0");
         assert_eq!(list_volumes(&fleet, "node-0-0"), "");
-        fleet.edit_record().lost_blocks.extents.push(Extent::from_block(1));
+        fleet.edit_record().status.lost_blocks.extents.push(Extent::from_block(1));
         assert_eq!(list_volumes(&fleet, "node-0-0"), "volume-0");
 
         let mut fleet = Divergence::new().fleet;
-        fleet.edit_record().min_write_replicas = 1;
+        fleet.edit_record().specification.min_write_replicas = 1;
         assert_eq!(list_volumes(&fleet, "node-0-0"), "volume-0");
     }
 
@@ -237,9 +238,13 @@ mod tests {
         for is_retiring in [true, false] {
             let mut fleet = Fleet::with_one_volume(3, 1);
             fleet.add_node(3, 0);
-            fleet.edit_record().assignments.push(Assignment::new("node-3-0".parse().unwrap()));
+            fleet
+                .edit_record()
+                .membership
+                .assignments
+                .push(Assignment::new("node-3-0".parse().unwrap()));
             fleet.settle_volumes();
-            fleet.edit_record().assignments[0].is_retiring = is_retiring;
+            fleet.edit_record().membership.assignments[0].is_retiring = is_retiring;
             let queue = ["node-3-0", "node-1-0"];
             assert!(check_target(&fleet, &queue, "node-3-0").is_safe_to_stop);
             assert!(!check_target(&fleet, &queue, "node-1-0").is_safe_to_stop);
@@ -253,7 +258,7 @@ mod tests {
         fleet.stop_node("node-0-0");
         fleet.stop_node("node-1-0");
         assert!(!check_target(&fleet, &[], "node-1-0").is_safe_to_stop);
-        fleet.edit_record().report.replicas[1].state = record::ReplicaState::Offline;
+        fleet.edit_record().status.report.replicas[1].state = record::ReplicaState::Offline;
         assert!(check_target(&fleet, &[], "node-1-0").is_safe_to_stop);
     }
 

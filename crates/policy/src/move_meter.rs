@@ -19,7 +19,9 @@ pub struct MoveMeter {
 impl MoveMeter {
     /// `record` is `None` if the volume `id` was deleted.
     pub fn record_change(&mut self, id: VolumeId, record: Option<&VolumeRecord>, now: Duration) {
-        if record.is_some_and(|record| record.assignments.iter().any(|it| it.is_retiring)) {
+        if record
+            .is_some_and(|record| record.membership.assignments.iter().any(|it| it.is_retiring))
+        {
             if self.is_between_series(now) {
                 (self.finished_count, self.start_time) = (0, now);
             }
@@ -57,7 +59,7 @@ mod tests {
     fn series_counts_finished_moves_and_starts_again_after_a_pause() {
         let idle = Fleet::with_one_volume(3, 1).get_record().clone();
         let mut moving = idle.clone();
-        moving.assignments[0].is_retiring = true;
+        moving.membership.assignments[0].is_retiring = true;
         let mut meter = MoveMeter::default();
         let mut summarize_after = |id, record, seconds| {
             let now = Duration::from_secs(seconds);

@@ -75,11 +75,11 @@ impl OwnershipScheduler {
         for stored in view.volumes.values() {
             let record = &stored.record;
             let id = record.volume.id;
-            let is_own = record.owner.as_ref().is_some_and(|owner| {
+            let is_own = record.membership.owner.as_ref().is_some_and(|owner| {
                 owner.kind == OwnerKind::Controller && owner.incarnation == self.incarnation
             });
-            let is_free =
-                is_elected && record.owner.as_ref().is_none_or(|owner| !view.is_owner_live(owner));
+            let is_free = is_elected
+                && record.membership.owner.as_ref().is_none_or(|owner| !view.is_owner_live(owner));
             if !(is_own || is_free) || in_use.contains(&id) || self.attempts.contains_key(&id) {
                 continue;
             }
@@ -92,7 +92,12 @@ impl OwnershipScheduler {
                 }
                 false => continue,
             };
-            if record.owner.as_ref().is_some_and(|owner| owner.kind == OwnerKind::Gateway) {
+            if record
+                .membership
+                .owner
+                .as_ref()
+                .is_some_and(|owner| owner.kind == OwnerKind::Gateway)
+            {
                 let since = previous_times.get(&id).copied().unwrap_or(now);
                 self.dead_gateway_times.insert(id, since);
                 if now < since + DEAD_GATEWAY_DELAY {
@@ -102,12 +107,12 @@ impl OwnershipScheduler {
             let inputs = hash_inputs(view, record);
             let mut backoff = MIN_BACKOFF;
             let previous = previous_attempts.remove(&id);
-            if let Some(attempt) =
-                previous.filter(|last| last.inputs == inputs && last.epoch >= record.epoch)
+            if let Some(attempt) = previous
+                .filter(|last| last.inputs == inputs && last.epoch >= record.membership.epoch)
             {
                 let is_waiting = attempt.end_time.is_some_and(|time| now < time + attempt.backoff);
-                let is_ineffective =
-                    attempt.epoch == record.epoch && is_retry_ineffective(view, &assessment);
+                let is_ineffective = attempt.epoch == record.membership.epoch
+                    && is_retry_ineffective(view, &assessment);
                 let max_backoff = copy_urgency.map_or(MAX_BACKOFF, |_| MAX_COPY_BACKOFF);
                 backoff = max_backoff.min(attempt.backoff * 2);
                 self.attempts.insert(id, attempt);
@@ -117,7 +122,7 @@ impl OwnershipScheduler {
             }
             let attempt = Attempt {
                 inputs,
-                epoch: record.epoch.get_next(),
+                epoch: record.membership.epoch.get_next(),
                 backoff,
                 end_time: None,
                 copy_urgency,
@@ -174,29 +179,31 @@ fn needs_owner(view: &View, assessment: &Assessment) -> bool {
         }
         matches!(state, ReplicaState::Behind | ReplicaState::Unproven)
     });
-    let mut members = record.head.iter().flat_map(|head| &head.members);
+    let mut members = record.membership.head.iter().flat_map(|head| &head.members);
     let is_awaited_node_live = matches!(
-        &record.report.availability,
+        &record.status.report.availability,
         Availability::Unavailable { waiting_for }
             if waiting_for.iter().any(|node| view.find_live_process(node).is_some())
     );
-    record.owner.is_some()
+    record.membership.owner.is_some()
         || is_awaited_node_live
         || is_any_live
             && (!record.is_clean_release()
                 || !view.continuity.covers_record(record)
                 || has_replica_work
                 || record.attachments.is_converted
-                || !record.saved_acked_positions.is_empty()
+                || !record.membership.saved_acked_positions.is_empty()
                 || record
+                    .membership
                     .head
                     .as_ref()
-                    .is_some_and(|head| head.is_importing != record.is_importing)
+                    .is_some_and(|head| head.is_importing != record.specification.is_importing)
                 || is_scrub_pending(record)
                 || record.snapshots.has_work()
-                || record.lost_blocks.is_check_pending
+                || record.status.lost_blocks.is_check_pending
                 || members.any(|member| record.find_assignment(&member.node).is_none())
                 || record
+                    .membership
                     .discards
                     .iter()
                     .any(|entry| view.find_live_process(&entry.node).is_some()))
@@ -210,11 +217,11 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
     let usable_count = assessment.replica_states.len()
         - assessment.count_replicas(ReplicaState::Offline)
         - assessment.count_replicas(ReplicaState::Quarantined);
-    record.owner.is_none()
+    record.membership.owner.is_none()
         && view.continuity.covers_record(record)
-        && record.report.availability != Availability::Starting
+        && record.status.report.availability != Availability::Starting
         && (assessment.state == VolumeState::Unavailable
-            || usable_count < record.min_write_replicas)
+            || usable_count < record.specification.min_write_replicas)
         && assessment.iter_replicas().all(|(assignment, state)| {
             state == ReplicaState::Offline
                 || find_current_report(view, record, &assignment.node).is_some()
@@ -224,15 +231,20 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
 /// Hashes everything that can give an owner new work.
 fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
     let mut hasher = DefaultHasher::new();
-    (&record.discards, record.scrub_request, record.volume).hash(&mut hasher);
-    (&record.snapshots.requests, &record.removed_members, &record.saved_acked_positions)
+    (&record.membership.discards, record.specification.scrub_request, record.volume)
+        .hash(&mut hasher);
+    (
+        &record.snapshots.requests,
+        &record.membership.removed_members,
+        &record.membership.saved_acked_positions,
+    )
         .hash(&mut hasher);
     record.snapshots.group.hash(&mut hasher);
     (view.continuity.terms.first, view.continuity.witness_check).hash(&mut hasher);
     let clone_state = record.clone_state.as_ref();
     clone_state.map(|state| (state.is_urgent, state.progress.cursor)).hash(&mut hasher);
-    (record.find_awaited_gateway(), &record.waiver).hash(&mut hasher);
-    for assignment in &record.assignments {
+    (record.find_awaited_gateway(), &record.membership.waiver).hash(&mut hasher);
+    for assignment in &record.membership.assignments {
         // Each owner that starts a resync changes `stream_origin`.
         Assignment { stream_origin: None, ..assignment.clone() }.hash(&mut hasher);
         view.find_live_process(&assignment.node).hash(&mut hasher);
@@ -257,7 +269,7 @@ mod tests {
         for _ in 0..seconds {
             fleet.now += Duration::from_secs(1);
             for stored in scheduler.select_volumes(&fleet.view, &HashSet::new(), true, fleet.now) {
-                fleet.edit_record().epoch += 1;
+                fleet.edit_record().membership.epoch += 1;
                 scheduler.finish_attempt(stored.record.volume.id, fleet.now);
                 attempt_count += 1;
             }
@@ -296,8 +308,12 @@ mod tests {
         let node =
             nodes.find(|it| fleet.get_record().find_assignment(it).is_none()).unwrap().clone();
         let record = fleet.edit_record();
-        record.quarantined.push(record::Branch::from_summary(node.clone(), &Default::default()));
         record
+            .membership
+            .quarantined
+            .push(record::Branch::from_summary(node.clone(), &Default::default()));
+        record
+            .membership
             .assignments
             .push(record::Assignment { is_retiring: true, ..record::Assignment::new(node) });
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
@@ -307,7 +323,7 @@ mod tests {
     #[test]
     fn quarantine_that_only_the_report_shows_gets_an_owner() {
         let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.edit_record().report.replicas[0].state = record::ReplicaState::Quarantined;
+        fleet.edit_record().status.report.replicas[0].state = record::ReplicaState::Quarantined;
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
@@ -330,7 +346,8 @@ mod tests {
         for _ in 0..1200 {
             attempt_count += count_attempts(&mut fleet, &mut scheduler, 1);
             let record = fleet.edit_record();
-            record.assignments[0].stream_origin = Some((record.get_head_id(), record.epoch));
+            record.membership.assignments[0].stream_origin =
+                Some((record.get_head_id(), record.membership.epoch));
         }
         assert_eq!(attempt_count, 12);
     }
@@ -340,8 +357,14 @@ mod tests {
     fn takeover_that_ended_while_starting_is_retried() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.edit_record();
-        (record.head, record.report.availability) = (None, Availability::Starting);
-        record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
+        (record.membership.head, record.status.report.availability) =
+            (None, Availability::Starting);
+        record
+            .status
+            .report
+            .replicas
+            .iter_mut()
+            .for_each(|it| it.state = record::ReplicaState::Behind);
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3 and 7 s.
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 4);
@@ -353,9 +376,14 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.view.continuity.terms.first.raft_term += 1;
         let record = fleet.edit_record();
-        record.head = None;
-        record.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
-        record.report.replicas.iter_mut().for_each(|it| it.state = record::ReplicaState::Behind);
+        record.membership.head = None;
+        record.status.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
+        record
+            .status
+            .report
+            .replicas
+            .iter_mut()
+            .for_each(|it| it.state = record::ReplicaState::Behind);
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3 and 7 s.
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 10), 4);
@@ -368,8 +396,8 @@ mod tests {
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 0);
         let record = fleet.edit_record();
-        let waiting_for = vec![record.assignments[0].node.clone()];
-        record.report.availability = Availability::Unavailable { waiting_for };
+        let waiting_for = vec![record.membership.assignments[0].node.clone()];
+        record.status.report.availability = Availability::Unavailable { waiting_for };
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
 
@@ -378,7 +406,7 @@ mod tests {
         let mut fleet = Fleet::with_one_volume(3, 1);
         fleet.stop_node("node-1-0");
         fleet.stop_node("node-2-0");
-        let report = &mut fleet.edit_record().report;
+        let report = &mut fleet.edit_record().status.report;
         report.availability = Availability::Unavailable { waiting_for: Vec::new() };
         report.replicas[0].state = record::ReplicaState::Behind;
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));

@@ -52,7 +52,7 @@ pub enum PlacementError {
 /// Fails if the image of `record` exceeds the maximum file size of an assigned node, even one that is down.
 pub fn check_file_size_limits(view: &View, record: &VolumeRecord) -> Result<(), PlacementError> {
     let image_bytes = record.volume.get_image_bytes();
-    for node in record.assignments.iter().map(|entry| &entry.node) {
+    for node in record.membership.assignments.iter().map(|entry| &entry.node) {
         if let Some(&max_file_bytes) = view.max_file_bytes.get(node)
             && image_bytes > max_file_bytes
         {
@@ -84,7 +84,7 @@ pub fn find_overcommitted_node<'a>(
         let capacity_bytes = view.nodes.get(node).map_or(0, |node| node.capacity_bytes);
         capacity_bytes > 0 && allocated_bytes as f64 / capacity_bytes as f64 > overcommit_ratio
     };
-    let mut nodes = record.assignments.iter().map(|entry| &entry.node);
+    let mut nodes = record.membership.assignments.iter().map(|entry| &entry.node);
     nodes.find(|node| added_bytes > 0 && is_staying(record, node) && is_overcommitted(node))
 }
 
@@ -184,7 +184,9 @@ impl Placer {
         let (mut total_bytes, mut pending_bytes) = (0, HashMap::new());
         for record in view.volumes.values().map(|stored| &stored.record) {
             total_bytes += record.volume.size_bytes;
-            for assignment in record.assignments.iter().filter(|entry| !entry.is_retiring) {
+            for assignment in
+                record.membership.assignments.iter().filter(|entry| !entry.is_retiring)
+            {
                 if let Some(&index) = indexes.get(&assignment.node) {
                     candidates[index].allocated_bytes += record.volume.size_bytes;
                 }

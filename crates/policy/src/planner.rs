@@ -12,7 +12,7 @@ use std::{
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
     id::{Name, VolumeId},
-    record::{Assignment, REPLICA_COUNT, VolumeRecord},
+    record::{Assignment, Membership, REPLICA_COUNT, VolumeRecord},
 };
 
 use super::{
@@ -58,20 +58,19 @@ impl RecordUpdate {
         let Reassignment { assignments, reasons, unverified_nodes } = plan;
         let has_shared_rack = has_shared_rack(view, &assignments);
         let racks = list_racks(view, &assignments);
-        let is_subset = assignments.iter().all(|entry| previous.assignments.contains(entry));
-        let members = previous.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
+        let is_subset =
+            assignments.iter().all(|entry| previous.membership.assignments.contains(entry));
+        let members =
+            previous.membership.head.iter().flat_map(|head| &head.members).map(|it| &it.node);
         let removed = members.filter(|&node| assignments.iter().all(|it| it.node != *node));
-        let mut record = VolumeRecord {
-            version: previous.version + 1,
-            removed_members: removed.chain(&previous.removed_members).cloned().collect(),
-            assignments,
-            has_shared_rack,
-            racks,
-            ..previous.clone()
-        };
+        let mut record = VolumeRecord { version: previous.version + 1, ..previous.clone() };
+        record.membership.removed_members.extend(removed.cloned());
+        record.membership = Membership { assignments, has_shared_rack, racks, ..record.membership };
         record.require_witnesses(previous);
-        if let Some(scrub) = record.surplus_scrub.as_mut().filter(|_| !is_subset) {
-            scrub.nodes.retain(|node| record.assignments.iter().all(|entry| entry.node != *node));
+        if let Some(scrub) = record.specification.surplus_scrub.as_mut().filter(|_| !is_subset) {
+            scrub.nodes.retain(|node| {
+                record.membership.assignments.iter().all(|entry| entry.node != *node)
+            });
         }
         if !unverified_nodes.is_empty() {
             request_surplus_scrub(&mut record, unverified_nodes);
@@ -95,12 +94,12 @@ fn list_racks(view: &View, assignments: &[Assignment]) -> BTreeMap<Name, Name> {
 
 /// A node's rack can change without any change of the assignments.
 fn plan_rack_update(view: &View, record: &VolumeRecord) -> Option<Reassignment> {
-    let is_shared = has_shared_rack(view, &record.assignments);
+    let is_shared = has_shared_rack(view, &record.membership.assignments);
     let mut plan = Reassignment::new(record);
-    if is_shared != record.has_shared_rack {
+    if is_shared != record.membership.has_shared_rack {
         let count = if is_shared { "two" } else { "no two" };
         plan.reasons.push(format!("{count} of its nodes are in one rack"));
-    } else if list_racks(view, &record.assignments) != record.racks {
+    } else if list_racks(view, &record.membership.assignments) != record.membership.racks {
         plan.reasons.push("the racks of its nodes are recorded".into());
     }
     (!plan.reasons.is_empty()).then_some(plan)
@@ -186,7 +185,7 @@ impl Planner {
             } else if assessment.count_replicas(ReplicaState::InSync) >= REPLICA_COUNT {
                 if is_scrub_pending(record) {
                     scrub_count += 1;
-                } else if record.assignments.len() == REPLICA_COUNT
+                } else if record.membership.assignments.len() == REPLICA_COUNT
                     && view.continuity.covers_record(record)
                 {
                     idle_volumes.push(record);
@@ -200,7 +199,8 @@ impl Planner {
         remove_moved_volumes(&mut idle_volumes, &moves);
         busy_count += moves.len();
         for (record, plan) in &moves {
-            let changed = plan.assignments.iter().filter(|it| !record.assignments.contains(it));
+            let changed =
+                plan.assignments.iter().filter(|it| !record.membership.assignments.contains(it));
             budget.add_repair(changed.map(|assignment| assignment.node.clone()));
         }
         // Repairs count against both limits, so optional work pauses during a mass resync.
@@ -238,7 +238,7 @@ impl Planner {
             }
             let (now, times) = (
                 Duration::from_millis(unix_millis),
-                [record.scrub_request, record.periodic_scrub_millis],
+                [record.specification.scrub_request, record.specification.periodic_scrub_millis],
             );
             // A time far in the future is from a wrong clock.
             let times = times
@@ -253,8 +253,9 @@ impl Planner {
         let scrub_count = overdue_count.clamp(scrub_count.saturating_sub(busy_count), scrub_count);
         let updates = volumes.into_iter().take(scrub_count).map(|record| {
             let mut update = RecordUpdate::new(view, record, Reassignment::new(record));
-            update.record.scrub_request = unix_millis.max(record.scrub_request + 1);
-            update.record.periodic_scrub_millis = unix_millis;
+            update.record.specification.scrub_request =
+                unix_millis.max(record.specification.scrub_request + 1);
+            update.record.specification.periodic_scrub_millis = unix_millis;
             update.reasons.push("periodic scrub requested".into());
             update
         });
@@ -316,7 +317,7 @@ impl Planner {
         }
         let outage = self.get_unusable_outage(view, assessment, node, now);
         let is_stalled = outage < Outage::Expired
-            && assessment.record.assignments.len() < MAX_STALLED_ASSIGNMENTS
+            && assessment.record.membership.assignments.len() < MAX_STALLED_ASSIGNMENTS
             && !view.nodes[node].is_in_maintenance
             && self.stalled_resyncs.is_stalled(key.0, node);
         if is_stalled { Outage::Stalled } else { outage }

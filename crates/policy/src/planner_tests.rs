@@ -71,14 +71,21 @@ impl Scenario {
     }
 
     fn list_assigned(&self) -> Vec<String> {
-        self.fleet.get_record().assignments.iter().map(|entry| entry.node.to_string()).collect()
+        self.fleet
+            .get_record()
+            .membership
+            .assignments
+            .iter()
+            .map(|entry| entry.node.to_string())
+            .collect()
     }
 
     fn assert_three_racks_in_sync(&self) {
         let view = &self.fleet.view;
         for StoredRecord { record, .. } in view.volumes.values().map(Arc::as_ref) {
             assert_eq!(Assessment::new(view, record).replica_states, [ReplicaState::InSync; 3]);
-            let racks = record.assignments.iter().map(|entry| &view.nodes[&entry.node].rack);
+            let racks =
+                record.membership.assignments.iter().map(|entry| &view.nodes[&entry.node].rack);
             assert_eq!(racks.collect::<HashSet<_>>().len(), 3, "{record:?}");
         }
     }
@@ -116,7 +123,7 @@ fn surplus_replica_stays_assigned_until_a_scrub_has_read_the_members() {
         assert!(is_scrub_pending(scenario.fleet.get_record()));
         assert_eq!(scenario.advance_time(HOUR), 0);
         scenario.fleet.finish_scrubs();
-        scenario.fleet.edit_record().last_scrub.replica_count = replica_count;
+        scenario.fleet.edit_record().status.last_scrub.replica_count = replica_count;
         scenario.advance_time(SECOND);
         assert_eq!(scenario.list_assigned().len(), expected_assignment_count);
     }
@@ -136,7 +143,7 @@ fn surplus_replica_stays_assigned_until_the_record_is_confirmed() {
     let term = terms.last;
     scenario.advance_time(SECOND);
     assert_eq!(scenario.list_assigned().len(), 4);
-    scenario.fleet.edit_record().confirmed_term = term;
+    scenario.fleet.edit_record().membership.confirmed_term = term;
     scenario.advance_time(SECOND);
     assert_eq!(scenario.list_assigned().len(), 3);
 }
@@ -260,7 +267,7 @@ fn removed_nodes_are_replaced_before_the_first_generation() {
 fn quarantined_replica_is_replaced_but_stays_assigned() {
     let mut scenario = Scenario::new(3, 2, 1);
     let branch = Branch::from_summary(scenario.nodes[0].parse().unwrap(), &Default::default());
-    scenario.fleet.edit_record().quarantined.push(branch);
+    scenario.fleet.edit_record().membership.quarantined.push(branch);
     assert_eq!(scenario.converge_fleet(), 0);
     assert_eq!(scenario.advance_time(30 * MINUTE), 1);
     scenario.converge_fleet();
@@ -335,8 +342,8 @@ fn repair_of_a_nearly_empty_replica_pauses_rebalancing() {
     scenario.fleet.add_node(3, 0);
     report_usage(&mut scenario.fleet, 0);
     scenario.advance_time(SECOND);
-    scenario.fleet.edit_record().head.as_mut().unwrap().members.pop();
-    scenario.fleet.edit_record().report.replicas[2].state = record::ReplicaState::Behind;
+    scenario.fleet.edit_record().membership.head.as_mut().unwrap().members.pop();
+    scenario.fleet.edit_record().status.report.replicas[2].state = record::ReplicaState::Behind;
     assert_eq!(scenario.advance_time(MINUTE), 0);
 }
 
@@ -362,7 +369,7 @@ fn periodic_scrubs_run_one_at_a_time_in_a_small_cluster() {
     assert_eq!(scenario.advance_time(Policy::default().scrub_interval + SECOND), 1);
     assert_eq!(scenario.advance_time(HOUR), 0);
     let record = scenario.fleet.edit_record();
-    record.last_scrub.request = record.scrub_request;
+    record.status.last_scrub.request = record.specification.scrub_request;
     assert_eq!(scenario.advance_time(SECOND), 1);
 }
 
@@ -371,7 +378,7 @@ fn replica_that_stays_slow_is_replaced_unless_many_nodes_are_slow() {
     for (slow_count, expected_change_count) in [(1, 1), (2, 0)] {
         let mut scenario = Scenario::new(3, 2, 1);
         scenario.fleet.attach_gateway();
-        for report in &mut scenario.fleet.edit_record().report.replicas[..slow_count] {
+        for report in &mut scenario.fleet.edit_record().status.report.replicas[..slow_count] {
             report.state = record::ReplicaState::Behind;
             report.slowness =
                 Some(record::Slowness { latency_micros: 60_000, peer_latency_micros: 500 });
@@ -384,7 +391,7 @@ fn replica_that_stays_slow_is_replaced_unless_many_nodes_are_slow() {
 /// Reports the first replica of each volume as resyncing with `finished_bytes`, or else as offline.
 fn report_resyncs(scenario: &mut Scenario, finished_bytes: &[Option<u64>]) {
     for (stored, finished_bytes) in scenario.fleet.view.volumes.values_mut().zip(finished_bytes) {
-        let reports = &mut Arc::make_mut(stored).record.report.replicas;
+        let reports = &mut Arc::make_mut(stored).record.status.report.replicas;
         let report = reports.iter_mut().find(|it| it.node.as_str() == scenario.nodes[0]).unwrap();
         report.state = finished_bytes
             .map_or(record::ReplicaState::Offline, |_| record::ReplicaState::Resyncing);
@@ -417,9 +424,9 @@ fn slow_resync_and_the_one_queued_behind_it_are_not_replaced() {
     let mut scenario = Scenario::new(3, 1, 2);
     scenario.fleet.add_node(3, 0);
     scenario.fleet.attach_gateway();
-    let owner = scenario.fleet.get_record().owner.clone();
+    let owner = scenario.fleet.get_record().membership.owner.clone();
     for stored in scenario.fleet.view.volumes.values_mut() {
-        Arc::make_mut(stored).record.owner = owner.clone();
+        Arc::make_mut(stored).record.membership.owner = owner.clone();
     }
     for minute in 0..120 {
         report_resyncs(&mut scenario, &[Some(minute * 4096), Some(0)]);
@@ -431,7 +438,7 @@ fn slow_resync_and_the_one_queued_behind_it_are_not_replaced() {
 #[test]
 fn majority_ends_when_a_node_moves_into_the_rack_of_another_replica() {
     let mut fleet = Fleet::with_one_volume(3, 1);
-    fleet.edit_record().write_quorum = WriteQuorum::Majority;
+    fleet.edit_record().specification.write_quorum = WriteQuorum::Majority;
     fleet.edit_node("node-1-0").rack = "rack-0".parse().unwrap();
     let mut planner = Planner::new(Policy::default(), 0, fleet.now);
     fleet.run_planner(&mut planner, Duration::ZERO);
@@ -491,9 +498,12 @@ fn drain_names_the_stopped_node_that_it_waits_for() {
 
 #[track_caller]
 fn assert_periodic_scrub(scenario: &mut Scenario) {
-    let previous_request = scenario.fleet.get_record().scrub_request;
+    let previous_request = scenario.fleet.get_record().specification.scrub_request;
     scenario.advance_time(Policy::default().scrub_interval + HOUR);
-    assert!(scenario.fleet.get_record().scrub_request > previous_request, "no scrub was requested");
+    assert!(
+        scenario.fleet.get_record().specification.scrub_request > previous_request,
+        "no scrub was requested"
+    );
     scenario.fleet.finish_scrubs();
     assert_eq!(scenario.advance_time(HOUR), 0);
 }
@@ -502,7 +512,7 @@ fn assert_periodic_scrub(scenario: &mut Scenario) {
 fn periodic_scrub_follows_one_with_a_future_time() {
     let mut scenario = Scenario::new(3, 1, 1);
     let interval_millis = Policy::default().scrub_interval.as_millis() as u64;
-    scenario.fleet.edit_record().scrub_request = 100 * interval_millis;
+    scenario.fleet.edit_record().specification.scrub_request = 100 * interval_millis;
     scenario.fleet.finish_scrubs();
     assert_periodic_scrub(&mut scenario);
     assert_periodic_scrub(&mut scenario);
@@ -513,8 +523,8 @@ fn periodic_scrubs_continue_beside_a_quarantined_replica() {
     let mut scenario = Scenario::new(3, 1, 1);
     scenario.fleet.add_node(3, 0);
     let (record, node) = (scenario.fleet.edit_record(), "node-3-0".parse::<Name>().unwrap());
-    record.assignments.push(record::Assignment::new(node.clone()));
-    record.quarantined.push(Branch::from_summary(node, &Default::default()));
+    record.membership.assignments.push(record::Assignment::new(node.clone()));
+    record.membership.quarantined.push(Branch::from_summary(node, &Default::default()));
     scenario.converge_fleet();
     assert_periodic_scrub(&mut scenario);
 }
@@ -525,19 +535,21 @@ fn periodic_scrubs_continue_beside_a_move_that_cannot_finish() {
     add_damaged_snapshot(scenario.fleet.edit_record());
     scenario.fleet.edit_node(&scenario.nodes[0]).is_draining = true;
     scenario.converge_fleet();
-    assert!(scenario.fleet.get_record().assignments.iter().any(|entry| entry.is_retiring));
+    assert!(
+        scenario.fleet.get_record().membership.assignments.iter().any(|entry| entry.is_retiring)
+    );
     assert_periodic_scrub(&mut scenario);
 }
 
 /// Does what the controller's attempt does to a detached volume whose `node` does not answer.
 fn report_unanswered_node(scenario: &mut Scenario, node: &str) {
     let record = scenario.fleet.edit_record();
-    let mut report = record.report.replicas[0].clone();
+    let mut report = record.status.report.replicas[0].clone();
     (report.node, report.state) = (node.parse().unwrap(), record::ReplicaState::Offline);
     report.incarnation = None;
-    record.report.replicas.retain(|other| other.node != report.node);
-    record.report.replicas.push(report);
-    record.epoch += 1;
+    record.status.report.replicas.retain(|other| other.node != report.node);
+    record.status.report.replicas.push(report);
+    record.membership.epoch += 1;
 }
 
 #[test]
@@ -554,9 +566,9 @@ fn detached_replica_on_a_registered_node_is_replaced_only_if_an_owner_cannot_rea
     assert_eq!(scenario.advance_time(SECOND), 0);
     let status = &list_volumes(&scenario.fleet.view, &VolumeQuery::default()).0[0];
     assert!(status.replicas[0].reason.as_ref().unwrap().contains("did not answer"), "{status:?}");
-    let report = std::mem::take(&mut scenario.fleet.edit_record().report);
+    let report = std::mem::take(&mut scenario.fleet.edit_record().status.report);
     assert_eq!(scenario.advance_time(delay / 2), 0);
-    scenario.fleet.edit_record().report = report;
+    scenario.fleet.edit_record().status.report = report;
     assert_eq!(scenario.advance_time(delay / 2), 1, "the unreachable replica is not replaced");
     assert_eq!(scenario.list_assigned().len(), 4);
 }
@@ -567,25 +579,28 @@ fn record_has_the_racks_while_a_replica_is_retiring() {
     scenario.fleet.edit_node(&scenario.nodes[0]).is_draining = true;
     scenario.advance_time(SECOND);
     let count_racks = |record: &VolumeRecord| {
-        (record.assignments.len(), record.count_racks(record.assignments.iter().map(|it| &it.node)))
+        (
+            record.membership.assignments.len(),
+            record.count_racks(record.membership.assignments.iter().map(|it| &it.node)),
+        )
     };
     assert_eq!(count_racks(scenario.fleet.get_record()), (4, 3));
     scenario.converge_fleet();
-    assert!(scenario.fleet.get_record().racks.is_empty());
+    assert!(scenario.fleet.get_record().membership.racks.is_empty());
 }
 
 #[test]
 fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_nodes() {
     let mut scenario = Scenario::new(3, 2, 1);
     let nodes = scenario.nodes.clone();
-    scenario.fleet.edit_record().acked_position.is_clean_release = false;
-    scenario.fleet.edit_record().report.replicas.truncate(1);
+    scenario.fleet.edit_record().membership.acked_position.is_clean_release = false;
+    scenario.fleet.edit_record().status.report.replicas.truncate(1);
     scenario.advance_time(SECOND);
     nodes[1..].iter().for_each(|node| report_unanswered_node(&mut scenario, node));
     let availability = record::Availability::Unavailable { waiting_for: Vec::new() };
-    scenario.fleet.edit_record().report.availability = availability;
+    scenario.fleet.edit_record().status.report.availability = availability;
     assert_eq!(scenario.advance_time(SECOND), 0);
-    scenario.fleet.edit_record().report = Default::default();
+    scenario.fleet.edit_record().status.report = Default::default();
     assert_eq!(scenario.advance_time(HOUR), 0, "a replica was added without a source");
 }
 
@@ -594,12 +609,12 @@ fn unavailable_volume_gets_no_replica_while_a_takeover_waits_for_its_registered_
 fn unconfirmed_record_gets_no_replacement() {
     let mut fleet = Fleet::with_one_volume(3, 2);
     // Only a volume with fewer than three replicas in sync gets a replacement.
-    fleet.edit_record().head.as_mut().unwrap().members.truncate(2);
+    fleet.edit_record().membership.head.as_mut().unwrap().members.truncate(2);
     for is_replaced in [true, false] {
         fleet.view.continuity.terms.first.raft_term += u64::from(!is_replaced);
-        fleet.edit_record().report.availability = record::Availability::Writable;
+        fleet.edit_record().status.report.availability = record::Availability::Writable;
         let assessment = Assessment::new(&fleet.view, fleet.get_record());
-        let first_node = &fleet.get_record().assignments[0].node;
+        let first_node = &fleet.get_record().membership.assignments[0].node;
         let get_outage = |node: &_| if node == first_node { Outage::None } else { Outage::Awaited };
         let mut placer = Placer::new(&fleet.view, 1.0, 0);
         let plan = plan_repair(&fleet.view, &assessment, get_outage, &mut placer);
@@ -613,20 +628,23 @@ fn replacement_is_assigned_with_the_disk_of_its_node() {
     scenario.stop_first_node();
     assert_eq!(scenario.advance_time(HOUR), 1);
     let (view, record) = (&scenario.fleet.view, scenario.fleet.get_record());
-    let node = &record.assignments[3].node;
+    let node = &record.membership.assignments[3].node;
     assert_eq!(
         record.find_expected_disk(node),
         Some(view.find_live_process(node).unwrap().disk_id)
     );
-    assert!(record.awaits_witnesses(node) && !record.awaits_witnesses(&record.assignments[0].node));
+    assert!(
+        record.awaits_witnesses(node)
+            && !record.awaits_witnesses(&record.membership.assignments[0].node)
+    );
 }
 
 #[test]
 fn replaced_disk_of_a_rebuilt_volume_causes_one_scrub() {
     let mut scenario = Scenario::new(3, 1, 1);
-    scenario.fleet.edit_record().required_scrub_request = 1;
+    scenario.fleet.edit_record().specification.required_scrub_request = 1;
     assert_eq!(scenario.advance_time(SECOND), 0);
-    scenario.fleet.edit_record().assignments[0].has_replaced_disk = true;
+    scenario.fleet.edit_record().membership.assignments[0].has_replaced_disk = true;
     assert_eq!(scenario.advance_time(SECOND), 1);
     scenario.fleet.finish_scrubs();
     assert_eq!(scenario.advance_time(SECOND), 0);

@@ -31,10 +31,13 @@ pub fn predict_proof(view: &View, record: &VolumeRecord) -> Prediction {
 
 /// Returns why the unavailable volume of `record` waits, unless it lacks only an owner.
 pub fn find_wait(view: &View, record: &VolumeRecord) -> Option<Wait> {
-    let assigned = record.assignments.iter().map(|assignment| &assignment.node);
+    let assigned = record.membership.assignments.iter().map(|assignment| &assignment.node);
     let nodes = Vec::from_iter(assigned.filter(|it| view.find_live_process(it).is_none()).cloned());
     match predict_proof(view, record) {
-        Ok(None) if record.assignments.len() - nodes.len() < record.min_write_replicas => {
+        Ok(None)
+            if record.membership.assignments.len() - nodes.len()
+                < record.specification.min_write_replicas =>
+        {
             let missing_proof = Some(MissingProof::NoFirstGeneration);
             Some(Wait { missing_proof, nodes, ..Wait::default() })
         }
@@ -48,9 +51,10 @@ pub fn predict_proof_without(
     record: &VolumeRecord,
     waived_witnesses: &BTreeSet<Name>,
 ) -> Prediction {
-    let has_live_owner = record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
+    let has_live_owner =
+        record.membership.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
     let replicas = list_replicas(view, record, has_live_owner);
-    let reported = record.report.evidence.as_ref();
+    let reported = record.status.report.evidence.as_ref();
     let waived_nodes = record.list_waived_nodes(Some(view.continuity));
     // A gateway that has its acked position's file publishes the acked position by itself.
     let is_absent = |gateway: &&Name| {
@@ -65,12 +69,16 @@ pub fn predict_proof_without(
         waived_nodes,
         awaited_gateway: record.find_awaited_gateway().filter(is_absent),
         is_acked_position_known_to_owner: has_live_owner
-            && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch),
+            && record
+                .membership
+                .head
+                .as_ref()
+                .is_some_and(|head| head.epoch == record.membership.epoch),
         recorded_acked_sequence: (reported
             .map(|it| it.recorded_acked_sequence)
             .unwrap_or_default())
         .max(compute_acked_position(record, &[])),
-        stored_positions: &record.stored_positions,
+        stored_positions: &record.membership.stored_positions,
         has_lost_acked_position: reported.is_some_and(|it| it.has_lost_acked_position),
     };
     find_current_replica(&evidence).map(|current| match current {
@@ -115,11 +123,19 @@ fn predict_confirmation(
 }
 
 fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Vec<ReplicaEvidence> {
-    let reported = record.report.evidence.iter().flat_map(|evidence| &evidence.replicas);
+    let reported = record.status.report.evidence.iter().flat_map(|evidence| &evidence.replicas);
     let assumed_sequence = (reported.clone().map(|replica| replica.sequence))
-        .chain(record.report.evidence.as_ref().map(|evidence| evidence.recorded_acked_sequence))
+        .chain(
+            record.status.report.evidence.as_ref().map(|evidence| evidence.recorded_acked_sequence),
+        )
         .chain(record.get_min_takeover_sequence())
-        .chain(record.stored_positions.iterate_sequences(record.get_head_id()).map(|it| it.1))
+        .chain(
+            record
+                .membership
+                .stored_positions
+                .iterate_sequences(record.get_head_id())
+                .map(|it| it.1),
+        )
         .fold(compute_acked_position(record, &[]), Ord::max);
     let describe = |node: &Name| {
         let process = view.find_live_process(node)?;
@@ -130,7 +146,7 @@ fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Ve
         if let Some(replica) = known.filter(|it| it.incarnation == process.incarnation) {
             return Some(replica.clone());
         }
-        let member = record.head.as_ref().and_then(|head| head.find_member(node));
+        let member = record.membership.head.as_ref().and_then(|head| head.find_member(node));
         let is_member =
             member.is_some_and(|it| it.disk_id == process.disk_id) && !is_quarantined(record, node);
         let is_mixed = find_current_report(view, record, node).is_some_and(|it| it.is_mixed);
@@ -150,5 +166,10 @@ fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Ve
             history: None,
         })
     };
-    record.assignments.iter().filter_map(|assignment| describe(&assignment.node)).collect()
+    record
+        .membership
+        .assignments
+        .iter()
+        .filter_map(|assignment| describe(&assignment.node))
+        .collect()
 }

@@ -35,7 +35,7 @@ impl UnreachableReplicas {
             let record = assessment.record;
             // A replacement would have no source, although the registrations predict one.
             let has_no_source =
-                matches!(record.report.availability, Availability::Unavailable { .. });
+                matches!(record.status.report.availability, Availability::Unavailable { .. });
             for (assignment, state) in assessment.iter_replicas() {
                 let node = &assignment.node;
                 let Some(process) = view.find_live_process(node) else { continue };
@@ -45,11 +45,14 @@ impl UnreachableReplicas {
                     continue;
                 }
                 let (key, incarnation) = ((record.volume.id, node.clone()), process.incarnation);
-                let initial =
-                    Observation { incarnation, first_epoch: record.epoch, is_unreachable: false };
+                let initial = Observation {
+                    incarnation,
+                    first_epoch: record.membership.epoch,
+                    is_unreachable: false,
+                };
                 let earlier = previous.get(&key).filter(|it| it.incarnation == incarnation);
                 let mut observation = earlier.copied().unwrap_or(initial);
-                observation.is_unreachable |= record.epoch > observation.first_epoch
+                observation.is_unreachable |= record.membership.epoch > observation.first_epoch
                     && find_unanswered_report(record, node).is_some();
                 observation.is_unreachable &= !has_no_source;
                 self.0.insert(key, observation);

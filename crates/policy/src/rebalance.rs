@@ -31,8 +31,12 @@ fn compute_min_source_load(target: &Candidate, size_bytes: u64) -> f64 {
 /// were healthy. Ties are broken at random, so the real number can differ slightly.
 pub fn count_planned_moves(view: &View, overcommit_ratio: f64) -> usize {
     let is_movable = |record: &&VolumeRecord| {
-        record.assignments.len() == REPLICA_COUNT
-            && record.assignments.iter().all(|entry| view.find_live_process(&entry.node).is_some())
+        record.membership.assignments.len() == REPLICA_COUNT
+            && record
+                .membership
+                .assignments
+                .iter()
+                .all(|entry| view.find_live_process(&entry.node).is_some())
     };
     let volumes = Vec::from_iter(view.volumes.values().map(|it| &it.record).filter(is_movable));
     let mut placer = Placer::new(view, overcommit_ratio, 0);
@@ -65,7 +69,7 @@ pub(crate) fn plan_moves<'a>(
     let mut volumes_by_node: HashMap<&Name, Vec<&VolumeRecord>> = HashMap::new();
     // The source of a move could not be deleted while the volume may have lost blocks.
     for &record in volumes.iter().rev().filter(|record| !record.requires_all_replicas()) {
-        for assignment in &record.assignments {
+        for assignment in &record.membership.assignments {
             volumes_by_node.entry(&assignment.node).or_default().push(record);
         }
     }
@@ -109,7 +113,7 @@ pub(crate) fn find_move_target<'a>(
     is_available: impl Fn(&Name) -> bool,
     placer: &'a Placer,
 ) -> Option<&'a Candidate> {
-    let others = record.assignments.iter().filter(|entry| entry.node != *source);
+    let others = record.membership.assignments.iter().filter(|entry| entry.node != *source);
     let racks: Vec<_> = others.map(|entry| &view.nodes[&entry.node].rack).collect();
     let is_allowed = |node: &Name| node != source && is_available(node);
     placer.find_node_above(ReplicaSize::from_record(view, record), threshold, &racks, is_allowed)

@@ -147,7 +147,7 @@ fn has_deleted_replica(survey: &FleetSurvey, record: &VolumeRecord) -> bool {
     if let Some(replicas) = survey.replicas.get(&record.volume.id) {
         return is_partly_deleted(survey, replicas);
     }
-    let mut members = record.head.iter().flat_map(|head| &head.members);
+    let mut members = record.membership.head.iter().flat_map(|head| &head.members);
     members.any(|member| survey.answered_disks.get(&member.node) == Some(&member.disk_id))
 }
 
@@ -164,7 +164,7 @@ fn advise_deletion(
     let have_all_answered = if has_history {
         matches!(refusal, RebuildRefusal::BlankMembers(_))
     } else {
-        (record.assignments.iter().map(|entry| &entry.node).chain(&survey.absent_nodes))
+        (record.membership.assignments.iter().map(|entry| &entry.node).chain(&survey.absent_nodes))
             .all(|node| survey.answered_nodes.contains(node) || survey.lost_nodes.contains(node))
     };
     match (name_use, have_all_answered && has_deleted_replica(survey, record)) {
@@ -182,7 +182,12 @@ fn advise_deletion(
         }
         (NameUse::Unique, false) => "",
         _ if have_all_answered && !has_history => {
-            if record.assignments.iter().all(|entry| survey.lost_nodes.contains(&entry.node)) {
+            if record
+                .membership
+                .assignments
+                .iter()
+                .all(|entry| survey.lost_nodes.contains(&entry.node))
+            {
                 ". All its nodes are named as lost, and another volume has its name: delete this \
                  one with --force, and rebuild again without --lost-node"
             } else {
@@ -223,7 +228,8 @@ fn derive_record(
     check_former_disks(&input, &rebuilt, &survey.answered_disks)?;
     mark_replaced_disks(&input, &mut rebuilt, &survey.answered_disks);
     // No replica shows a change to `all` that no generation has followed.
-    Ok(VolumeRecord { write_quorum: WriteQuorum::All, ..rebuilt })
+    rebuilt.specification.write_quorum = WriteQuorum::All;
+    Ok(rebuilt)
 }
 
 fn plan_recorded(
@@ -243,11 +249,11 @@ fn plan_recorded(
     };
     // A running owner may know a later version of the record, and then cannot use this one.
     if !is_marked
-        && record.owner.is_none()
-        && record.write_quorum == WriteQuorum::All
-        && result
-            .as_ref()
-            .is_ok_and(|rebuilt| rebuilt.head == record.head && !has_given_up_writes(rebuilt))
+        && record.membership.owner.is_none()
+        && record.specification.write_quorum == WriteQuorum::All
+        && result.as_ref().is_ok_and(|rebuilt| {
+            rebuilt.membership.head == record.membership.head && !has_given_up_writes(rebuilt)
+        })
         && !replicas.iter().any(|details| is_newer_than_record(record, details))
     {
         return None;
@@ -257,7 +263,7 @@ fn plan_recorded(
 }
 
 fn has_given_up_writes(rebuilt: &VolumeRecord) -> bool {
-    rebuilt.min_acked_position_epoch == Some(rebuilt.epoch)
+    rebuilt.membership.min_acked_position_epoch == Some(rebuilt.membership.epoch)
 }
 
 fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
@@ -267,7 +273,9 @@ fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) ->
     // A refusal stores this record, which must then pin the parent of a clone.
     record.rebuild_clone_state(replicas);
     // The lost record may have been one whose comparison had not finished.
-    let fallback = VolumeRecord { are_members_compared: false, is_origin_unknown: true, ..record };
+    let mut fallback = record;
+    fallback.membership.are_members_compared = false;
+    fallback.membership.is_origin_unknown = true;
     let result = derive_record(survey, Some(&fallback), replicas);
     build_step(survey, None, result, fallback, replicas, NameUse::Unique)
 }
@@ -298,9 +306,14 @@ fn build_step(
         }
         Err(cause) if is_marked_outdated(&fallback) => (None, Err(cause)),
         Err(cause) => {
-            let node = fallback.assignments.first().map_or(&volume, |entry| &entry.node).clone();
+            let node = fallback
+                .membership
+                .assignments
+                .first()
+                .map_or(&volume, |entry| &entry.node)
+                .clone();
             let availability = Availability::MetadataOutdated { node };
-            (fallback.owner, fallback.report) =
+            (fallback.membership.owner, fallback.status.report) =
                 (None, OwnerReport { availability, ..Default::default() });
             (Some(fallback), Err(cause))
         }
@@ -322,7 +335,7 @@ fn describe_refusal(refusal: &RebuildRefusal, replicas: &[ReplicaDetails]) -> St
 
 /// Returns whether only a promotion can make a replica of the head of `rebuilt` serve.
 fn is_head_quarantined(rebuilt: &VolumeRecord, replicas: &[ReplicaDetails]) -> bool {
-    let Some(head) = &rebuilt.head else { return false };
+    let Some(head) = &rebuilt.membership.head else { return false };
     let mut summaries = replicas.iter().map(|details| &details.summary);
     summaries.clone().any(|it| it.lineage.contains(head))
         && summaries.all(|it| {
@@ -335,8 +348,9 @@ fn describe_rebuild(
     rebuilt: &VolumeRecord,
     replicas: &[ReplicaDetails],
 ) -> String {
-    let number = rebuilt.head.as_ref().map_or(0, |head| head.number);
-    let mut description = format!("rebuilt at generation {number}, epoch {}", rebuilt.epoch);
+    let number = rebuilt.membership.head.as_ref().map_or(0, |head| head.number);
+    let mut description =
+        format!("rebuilt at generation {number}, epoch {}", rebuilt.membership.epoch);
     if has_given_up_writes(rebuilt) {
         description += "; other histories and writes that only its lost nodes hold are given up";
         if rebuilt.attachments.is_empty() {
@@ -350,7 +364,9 @@ fn describe_rebuild(
             rebuilt.name
         );
     }
-    if previous.write_quorum != rebuilt.write_quorum || rebuilt.has_majority_head() {
+    if previous.specification.write_quorum != rebuilt.specification.write_quorum
+        || rebuilt.has_majority_head()
+    {
         description += &format!(
             "; its write quorum is `all` until `mirrorvol volume quorum {} majority`",
             rebuilt.name
@@ -375,10 +391,10 @@ mod tests {
         let fleet = Fleet::with_one_volume(3, 1);
         let record = fleet.get_record().clone();
         let answers = fleet.view.nodes.keys().map(|node| {
-            fleet.build_answer(node.as_str(), record.head.as_slice(), Sequence::ZERO).1
+            fleet.build_answer(node.as_str(), record.membership.head.as_slice(), Sequence::ZERO).1
         });
         let replicas = answers.map(|answer| answer.get_details().unwrap().clone()).collect();
-        let members = record.head.iter().flat_map(|head| &head.members);
+        let members = record.membership.head.iter().flat_map(|head| &head.members);
         let answered_disks = members.map(|it| (it.node.clone(), it.disk_id)).collect();
         FleetSurvey {
             is_outdated: true,
@@ -405,7 +421,7 @@ mod tests {
         edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
         let (revision, record) = plan_rebuild(&survey).0.remove(0).write.unwrap();
         assert_eq!(
-            (revision, record.epoch, record.is_clean_release()),
+            (revision, record.membership.epoch, record.is_clean_release()),
             (Some(1), Epoch(1_000_007), false)
         );
     }
@@ -415,10 +431,10 @@ mod tests {
         let mut survey = build_survey();
         edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
         let is_compared = |survey: &FleetSurvey| {
-            plan_rebuild(survey).0.remove(0).write.unwrap().1.are_members_compared
+            plan_rebuild(survey).0.remove(0).write.unwrap().1.membership.are_members_compared
         };
         for expected in [false, true] {
-            survey.records[0].record.are_members_compared = expected;
+            survey.records[0].record.membership.are_members_compared = expected;
             assert_eq!(is_compared(&survey), expected);
         }
         survey.records.clear();
@@ -449,16 +465,16 @@ mod tests {
     #[test]
     fn restored_majority_is_reset_and_reported_although_no_replica_is_newer() {
         let mut survey = build_survey();
-        survey.records[0].record.write_quorum = WriteQuorum::Majority;
+        survey.records[0].record.specification.write_quorum = WriteQuorum::Majority;
         let step = plan_rebuild(&survey).0.remove(0);
-        assert_eq!(step.write.unwrap().1.write_quorum, WriteQuorum::All);
+        assert_eq!(step.write.unwrap().1.specification.write_quorum, WriteQuorum::All);
         assert!(step.result.unwrap().contains("volume quorum volume-0 majority"));
     }
 
     #[test]
     fn review_shows_the_record_that_follows_the_fences() {
         let mut survey = build_survey();
-        let head = survey.records[0].record.head.clone().unwrap();
+        let head = survey.records[0].record.membership.head.clone().unwrap();
         let (members, reason) = (head.members.clone(), ChangeReason::MemberRestarted);
         let child = Generation::new(Some(&head), Sequence::ZERO, head.epoch, members, reason, 0);
         for details in edit_replicas(&mut survey) {
@@ -466,7 +482,7 @@ mod tests {
         }
         assert!(plan_rebuild(&survey).0[0].result.is_err());
         assume_fences(&mut survey);
-        assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.head, Some(child));
+        assert_eq!(plan_rebuild(&survey).0.remove(0).write.unwrap().1.membership.head, Some(child));
     }
 
     /// Promotes replicas 0 and 1 separately, and quarantines replica 0. Returns their generation ids.
@@ -631,7 +647,7 @@ mod tests {
     fn build_survey_with_blank_node() -> (FleetSurvey, Name) {
         let (mut survey, node) = (build_survey(), "node-3-0".parse::<Name>().unwrap());
         edit_replicas(&mut survey)[0].fence.epoch = Epoch(7);
-        survey.records[0].record.assignments.push(Assignment::new(node.clone()));
+        survey.records[0].record.membership.assignments.push(Assignment::new(node.clone()));
         survey.answered_nodes.insert(node.clone());
         survey.answered_disks.insert(node.clone(), DiskId(7));
         (survey, node)
@@ -648,10 +664,10 @@ mod tests {
     fn recorded_quarantine_of_an_unmounted_disk_survives_a_rebuild() {
         let (mut survey, node) = build_survey_with_blank_node();
         let branch = Branch::from_summary(node.clone(), &edit_replicas(&mut survey)[0].summary);
-        survey.records[0].record.quarantined.push(branch.clone());
+        survey.records[0].record.membership.quarantined.push(branch.clone());
         let step = plan_rebuild(&survey).0.remove(0);
         assert_eq!(
-            step.write.unwrap().1.quarantined,
+            step.write.unwrap().1.membership.quarantined,
             [branch],
             "the rebuild has ended the quarantine"
         );
@@ -661,9 +677,9 @@ mod tests {
     #[test]
     fn rebuild_waits_for_the_unmounted_disk_of_a_recorded_resync_target() {
         let (mut survey, node) = build_survey_with_blank_node();
-        survey.records[0].record.assignments[3].target_disk_id = Some(DiskId(7));
+        survey.records[0].record.membership.assignments[3].target_disk_id = Some(DiskId(7));
         assert!(plan_rebuild(&survey).0[0].result.is_ok());
-        survey.records[0].record.assignments[3].target_disk_id = Some(DiskId(8));
+        survey.records[0].record.membership.assignments[3].target_disk_id = Some(DiskId(8));
         assert_disk_is_awaited(survey, node);
     }
 }

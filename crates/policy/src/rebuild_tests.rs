@@ -67,7 +67,7 @@ fn rebuild_with_kept_generations(
 /// Returns generation 1 and its three replicas.
 fn build_replicas() -> (Generation, Vec<ReplicaDetails>) {
     let fleet = Fleet::with_one_volume(3, 1);
-    let head = fleet.get_record().head.clone().unwrap();
+    let head = fleet.get_record().membership.head.clone().unwrap();
     let answers = ["node-0-0", "node-1-0", "node-2-0"]
         .map(|node| fleet.build_answer(node, std::slice::from_ref(&head), Sequence(7)));
     (head, answers.iter().map(|(_, answer)| answer.get_details().unwrap().clone()).collect())
@@ -83,11 +83,14 @@ fn forced_branch_becomes_the_unreleased_head_above_every_fence() {
     let rebuilt =
         rebuild_with_kept_generations(None, &replicas, &[original.get_head_id()]).unwrap();
     assert_eq!(
-        (&rebuilt.head, rebuilt.last_forced_epoch),
-        (&original.head, original.last_forced_epoch)
+        (&rebuilt.membership.head, rebuilt.membership.last_forced_epoch),
+        (&original.membership.head, original.membership.last_forced_epoch)
     );
-    assert_eq!((rebuilt.epoch, rebuilt.is_clean_release()), (Epoch(1_000_040), false));
-    assert_eq!((rebuilt.assignments.len(), rebuilt.quarantined.len()), (3, 2));
+    assert_eq!((rebuilt.membership.epoch, rebuilt.is_clean_release()), (Epoch(1_000_040), false));
+    assert_eq!(
+        (rebuilt.membership.assignments.len(), rebuilt.membership.quarantined.len()),
+        (3, 2)
+    );
 }
 
 #[test]
@@ -95,7 +98,10 @@ fn absent_member_blocks_the_rebuild_until_it_is_declared_lost() {
     let (_, replicas) = build_replicas();
     let expected = RebuildRefusal::AbsentNodes(parse_names(&["node-2-0"]));
     assert_eq!(rebuild_from_replicas(&replicas[..2], &[]), Err(expected));
-    assert_eq!(rebuild_from_replicas(&replicas[..2], &["node-2-0"]).unwrap().assignments.len(), 2);
+    assert_eq!(
+        rebuild_from_replicas(&replicas[..2], &["node-2-0"]).unwrap().membership.assignments.len(),
+        2
+    );
 }
 
 #[test]
@@ -159,9 +165,9 @@ fn prepared_entry_is_the_head_only_if_all_its_members_have_it() {
         0,
     );
     replicas[0].summary.prepared = Some(second.clone());
-    assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head, Some(first));
+    assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().membership.head, Some(first));
     replicas[1].summary.prepared = Some(second.clone());
-    assert_eq!(rebuild_after_fence(&mut replicas, &[]).unwrap().head, Some(second));
+    assert_eq!(rebuild_after_fence(&mut replicas, &[]).unwrap().membership.head, Some(second));
 }
 
 /// Asserts that the rebuild asks for a fence, and repeats it with that fence.
@@ -206,7 +212,7 @@ fn prepared_entry_does_not_exempt_a_blank_member_of_its_parent() {
         rebuild(&["node-2-0"]),
         Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
     );
-    assert_eq!(rebuild(&["node-2-0", "node-3-0"]).unwrap().head, child);
+    assert_eq!(rebuild(&["node-2-0", "node-3-0"]).unwrap().membership.head, child);
 }
 
 #[test]
@@ -215,7 +221,7 @@ fn rolled_back_member_does_not_disprove_a_prepared_entry() {
     replicas[0].summary.prepared = build_child(&first, Sequence(7), 0..2);
     (replicas[1].summary.sequence, replicas[1].summary.acked_sequence) = (Sequence(3), Sequence(3));
     let rebuilt = rebuild_after_fence(&mut replicas, &["node-1-0"]).unwrap();
-    assert_eq!(rebuilt.head, build_child(&first, Sequence(7), 0..2));
+    assert_eq!(rebuilt.membership.head, build_child(&first, Sequence(7), 0..2));
 }
 
 #[test]
@@ -225,7 +231,7 @@ fn later_of_two_prepared_attempts_is_the_head() {
     replicas[1].summary.prepared = build_child(&first, Sequence(7), 1..2);
     replicas[2].summary.prepared = build_child(&first, Sequence(7), 2..3);
     assert_eq!(
-        rebuild_after_fence(&mut replicas, &[]).unwrap().head.unwrap().start_sequence,
+        rebuild_after_fence(&mut replicas, &[]).unwrap().membership.head.unwrap().start_sequence,
         Sequence(7)
     );
 }
@@ -243,7 +249,7 @@ fn prepared_entry_is_not_the_head_if_its_parent_has_later_writes() {
         rebuilt.get_head_acked_position().map(|acked_position| acked_position.position.sequence),
         Some(Sequence(8))
     );
-    assert_eq!(rebuilt.head, Some(first));
+    assert_eq!(rebuilt.membership.head, Some(first));
 }
 
 #[test]
@@ -268,7 +274,7 @@ fn entry_that_a_restored_owner_prepared_is_not_the_head_beside_a_committed_sibli
         0,
     ));
     let rebuilt = rebuild_from_replicas(&replicas, &[]).unwrap();
-    assert_eq!(rebuilt.head, committed);
+    assert_eq!(rebuilt.membership.head, committed);
     assert!(rebuilt.has_unknown_lost_blocks());
 }
 
@@ -303,7 +309,7 @@ fn divergent_branches_are_refused_until_one_is_kept() {
         assert!(rebuild_with_kept_generations(None, &replicas, &[old.id, forced.id]).is_err());
         for kept in [old, forced] {
             let rebuilt = rebuild_with_kept_generations(None, &replicas, &[kept.id]);
-            assert_eq!(rebuilt.unwrap().head, Some(kept));
+            assert_eq!(rebuilt.unwrap().membership.head, Some(kept));
         }
         replicas[0].summary.is_quarantined = true;
         assert!(rebuild_from_replicas(&replicas, &[]).is_err());
@@ -316,14 +322,17 @@ fn promotion_is_refused_beside_the_writes_that_it_gave_up_until_it_is_kept() {
     for is_quarantined in [false, true] {
         let (_, mut replicas) = build_replicas();
         let forced = append_generation(&mut replicas[2], Epoch(5), ChangeReason::Forced);
-        assert_eq!(rebuild_from_replicas(&replicas, &[]).unwrap().head.as_ref(), Some(&forced));
+        assert_eq!(
+            rebuild_from_replicas(&replicas, &[]).unwrap().membership.head.as_ref(),
+            Some(&forced)
+        );
         replicas[0].summary.sequence = Sequence(8);
         replicas[0].summary.is_quarantined = is_quarantined;
         let refusal = rebuild_with_kept_generations(None, &replicas, &[]).unwrap_err().to_string();
         assert!(refusal.starts_with("the history on node-0-0 differs"), "{refusal}");
         assert!(refusal.contains(&forced.id.to_string()), "{refusal}");
         let rebuilt = rebuild_with_kept_generations(None, &replicas, &[forced.id]);
-        assert_eq!(rebuilt.unwrap().head, Some(forced));
+        assert_eq!(rebuilt.unwrap().membership.head, Some(forced));
     }
 }
 
@@ -363,7 +372,7 @@ fn restored_first_generation_that_no_replica_holds_yields_to_their_own_once_that
     }
     assert!(rebuild_with_kept_generations(Some(&record), &replicas, &[]).is_err());
     let rebuilt = rebuild_with_kept_generations(Some(&record), &replicas, &[prepared.id]);
-    assert_eq!(rebuilt.unwrap().head, Some(prepared));
+    assert_eq!(rebuilt.unwrap().membership.head, Some(prepared));
 }
 
 #[test]
@@ -372,12 +381,12 @@ fn restored_head_that_no_replica_holds_causes_a_refusal_and_is_never_kept() {
     let lost = build_child(&first, Sequence(7), 0..2).unwrap();
     for recorded_acked_sequence in [Sequence(7), Sequence(8)] {
         let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
-        record.head = Some(lost.clone());
-        record.acked_position.position =
+        record.membership.head = Some(lost.clone());
+        record.membership.acked_position.position =
             Position { generation: lost.id, sequence: recorded_acked_sequence };
         let rebuild = |kept| rebuild_with_kept_generations(Some(&record), &replicas, &[kept]);
         assert!(matches!(rebuild(lost.id), Err(RebuildRefusal::MissingGeneration { .. })));
-        assert_eq!(rebuild(first.id).unwrap().head.as_ref(), Some(&first));
+        assert_eq!(rebuild(first.id).unwrap().membership.head.as_ref(), Some(&first));
     }
 }
 
@@ -385,15 +394,16 @@ fn restored_head_that_no_replica_holds_causes_a_refusal_and_is_never_kept() {
 fn restored_record_supplies_settings_and_no_decision_about_its_history() {
     let (first, replicas) = build_replicas();
     let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
-    record.limits.requests_per_second = Some(500);
-    (record.last_forced_epoch, record.min_acked_position_epoch) = (Epoch(4), Some(Epoch(4)));
-    record.final_acked_position_generation = Some(first.id);
+    record.specification.limits.requests_per_second = Some(500);
+    (record.membership.last_forced_epoch, record.membership.min_acked_position_epoch) =
+        (Epoch(4), Some(Epoch(4)));
+    record.membership.final_acked_position_generation = Some(first.id);
     let rebuilt = rebuild_with_kept_generations(Some(&record), &replicas, &[]).unwrap();
-    assert_eq!(rebuilt.limits, record.limits);
+    assert_eq!(rebuilt.specification.limits, record.specification.limits);
     let decisions = (
-        rebuilt.last_forced_epoch,
-        rebuilt.min_acked_position_epoch,
-        rebuilt.final_acked_position_generation,
+        rebuilt.membership.last_forced_epoch,
+        rebuilt.membership.min_acked_position_epoch,
+        rebuilt.membership.final_acked_position_generation,
     );
     assert_eq!(decisions, (Epoch::ZERO, None, None));
 }
@@ -413,7 +423,7 @@ fn wiped_former_member_blocks_the_rebuild_until_it_is_declared_lost() {
         rebuild(&["node-2-0"]),
         Err(RebuildRefusal::AbsentNodes(parse_names(&["node-3-0"])))
     );
-    assert_eq!(rebuild(&["node-2-0", "node-3-0"]).unwrap().head, Some(child));
+    assert_eq!(rebuild(&["node-2-0", "node-3-0"]).unwrap().membership.head, Some(child));
 }
 
 #[test]
@@ -421,8 +431,9 @@ fn refusal_does_not_locate_a_history_on_nodes_that_lack_it() {
     let (first, mut replicas) = build_replicas();
     let mut record = Fleet::with_one_volume(3, 1).get_record().clone();
     let discarded = build_child(&first, Sequence(7), 0..2).unwrap();
-    record.acked_position.position = Position { generation: discarded.id, sequence: Sequence(8) };
-    record.head = Some(discarded);
+    record.membership.acked_position.position =
+        Position { generation: discarded.id, sequence: Sequence(8) };
+    record.membership.head = Some(discarded);
     let forced = append_generation(&mut replicas[2], Epoch(5), ChangeReason::Forced);
     replicas[..2].iter_mut().for_each(|it| it.summary.lineage.append_generation(forced.clone()));
     let input = RebuildInput {

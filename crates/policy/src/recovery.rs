@@ -101,8 +101,8 @@ impl Machines {
 
 /// etcd has no entry for a gateway that is down, apart from the records of its volumes.
 fn is_gateway_of(record: &VolumeRecord, name: &Name) -> bool {
-    record.head.as_ref().is_some_and(|head| head.gateway.as_ref() == Some(name))
-        || record.owner.as_ref().is_some_and(|owner| owner.get_gateway() == Some(name))
+    record.membership.head.as_ref().is_some_and(|head| head.gateway.as_ref() == Some(name))
+        || record.membership.owner.as_ref().is_some_and(|owner| owner.get_gateway() == Some(name))
         || record.attachments.iter_all().any(|attachment| attachment.gateway == *name)
 }
 
@@ -117,7 +117,10 @@ pub(crate) fn assess_risks(
     let witnesses = iter_absent_witnesses(view).filter(|_| wait.lacks_witnesses());
     let proof = predict_proof_without(view, &waived, &witnesses.cloned().collect())?;
     // No owner serves a volume before it has committed generation 1.
-    if proof.is_none() && record.assignments.len() - wait.nodes.len() < record.min_write_replicas {
+    if proof.is_none()
+        && record.membership.assignments.len() - wait.nodes.len()
+            < record.specification.min_write_replicas
+    {
         return Err(wait.clone());
     }
     let rollback_risk = wait.missing_proof.and(match proof {
@@ -149,7 +152,7 @@ fn find_risk_after_restart(
     record: &VolumeRecord,
     machines: &Machines,
 ) -> Option<RiskKind> {
-    let head = record.head.as_ref().filter(|_| !record.is_clean_release())?;
+    let head = record.membership.head.as_ref().filter(|_| !record.is_clean_release())?;
     let is_needed = record.iterate_evidence_nodes().any(|node| machines.nodes.contains(node))
         || record.find_awaited_gateway().is_some_and(|it| machines.gateways.contains(it));
     let waived_nodes = &machines.nodes | record.list_waived_nodes(Some(view.continuity));
@@ -257,12 +260,12 @@ fn plan_undecided_volume(
         find_report(record, node).is_some_and(|it| it.state == ReplicaState::InSync)
             && view.find_live_process(node).is_none()
     };
-    let is_undecided = (record.assignments.iter().map(|assignment| &assignment.node))
+    let is_undecided = (record.membership.assignments.iter().map(|assignment| &assignment.node))
         .filter(|node| selected.nodes.contains(node))
         .any(|node| !is_confirmed || (!record.is_clean_release() && is_reported_in_sync(node)));
     let is_stopped = |it: &Name| selected.gateways.contains(it) && !view.gateways.contains_key(it);
     let awaits_gateway = record.find_awaited_gateway().is_some_and(is_stopped)
-        && record.report.availability != Availability::ReadOnly;
+        && record.status.report.availability != Availability::ReadOnly;
     let needs_other_witnesses =
         !is_confirmed && iter_absent_witnesses(view).any(|node| !witnesses.contains(node));
     let may_be_restored = awaits_witnesses || (is_undecided && !is_confirmed);

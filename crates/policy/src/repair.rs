@@ -49,7 +49,7 @@ pub struct Reassignment {
 impl Reassignment {
     pub fn new(record: &VolumeRecord) -> Self {
         Self {
-            assignments: record.assignments.clone(),
+            assignments: record.membership.assignments.clone(),
             reasons: Vec::new(),
             unverified_nodes: Vec::new(),
         }
@@ -84,7 +84,7 @@ pub fn plan_repair(
 ) -> Option<Reassignment> {
     let record = assessment.record;
     let mut plan = Reassignment::new(record);
-    for Assignment { node, .. } in &record.assignments {
+    for Assignment { node, .. } in &record.membership.assignments {
         if view.nodes.get(node).is_some_and(|node| node.is_removed) {
             plan.unassign_node(node, "an operator removed the node");
         } else if assessment.state != VolumeState::Unavailable
@@ -99,7 +99,8 @@ pub fn plan_repair(
     }
     // Without a source, a new replica would stay blank. Generation 1 needs no source, and would
     // never be committed if removed nodes were not replaced.
-    let lacks_first_members = record.head.is_none() && record.assignments.len() < REPLICA_COUNT;
+    let lacks_first_members =
+        record.membership.head.is_none() && record.membership.assignments.len() < REPLICA_COUNT;
     // In a restored record, a surplus replica may be a member of the lost head. And a blank
     // replacement would look like a member that has lost that head, and so prevent the confirmation.
     let awaits_confirmation = !view.continuity.covers_record(record);
@@ -142,14 +143,15 @@ pub fn find_drain_blocker(
         "is quarantined on this node; choose a history with `mirrorvol volume resolve`"
     } else if assessment.state == VolumeState::Unavailable {
         "is unavailable; see `mirrorvol volume status`"
-    } else if record.lost_blocks.block_count > 0 {
+    } else if record.status.lost_blocks.block_count > 0 {
         "has lost blocks, so all its replicas are kept; see `mirrorvol volume status`"
     } else if record.iter_unreadable_snapshots().next().is_some() {
         "has a damaged or incomplete snapshot, so all its replicas are kept; see `mirrorvol volume \
          status`"
     } else if staying.len() >= REPLICA_COUNT
         || (!awaits_maintenance
-            && find_target(view, record, &staying, &record.assignments, placer).is_some())
+            && find_target(view, record, &staying, &record.membership.assignments, placer)
+                .is_some())
     {
         return None;
     } else if !offline.is_empty() {
@@ -208,7 +210,7 @@ fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reass
     if record.requires_all_replicas() {
         return;
     }
-    for Assignment { node, .. } in &record.assignments {
+    for Assignment { node, .. } in &record.membership.assignments {
         if retained.iter().any(|location| location.0 == node) {
             continue;
         }
@@ -254,20 +256,22 @@ fn add_replicas(
         };
     let is_writable = |entry: &Assignment| get_outage(&entry.node) == Outage::None;
     let reason = "the volume is below min_write_replicas";
-    if !fill_racks(placer, record.min_write_replicas, reason, &is_writable)
+    if !fill_racks(placer, record.specification.min_write_replicas, reason, &is_writable)
         && let Some(placer) = placer.get_maintenance_placer()
     {
-        fill_racks(placer, record.min_write_replicas, reason, &is_writable);
+        fill_racks(placer, record.specification.min_write_replicas, reason, &is_writable);
     }
     let is_expected =
         |entry: &Assignment| is_staying(view, entry) && get_outage(&entry.node) < Outage::Expired;
-    let mut staying = record.assignments.iter().filter(|entry| is_staying(view, entry));
+    let mut staying = record.membership.assignments.iter().filter(|entry| is_staying(view, entry));
     let reason = match staying.any(|entry| get_outage(&entry.node) == Outage::Stalled) {
         true => "it replaces a replica whose resyncs make no progress",
         false => "it replaces a lost, draining or missing replica",
     };
     if fill_racks(placer, REPLICA_COUNT, reason, &is_expected) {
-        for entry in record.assignments.iter().filter(|entry| is_draining(view, &entry.node)) {
+        for entry in
+            record.membership.assignments.iter().filter(|entry| is_draining(view, &entry.node))
+        {
             plan.retire_node(&entry.node, "its node is draining");
         }
         return;

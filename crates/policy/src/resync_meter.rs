@@ -46,7 +46,7 @@ fn is_following(report: &ReplicaReport) -> bool {
 impl ResyncMeter {
     pub fn record_change(&mut self, old: &VolumeRecord, new: &VolumeRecord, now: Duration) {
         let second = now.as_secs();
-        for report in &new.report.replicas {
+        for report in &new.status.report.replicas {
             let before =
                 find_report(old, &report.node).and_then(|it| it.progress).unwrap_or_default();
             let (finished_bytes, copied_bytes) = match report.progress {
@@ -123,9 +123,9 @@ mod tests {
             let mut fleet = Fleet::with_one_volume(3, 1);
             fleet.attach_gateway();
             let mut old = fleet.get_record().clone();
-            old.report.replicas[0].progress =
+            old.status.report.replicas[0].progress =
                 Some(ResyncProgress { total_bytes: 32_000, ..ResyncProgress::default() });
-            let report = &mut fleet.edit_record().report.replicas[0];
+            let report = &mut fleet.edit_record().status.report.replicas[0];
             (report.state, report.last_sequence) = (ReplicaState::Behind, last_sequence);
             let mut meter = ResyncMeter::default();
             meter.record_change(&old, fleet.get_record(), Duration::from_secs(100));
@@ -140,7 +140,7 @@ mod tests {
         fleet.attach_gateway();
         let old = fleet.get_record().clone();
         for (report, finished_bytes) in
-            fleet.edit_record().report.replicas.iter_mut().zip([8000, 30_000])
+            fleet.edit_record().status.report.replicas.iter_mut().zip([8000, 30_000])
         {
             report.state = ReplicaState::Resyncing;
             report.progress = Some(ResyncProgress {

@@ -84,7 +84,7 @@ fn resync_sources_of_a_rack_are_spread_over_the_fleet() {
     let rack = view.find_target_nodes(&"rack-0".parse().unwrap());
     let mut shared_counts: HashMap<&Name, usize> = HashMap::new();
     for stored in view.volumes.values() {
-        let nodes = stored.record.assignments.iter().map(|assignment| &assignment.node);
+        let nodes = stored.record.membership.assignments.iter().map(|assignment| &assignment.node);
         if nodes.clone().any(|node| rack.contains(node)) {
             nodes
                 .filter(|node| !rack.contains(node))

@@ -19,11 +19,11 @@ const NODES_PER_REPLACED_NODE: usize = 100;
 fn iter_reports(view: &View) -> impl Iterator<Item = (&VolumeRecord, &Name, Slowness)> {
     let records = view.volumes.values().map(|stored| &stored.record);
     let reports = records.flat_map(|record| {
-        let replicas = record.report.replicas.iter();
+        let replicas = record.status.report.replicas.iter();
         replicas.filter_map(move |report| Some((record, &report.node, report.slowness?)))
     });
     reports.filter(|(record, node, _)| {
-        record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner))
+        record.membership.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner))
             && view.find_live_process(node).is_some()
     })
 }

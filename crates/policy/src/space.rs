@@ -23,7 +23,7 @@ pub fn get_volume_bytes(view: &View, record: &VolumeRecord) -> u64 {
 
 /// Returns `None` if no member has reported its usage.
 pub fn find_volume_bytes(view: &View, record: &VolumeRecord) -> Option<u64> {
-    let members = record.head.iter().flat_map(|head| &head.members);
+    let members = record.membership.head.iter().flat_map(|head| &head.members);
     members.filter_map(|member| Some(find_usage(view, record, &member.node)?.used_bytes)).max()
 }
 
@@ -62,7 +62,7 @@ pub struct PendingCopy {
 }
 
 pub fn find_pending_copy(view: &View, record: &VolumeRecord, node: &Name) -> Option<PendingCopy> {
-    if record.head.as_ref()?.find_member(node).is_some() {
+    if record.membership.head.as_ref()?.find_member(node).is_some() {
         return None;
     }
     view.find_live_process(node)?;

@@ -120,7 +120,7 @@ fn ejected_replica_that_its_node_has_not_reported_yet_stays_assigned() {
 #[test]
 fn move_is_undone_when_its_target_loses_the_space() {
     let (mut fleet, mut planner) = build_fleet(1, 30);
-    let assignments = fleet.get_record().assignments.clone();
+    let assignments = fleet.get_record().membership.assignments.clone();
     fleet.set_free_percent("node-0-0", 14);
     fleet.run_planner(&mut planner, SECOND);
     assert_eq!(fleet.count_assignments(SPARE_NODE), 1);
@@ -129,7 +129,7 @@ fn move_is_undone_when_its_target_loses_the_space() {
         ReplicaUsage { volume: fleet.get_record().volume.id, used_bytes: 0, is_blank: true };
     fleet.edit_node(SPARE_NODE).space.replicas.push(usage);
     (0..4).for_each(|_| drop(fleet.run_planner(&mut planner, SECOND)));
-    assert_eq!(fleet.get_record().assignments, assignments);
+    assert_eq!(fleet.get_record().membership.assignments, assignments);
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn blank_replica_without_space_stays_assigned_until_the_record_is_confirmed() {
     let term = terms.last;
     (0..4).for_each(|_| drop(fleet.run_planner(&mut planner, SECOND)));
     assert_eq!(fleet.count_assignments(SPARE_NODE), 1);
-    fleet.edit_record().confirmed_term = term;
+    fleet.edit_record().membership.confirmed_term = term;
     (0..4).for_each(|_| drop(fleet.run_planner(&mut planner, SECOND)));
     assert_eq!(fleet.count_assignments(SPARE_NODE), 0);
 }

@@ -70,7 +70,8 @@ impl StalledResyncs {
         let mut progressing_nodes = HashSet::new();
         for assessment in assessments {
             let record = assessment.record;
-            let has_owner = record.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
+            let has_owner =
+                record.membership.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner));
             for (assignment, state) in assessment.iter_replicas() {
                 if matches!(state, ReplicaState::InSync | ReplicaState::Quarantined) {
                     continue;

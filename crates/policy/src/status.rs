@@ -34,9 +34,9 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
     let nodes = query.node.as_ref().map(|it| &view.find_target_nodes(it) | &[it.clone()].into());
     let records = view.volumes.values().map(|stored| &stored.record).filter(|record| {
         query.after.as_deref().is_none_or(|after| record.name.as_str() > after)
-            && nodes
-                .as_ref()
-                .is_none_or(|nodes| record.assignments.iter().any(|it| nodes.contains(&it.node)))
+            && nodes.as_ref().is_none_or(|nodes| {
+                record.membership.assignments.iter().any(|it| nodes.contains(&it.node))
+            })
             && query.gateway.as_ref().is_none_or(|gateway| record.attachments.has_gateway(gateway))
             && has_labels(record.get_labels(), &query.label)
             && (search.is_empty() || record.name.as_str().to_ascii_lowercase().contains(&search))
@@ -51,7 +51,7 @@ pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usi
                 (
                     assessment.state != VolumeState::Unavailable,
                     !assessment.has_lost_blocks(),
-                    record.discarded_writes.is_empty(),
+                    record.status.discarded_writes.is_empty(),
                     !assessment.has_quarantined_replica(),
                     assessment.state,
                 )
@@ -68,37 +68,42 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     let record = assessment.record;
     let replicas = assessment.iter_replicas();
     let replicas = replicas.map(|(entry, state)| describe_replica(view, assessment, entry, state));
-    let scrub = &record.last_scrub;
+    let scrub = &record.status.last_scrub;
     let has_scrub = scrub.replica_count > 0 || !scrub.unread_nodes.is_empty();
     let mut status = VolumeStatus {
         name: record.name.clone(),
         id: record.volume.id.to_string(),
-        created_millis: record.properties.as_ref().and_then(|it| it.created_millis),
+        created_millis: record.specification.properties.as_ref().and_then(|it| it.created_millis),
         labels: record.get_labels().clone(),
         size_bytes: record.volume.size_bytes,
         used_bytes: get_volume_bytes(view, record),
         state: assessment.state,
         owner: assessment.get_attached_gateway().cloned(),
-        generation: record.head.as_ref().map_or(0, |head| head.number),
-        epoch: record.epoch,
-        min_write_replicas: record.min_write_replicas,
-        write_quorum: record.write_quorum,
-        active_write_quorum: record.head.as_ref().map(|head| head.quorum).unwrap_or_default(),
+        generation: record.membership.head.as_ref().map_or(0, |head| head.number),
+        epoch: record.membership.epoch,
+        min_write_replicas: record.specification.min_write_replicas,
+        write_quorum: record.specification.write_quorum,
+        active_write_quorum: record
+            .membership
+            .head
+            .as_ref()
+            .map(|head| head.quorum)
+            .unwrap_or_default(),
         replicas: replicas.collect(),
         reason: None,
         waiting_for: Vec::new(),
         options: Vec::new(),
         needs_attention: assessment.needs_attention(view),
-        limits: describe_limits(record.limits),
-        reserved_gateway: record.reserved_gateway.clone(),
+        limits: describe_limits(record.specification.limits),
+        reserved_gateway: record.membership.reserved_gateway.clone(),
         attachments: record
             .attachments
             .iter_all()
             .map(|it| describe_attachment(&record.name, it))
             .collect(),
         is_shared: record.attachments.is_shared(),
-        writer_permit_count: record.writer_permit_count,
-        is_importing: record.is_importing,
+        writer_permit_count: record.specification.writer_permit_count,
+        is_importing: record.specification.is_importing,
         revert: reverts::describe_revert(record),
         clone: describe_clone(view, record),
         lost_block_count: losses::count_volume_blocks(record),
@@ -106,7 +111,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         lost_snapshot_block_count: losses::count_snapshot_blocks(record),
         unreadable_snapshots: losses::list_unreadable_snapshots(record),
         is_loss_check_pending: losses::is_check_pending(record),
-        discarded_writes: (record.discarded_writes.get_files().iter())
+        discarded_writes: (record.status.discarded_writes.get_files().iter())
             .map(|file| DiscardedWrites { node: file.node.clone(), path: file.path.clone() })
             .collect(),
         is_scrub_pending: is_scrub_pending(record),
@@ -126,7 +131,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     }
     reverts::explain_revert(record, &mut status);
     explain_copy_error(&mut status);
-    if record.is_importing {
+    if record.specification.is_importing {
         explain_import(&mut status);
     }
     status

@@ -224,9 +224,9 @@ fn summarize_racks(view: &View) -> BTreeMap<&Name, RackStatus> {
 
 fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
     counts.total += 1;
-    counts.importing += usize::from(assessment.record.is_importing);
+    counts.importing += usize::from(assessment.record.specification.is_importing);
     *match assessment.state {
-        _ if assessment.record.is_importing => &mut counts.unavailable,
+        _ if assessment.record.specification.is_importing => &mut counts.unavailable,
         VolumeState::Healthy => &mut counts.healthy,
         VolumeState::Degraded => &mut counts.degraded,
         VolumeState::ReadOnly => &mut counts.read_only,
@@ -234,7 +234,8 @@ fn count_volume(counts: &mut VolumeCounts, assessment: &Assessment) {
     } += 1;
     counts.quarantined += usize::from(assessment.has_quarantined_replica());
     counts.with_lost_blocks += usize::from(assessment.has_lost_blocks());
-    counts.with_discarded_writes += usize::from(!assessment.record.discarded_writes.is_empty());
+    counts.with_discarded_writes +=
+        usize::from(!assessment.record.status.discarded_writes.is_empty());
     counts.attached += usize::from(assessment.get_attached_gateway().is_some());
     counts.moving += usize::from(assessment.is_moving());
 }
@@ -260,7 +261,7 @@ fn list_warnings<'a>(
     };
     let records = view.volumes.values().map(|stored| &stored.record);
     let changed_nodes = records.clone().flat_map(|record| {
-        let nodes = record.assignments.iter().map(|assignment| &assignment.node);
+        let nodes = record.membership.assignments.iter().map(|assignment| &assignment.node);
         nodes.filter(|node| has_changed_disk(view, record, node))
     });
     let find_gateways = |predicate: fn(&GatewayView) -> bool| {
@@ -270,12 +271,12 @@ fn list_warnings<'a>(
         let down = daemons.iter().filter(|it| !it.is_up && it.role == role);
         down.filter(|it| it.has_attachments() == has_attachments).map(|it| &it.name).collect()
     };
-    let importing = records.clone().filter(|record| record.is_importing);
+    let importing = records.clone().filter(|record| record.specification.is_importing);
     let with_unreadable_snapshot =
         records.clone().filter(|record| record.iter_unreadable_snapshots().next().is_some());
     let outdated = records.clone().filter(|record| is_marked_outdated(record));
-    let discarding = records.clone().filter(|record| !record.discarded_writes.is_empty());
-    let corrupt = records.filter(|record| record.lost_blocks.block_count > 0);
+    let discarding = records.clone().filter(|record| !record.status.discarded_writes.is_empty());
+    let corrupt = records.filter(|record| record.status.lost_blocks.block_count > 0);
     let nearly_full_nodes = view.nodes.iter().filter(|(_, node)| {
         node.is_writable() && !node.space.is_full() && node.space.is_below(SpaceThreshold::Warning)
     });
@@ -365,7 +366,7 @@ mod tests {
     #[test]
     fn unfinished_import_is_counted_as_unavailable() {
         let mut fleet = Fleet::with_one_volume(3, 1);
-        fleet.edit_record().is_importing = true;
+        fleet.edit_record().specification.is_importing = true;
         let (counts, warnings) = summarize_fleet(&fleet);
         assert_eq!((counts.healthy, counts.unavailable, counts.importing), (0, 1, 1));
         assert!(warnings.contains("import has not finished: volume-0"), "{warnings}");
@@ -375,7 +376,7 @@ mod tests {
     fn volume_with_lost_blocks_is_counted_as_needing_attention() {
         let mut fleet = Fleet::with_one_volume(3, 1);
         assert_eq!(summarize_fleet(&fleet).0.needing_attention, 0);
-        fleet.edit_record().lost_blocks.block_count = 1;
+        fleet.edit_record().status.lost_blocks.block_count = 1;
         assert_eq!(summarize_fleet(&fleet).0.needing_attention, 1);
     }
 

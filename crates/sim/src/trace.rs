@@ -157,22 +157,23 @@ pub fn describe_summary(summary: &ReplicaSummary) -> String {
 }
 
 pub fn describe_record(record: &VolumeRecord) -> String {
-    let members = record.head.iter().flat_map(|head| &head.members);
+    let members = record.membership.head.iter().flat_map(|head| &head.members);
     let members: String = members.map(|member| member.node.as_str()).collect();
-    let assigned: String = record.assignments.iter().map(|entry| entry.node.as_str()).collect();
+    let assigned: String =
+        record.membership.assignments.iter().map(|entry| entry.node.as_str()).collect();
     let states: Vec<_> =
-        record.report.replicas.iter().map(|entry| (&entry.node, entry.state)).collect();
+        record.status.report.replicas.iter().map(|entry| (&entry.node, entry.state)).collect();
     format!(
         "v{} epoch {}, owned {}, head {:?} [{members}], assigned [{assigned}], acked_position {:?}:{}, \
          cleanly_released {}, {:?} {states:?}{}",
         record.volume.id.0,
-        record.epoch,
-        record.owner.is_some(),
+        record.membership.epoch,
+        record.membership.owner.is_some(),
         record.get_head_id(),
-        record.acked_position.position.generation,
-        record.acked_position.position.sequence,
-        record.acked_position.is_clean_release,
-        record.report.availability,
+        record.membership.acked_position.position.generation,
+        record.membership.acked_position.position.sequence,
+        record.membership.acked_position.is_clean_release,
+        record.status.report.availability,
         record
             .snapshots
             .revert

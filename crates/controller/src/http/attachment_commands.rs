@@ -111,7 +111,10 @@ pub async fn write_command(
         } else {
             // Only a takeover ends a reservation, and the present owner needs none.
             let owner = context.describe_volume(record).owner;
-            changed.reserved_gateway.take_if(|reserved| Some(&*reserved) == owner.as_ref());
+            changed
+                .membership
+                .reserved_gateway
+                .take_if(|reserved| Some(&*reserved) == owner.as_ref());
             let replace = |present: &mut VolumeRecord| {
                 if present == record {
                     present.clone_from(&changed);
@@ -182,7 +185,8 @@ async fn complete_takeover(ownership: Ownership) -> Result<Option<AttachmentList
 /// Returns whether only the replicas can show that they have the record's list. The members of a
 /// generation have stored the list of the owner that committed it.
 pub fn needs_list_check(record: &VolumeRecord) -> bool {
-    record.head.as_ref().map(|head| head.epoch).unwrap_or_default() < record.attachments.get_epoch()
+    record.membership.head.as_ref().map(|head| head.epoch).unwrap_or_default()
+        < record.attachments.get_epoch()
 }
 
 /// Waits until the replicas have the record's present list.
@@ -213,8 +217,11 @@ pub async fn wait_for_stored_list(context: &Arc<Context>, name: &Name) -> Result
 
 /// A silent node delays no positive result.
 async fn query_stored_list(context: &Context, record: &VolumeRecord) -> bool {
-    let queries =
-        record.assignments.iter().map(|it| query_replica(context, &it.node, record.volume.id));
+    let queries = record
+        .membership
+        .assignments
+        .iter()
+        .map(|it| query_replica(context, &it.node, record.volume.id));
     let (mut queries, mut answers) = (FuturesUnordered::from_iter(queries), Vec::new());
     while !record.is_list_stored(answers.iter().filter_map(Answer::get_details)) {
         let Some(answer) = queries.next().await else { return false };
@@ -225,7 +232,8 @@ async fn query_stored_list(context: &Context, record: &VolumeRecord) -> bool {
 
 /// Fences every owner of a volume that a rebuild has refused, whose record admits no takeover.
 pub async fn fence_refused_volume(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    let mut nodes: Vec<_> = record.assignments.iter().map(|entry| entry.node.clone()).collect();
+    let mut nodes: Vec<_> =
+        record.membership.assignments.iter().map(|entry| entry.node.clone()).collect();
     nodes.retain(|node| {
         !context.watcher.read_state().view.nodes.get(node).is_some_and(|it| it.is_removed)
     });
@@ -248,7 +256,7 @@ pub async fn fence_refused_volume(context: &Context, record: &VolumeRecord) -> R
         };
         unfenced_nodes.extend((!is_fenced).then(|| node.clone()));
     }
-    if unfenced_nodes.len() < record.min_write_replicas {
+    if unfenced_nodes.len() < record.specification.min_write_replicas {
         return Ok(());
     }
     let message = format!(

@@ -106,7 +106,7 @@ impl Import<'_> {
     fn check_not_imported(&self, record: &VolumeRecord) -> Result<(), Failure> {
         let (volume, published) = (self.volume, &record.snapshots.published);
         let copy = published.iter().find(|it| it.get_content_id() == self.header.snapshot.id);
-        let message = match (copy, record.is_importing) {
+        let message = match (copy, record.specification.is_importing) {
             (Some(_), true) => format!(
                 "volume {volume} has this backup, and lacks only its confirmation; run `mirrorvol \
                  volume confirm-import {volume} --yes`"
@@ -247,7 +247,7 @@ impl Import<'_> {
 
     /// An operator who has confirmed the import meanwhile may be using the volume.
     async fn delete_incomplete_volume(&self) -> Result<(), Failure> {
-        if !self.context.read_volume(self.volume).await?.record.is_importing {
+        if !self.context.read_volume(self.volume).await?.record.specification.is_importing {
             return Err(Failure::new(ErrorCode::Conflict, "the import was confirmed"));
         }
         let (state, path) = (State(self.context.clone()), Path(self.volume.clone()));

@@ -91,20 +91,22 @@ async fn resolve_volume(
         discards.iter().chain(&lossless_discards).any(|chosen| has_same_content(chosen, branch))
     };
     let is_recorded = |record: &VolumeRecord| {
-        let is_quarantined =
-            |chosen| record.quarantined.iter().any(|branch| has_same_content(chosen, branch));
+        let is_quarantined = |chosen| {
+            record.membership.quarantined.iter().any(|branch| has_same_content(chosen, branch))
+        };
         discards.iter().all(is_quarantined)
             && lossless_discards.iter().all(|branch| is_finding_recorded(record, branch))
     };
     let quarantine =
         ownership.wait_for_step("the quarantine", |status| is_recorded(&status.record));
-    let epoch = quarantine.await??.record.epoch;
+    let epoch = quarantine.await??.record.membership.epoch;
 
     let add_discards = |record: &mut VolumeRecord| {
-        if record.epoch != epoch {
+        if record.membership.epoch != epoch {
             return Err(CloseReason::Fenced.into());
         }
-        record.discards = record.quarantined.iter().filter(is_chosen).cloned().collect();
+        record.membership.discards =
+            record.membership.quarantined.iter().filter(is_chosen).cloned().collect();
         Ok(())
     };
     let stored = context.update_volume(&name, add_discards).await?;
@@ -123,7 +125,12 @@ async fn resolve_volume(
     let answered: Vec<_> = answered.map(|history| &history.node).chain(lossless).collect();
     let is_erased = |status: &mirrorvol_owner::VolumeStatus| {
         status.record.version >= stored.record.version
-            && !status.record.discards.iter().any(|branch| answered.contains(&&branch.node))
+            && !status
+                .record
+                .membership
+                .discards
+                .iter()
+                .any(|branch| answered.contains(&&branch.node))
     };
     // A later owner finishes the discards.
     let _ = ownership.wait_for_step("the resolution", is_erased).await?;
@@ -224,8 +231,9 @@ async fn wait_for_activation(
     record: &VolumeRecord,
     node: &Name,
 ) -> Result<(), Failure> {
-    let is_promotion =
-        |entry: &Generation| entry.is_forced() && entry.epoch == record.last_forced_epoch;
+    let is_promotion = |entry: &Generation| {
+        entry.is_forced() && entry.epoch == record.membership.last_forced_epoch
+    };
     let deadline = Instant::now() + STEP_TIMEOUT;
     while let Answer::Replica(details) = query_replica(context, node, record.volume.id).await
         && Instant::now() < deadline

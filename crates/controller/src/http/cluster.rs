@@ -199,10 +199,10 @@ fn list_node_names(survey: &FleetSurvey) -> BTreeSet<Name> {
     let records = survey.records.iter().map(|stored| &stored.record);
     let summaries = survey.replicas.values().flatten().map(|details| &details.summary);
     let generations = (summaries.clone().flat_map(|it| it.lineage.iter().chain(&it.prepared)))
-        .chain(records.clone().flat_map(|record| &record.head));
+        .chain(records.clone().flat_map(|record| &record.membership.head));
     (generations.flat_map(|entry| &entry.members).map(|member| &member.node))
         .chain(summaries.flat_map(|it| &it.copy_targets).map(|target| &target.node))
-        .chain(records.flat_map(|record| &record.assignments).map(|entry| &entry.node))
+        .chain(records.flat_map(|record| &record.membership.assignments).map(|entry| &entry.node))
         .chain(survey.answered_nodes.union(&survey.absent_nodes))
         .cloned()
         .collect()

@@ -60,15 +60,15 @@ pub async fn confirm_import(
 ) -> Reply<VolumeStatus> {
     context.metadata.check_cluster().await?;
     let confirm = |record: &mut VolumeRecord| {
-        record.is_importing = false;
+        record.specification.is_importing = false;
         Ok(())
     };
     context.update_volume(&name, confirm).await?;
     context.publish_volume_event(&name, "import confirmed".into());
     // A rebuild takes the state of the import from the head.
     let find_confirmed = |record: &VolumeRecord| {
-        let is_stored = record.head.as_ref().is_none_or(|head| !head.is_importing);
-        (is_stored && !record.is_importing).then(|| record.clone())
+        let is_stored = record.membership.head.as_ref().is_none_or(|head| !head.is_importing);
+        (is_stored && !record.specification.is_importing).then(|| record.clone())
     };
     let record = wait_for_record(&context, &name, STEP_TIMEOUT, find_confirmed).await;
     let record = record.ok_or_else(|| {
@@ -125,9 +125,9 @@ pub async fn create_volumes(
         let area = source.as_ref().map(|source| source.area);
         let mut records = place_volumes(&context, names, size_bytes, area, min_write_replicas)?;
         for record in &mut records {
-            (record.limits, record.is_importing) = (limits, is_import);
+            (record.specification.limits, record.specification.is_importing) = (limits, is_import);
             record.clone_state.clone_from(&state);
-            record.properties.iter_mut().for_each(|it| it.labels.clone_from(&labels));
+            record.specification.properties.iter_mut().for_each(|it| it.labels.clone_from(&labels));
         }
         Ok(records)
     };
@@ -183,10 +183,10 @@ fn place_volumes(
         let volume = VolumeDescriptor { id, size_bytes, checksum_key, snapshot_area };
         let nodes = placer.place_image(size_bytes, volume.get_image_bytes())?;
         let mut record = VolumeRecord::new(name.clone(), volume, min_write_replicas, nodes);
-        record.confirmed_term = view.continuity.terms.last;
+        record.membership.confirmed_term = view.continuity.terms.last;
         // The first periodic scrub is due one interval from now.
-        record.scrub_request = get_unix_time_ms();
-        record.last_scrub.request = record.scrub_request;
+        record.specification.scrub_request = get_unix_time_ms();
+        record.status.last_scrub.request = record.specification.scrub_request;
         if let Ok(properties) = record.edit_properties(context.metadata.get_active_format()) {
             properties.created_millis = Some(get_unix_time_ms());
         }
@@ -319,7 +319,7 @@ impl Creation<'_> {
     /// the next owner, which is a gateway or the elected controller.
     async fn initialize_volume(&self, stored: StoredRecord) -> Option<VolumeRecord> {
         let record = stored.record.clone();
-        if self.is_stalled() || record.owner.is_some() {
+        if self.is_stalled() || record.membership.owner.is_some() {
             return Some(record);
         }
         // An earlier attempt of the request has created it, and another request has removed it.
@@ -339,7 +339,7 @@ impl Creation<'_> {
         let ownership = Ownership::acquire(self.context, stored);
         let result = ownership.wait_for_step("the creation", |status| status.is_settled).await;
         ownership.release().await;
-        if !matches!(result, Ok(Ok(status)) if status.record.head.is_some()) {
+        if !matches!(result, Ok(Ok(status)) if status.record.membership.head.is_some()) {
             return Some(record);
         }
         self.record_progress();
@@ -353,7 +353,7 @@ impl Creation<'_> {
             let stored = self.context.watcher.read_state().view.volumes.get(name).cloned();
             match stored.as_ref().map(|stored| &stored.record) {
                 Some(other) if other.volume.id != record.volume.id => break,
-                Some(VolumeRecord { head: Some(_), .. }) => {
+                Some(record) if record.membership.head.is_some() => {
                     self.record_progress();
                     return Ok(());
                 }
@@ -366,7 +366,7 @@ impl Creation<'_> {
             let message = format!("volume {name} was deleted and replaced during its creation");
             return Err(Failure::new(ErrorCode::Conflict, message));
         }
-        if stored.record.head.is_some() {
+        if stored.record.membership.head.is_some() {
             return Ok(());
         }
         // The deletion is conditional on a revision at which no write was possible yet.
@@ -376,7 +376,8 @@ impl Creation<'_> {
         } else {
             "is still being created"
         };
-        let nodes = join_names(stored.record.assignments.iter().map(|entry| &entry.node));
+        let nodes =
+            join_names(stored.record.membership.assignments.iter().map(|entry| &entry.node));
         let message = format!(
             "volume {name} {outcome}: too few of {nodes} answered within {STALL_TIMEOUT:?}; see \
              `mirrorvol node list`, and try again"

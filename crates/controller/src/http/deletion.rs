@@ -85,7 +85,7 @@ impl VolumeReference {
 
 /// Returns whether `record` was created after the first attempt of a resumed request.
 fn is_newer_than_request(record: &VolumeRecord) -> bool {
-    let created_millis = record.properties.as_ref().and_then(|it| it.created_millis);
+    let created_millis = record.specification.properties.as_ref().and_then(|it| it.created_millis);
     find_attempt().is_some_and(|attempt| {
         attempt.is_resumed() && created_millis > Some(attempt.get_record().started_millis)
     })

@@ -132,7 +132,9 @@ impl Export {
             "the replica is partly resynced or damaged: its blocks are from different points in time"
         }));
         // A replica that has missed the end of the import shows that in its last generation.
-        if record.is_importing || summary.lineage.get_last().is_some_and(|last| last.is_importing) {
+        if record.specification.is_importing
+            || summary.lineage.get_last().is_some_and(|last| last.is_importing)
+        {
             warnings
                 .push("the import has not finished on this replica: missing data reads as zeros");
         }

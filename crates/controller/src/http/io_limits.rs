@@ -70,14 +70,14 @@ async fn set_limits(
 ) -> Reply<VolumeStatus> {
     context.metadata.check_cluster().await?;
     let change = |record: &mut VolumeRecord| {
-        let limits = change_limits(describe_limits(record.limits), &request);
-        record.limits = validate_limits(&context, limits)?;
+        let limits = change_limits(describe_limits(record.specification.limits), &request);
+        record.specification.limits = validate_limits(&context, limits)?;
         // In format 5 only etcd stores the limits.
         record.edit_properties(context.metadata.get_active_format()).ok();
         Ok(())
     };
     let stored = context.update_volume(&name, change).await?;
-    let limits = stored.record.limits;
+    let limits = stored.record.specification.limits;
     let [requests, bytes] = [limits.requests_per_second, limits.bytes_per_second]
         .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
     let burst = limits.burst.map_or(String::new(), |burst| {

@@ -189,7 +189,7 @@ impl Progress {
             let entry = self.affected.entry(name.clone()).or_insert((plan.clone(), Epoch::ZERO));
             // An owner that died leaves its last report, until a successor raises the epoch.
             if plan.waiver.is_some() && find_reported_outcome(record).is_some() {
-                entry.1 = record.epoch.get_next();
+                entry.1 = record.membership.epoch.get_next();
             }
         }
         for (name, (first, min_epoch)) in &mut self.affected {
@@ -197,7 +197,7 @@ impl Progress {
             let plan = volumes.entry(name.clone()).or_insert_with(|| {
                 let record = &stored.record;
                 let is_observed =
-                    record.epoch >= *min_epoch && view.continuity.covers_record(record);
+                    record.membership.epoch >= *min_epoch && view.continuity.covers_record(record);
                 let outcome = find_reported_outcome(record).filter(|_| is_observed);
                 let mut plan = first.clone();
                 plan.status.outcome = outcome.unwrap_or(RecoveryOutcome::Pending);
@@ -217,7 +217,7 @@ impl Progress {
 }
 
 fn find_reported_outcome(record: &VolumeRecord) -> Option<RecoveryOutcome> {
-    match record.report.availability {
+    match record.status.report.availability {
         Availability::Writable => Some(RecoveryOutcome::Recovered),
         Availability::ReadOnly => Some(RecoveryOutcome::ReadOnly),
         _ => None,

@@ -77,7 +77,7 @@ async fn move_record(context: &Arc<Context>, name: &Name, new_name: &Name) -> Re
         let stored = read_detached_volume(context, name).await?;
         check_renamable(context, &stored.record).await?;
         // A clean release shows that no gateway has a later acked position under the former name.
-        if stored.record.owner.is_some() || !stored.record.is_clean_release() {
+        if stored.record.membership.owner.is_some() || !stored.record.is_clean_release() {
             release_cleanly(context, stored).await?;
             continue;
         }

@@ -36,8 +36,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub async fn store_former_limits(context: &Arc<Context>) -> Result<(), Failure> {
     let active_format = context.metadata.get_active_format();
     let has_former_limits = |record: &VolumeRecord| {
-        record.properties.is_none()
-            && record.limits != IoLimits::default()
+        record.specification.properties.is_none()
+            && record.specification.limits != IoLimits::default()
             && !is_marked_outdated(record)
     };
     let mut volumes = Vec::from_iter(context.watcher.read_state().view.volumes.values().cloned());
@@ -82,7 +82,7 @@ pub async fn wait_for_replicas(
     loop {
         let stored = context.read_volume(name).await?;
         // Each owner brings the replicas up to date with the record.
-        if stored.record.owner.is_none() {
+        if stored.record.membership.owner.is_none() {
             let ownership = Ownership::acquire(context, stored.clone());
             let _ = ownership
                 .wait_for_step("the change", |status| status.availability != Availability::Starting)
@@ -90,14 +90,18 @@ pub async fn wait_for_replicas(
             ownership.release().await;
         }
         let (record, is_stored) = (&stored.record, &is_stored);
-        let required_count = record.min_write_replicas;
+        let required_count = record.specification.min_write_replicas;
         let query = |index: usize| async move {
-            let answer =
-                query_replica(context, &record.assignments[index].node, record.volume.id).await;
+            let answer = query_replica(
+                context,
+                &record.membership.assignments[index].node,
+                record.volume.id,
+            )
+            .await;
             answer.get_details().is_some_and(is_stored)
         };
         let stored_count =
-            count_confirmations(record.assignments.len(), required_count, query).await;
+            count_confirmations(record.membership.assignments.len(), required_count, query).await;
         if stored_count == required_count {
             return Ok(());
         }

@@ -71,7 +71,7 @@ pub async fn resize_volume(
         record.attachments.unconfirmed_gateways =
             record.attachments.list_gateways().into_iter().cloned().collect();
         if reconnect {
-            record.min_connection_bytes = size_bytes;
+            record.specification.min_connection_bytes = size_bytes;
         }
         let ratio = context.policy.overcommit_ratio;
         match find_overcommitted_node(

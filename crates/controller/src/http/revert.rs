@@ -65,12 +65,15 @@ pub fn find_stage(record: &VolumeRecord, id: u64) -> Option<RevertStage> {
 fn check_writable(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     let (name, state) = (&record.name, context.describe_volume(record).state);
     let view = &context.watcher.read_state().view;
-    let nodes =
-        record.assignments.iter().filter(|assignment| !is_node_full(view, &assignment.node));
+    let nodes = record
+        .membership
+        .assignments
+        .iter()
+        .filter(|assignment| !is_node_full(view, &assignment.node));
     if state == mirrorvol_api::VolumeState::ReadOnly {
         let message = format!("volume {name} is read-only; see `mirrorvol volume status {name}`");
         Err(Failure::new(ErrorCode::VolumeUnavailable, message))
-    } else if nodes.count() < record.min_write_replicas
+    } else if nodes.count() < record.specification.min_write_replicas
         && record.snapshots.find_active_revert().is_none()
     {
         let message = format!(

@@ -225,7 +225,7 @@ impl<'a> GroupCommand<'a> {
             let is_acquiring = |it: &Ownership| {
                 it.get_volume().get_status().record.volume.id == stored.record.volume.id
             };
-            if stored.record.owner.is_none()
+            if stored.record.membership.owner.is_none()
                 && self.creation.has_request(&stored.record)
                 && !self.ownerships.iter().any(is_acquiring)
             {

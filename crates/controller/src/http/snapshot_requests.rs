@@ -63,7 +63,8 @@ pub async fn execute_guarded_request(
             context.update_volume(&volume, change).await?
         };
         let (request, claim) = added.expect("the change has succeeded");
-        let ownership = stored.record.owner.is_none().then(|| Ownership::acquire(&context, stored));
+        let ownership =
+            stored.record.membership.owner.is_none().then(|| Ownership::acquire(&context, stored));
         // If the owner releases the volume or dies without answering, the reconciler must acquire it.
         drop(claim);
         let answer = async {

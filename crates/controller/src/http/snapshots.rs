@@ -204,10 +204,10 @@ async fn create_snapshot(
 /// With a snapshot, the first overwrite or trim of each block needs space.
 pub fn check_space(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     let state = context.watcher.read_state();
-    let nodes = record.assignments.iter().map(|assignment| &assignment.node);
+    let nodes = record.membership.assignments.iter().map(|assignment| &assignment.node);
     let full_nodes = Vec::from_iter(nodes.filter(|node| is_node_full(&state.view, node)));
-    let other_count = record.assignments.len() - full_nodes.len();
-    if full_nodes.is_empty() || other_count >= record.min_write_replicas {
+    let other_count = record.membership.assignments.len() - full_nodes.len();
+    if full_nodes.is_empty() || other_count >= record.specification.min_write_replicas {
         return Ok(());
     }
     let nodes = Vec::from_iter(full_nodes.into_iter().map(Name::as_str)).join(", ");

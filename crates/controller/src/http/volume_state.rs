@@ -95,7 +95,8 @@ pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<
         );
         return Err(Failure::new(ErrorCode::Attached, message));
     }
-    if let Some(owner) = record.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
+    if let Some(owner) =
+        record.membership.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
         && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
     {
         let message =

@@ -150,14 +150,16 @@ async fn set_write_quorum(
             );
             return Err(Failure::new(ErrorCode::NeedsRebuild, message));
         }
-        if write_quorum == WriteQuorum::Majority && record.min_write_replicas >= REPLICA_COUNT {
+        if write_quorum == WriteQuorum::Majority
+            && record.specification.min_write_replicas >= REPLICA_COUNT
+        {
             let message = format!(
                 "write_quorum majority is fewer than min_write_replicas {} of volume {name}",
-                record.min_write_replicas
+                record.specification.min_write_replicas
             );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         }
-        record.write_quorum = write_quorum;
+        record.specification.write_quorum = write_quorum;
         Ok(())
     };
     context.update_volume(&name, change).await?;
@@ -188,10 +190,11 @@ async fn start_scrub(
 ) -> Reply<StartedScrub> {
     let change = |record: &mut VolumeRecord| {
         check_available(&context, record)?;
-        record.scrub_request = get_unix_time_ms().max(record.scrub_request + 1);
+        record.specification.scrub_request =
+            get_unix_time_ms().max(record.specification.scrub_request + 1);
         Ok(())
     };
-    let request = context.update_volume(&name, change).await?.record.scrub_request;
+    let request = context.update_volume(&name, change).await?.record.specification.scrub_request;
     context.publish_volume_event(&name, "scrub requested".into());
     Ok(Json(StartedScrub { request }))
 }
@@ -208,9 +211,9 @@ async fn acknowledge_writes(
     let files: Vec<_> = discarded_writes.into_iter().map(to_file).collect();
     let mut removed_files = Vec::new();
     let change = |record: &mut VolumeRecord| {
-        removed_files = record.discarded_writes.get_files().to_vec();
+        removed_files = record.status.discarded_writes.get_files().to_vec();
         removed_files.retain(|file| files.contains(file));
-        record.discarded_writes.remove_files(&files);
+        record.status.discarded_writes.remove_files(&files);
         Ok(())
     };
     let stored = context.update_volume(&name, change).await?;

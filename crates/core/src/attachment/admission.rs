@@ -66,7 +66,7 @@ pub fn check_selection(
         (Some(expected), actual) if expected != actual => {
             Err(Refusal::OtherVolume { expected, actual })
         }
-        (None, _) if record.is_importing => Err(Refusal::Importing),
+        (None, _) if record.specification.is_importing => Err(Refusal::Importing),
         _ => Ok(()),
     }
 }
@@ -78,12 +78,14 @@ pub type LiveGateways = [(Name, Incarnation)];
 pub fn list_competitors<'a>(record: &'a VolumeRecord, name: &Name) -> Vec<&'a Name> {
     let mut names = record.attachments.list_gateways();
     names.extend(get_owning_gateway(record));
-    names.extend(record.reserved_gateway.iter().chain(&record.handover_request));
+    names.extend(
+        record.membership.reserved_gateway.iter().chain(&record.membership.handover_request),
+    );
     names.into_iter().filter(|other| *other != name).collect()
 }
 
 pub(super) fn get_owning_gateway(record: &VolumeRecord) -> Option<&Name> {
-    record.owner.as_ref().and_then(Owner::get_gateway)
+    record.membership.owner.as_ref().and_then(Owner::get_gateway)
 }
 
 fn is_live(live_gateways: &LiveGateways, gateway: &Name) -> bool {
@@ -118,7 +120,8 @@ pub(super) fn admit_process(
         return Err(Refusal::Reverting);
     }
     if existing.is_none_or(|entry| entry.gateway != *gateway) {
-        if let Some(reserved) = changed.reserved_gateway.take_if(|other| other != gateway)
+        if let Some(reserved) =
+            changed.membership.reserved_gateway.take_if(|other| other != gateway)
             && (is_returning || is_live(live_gateways, &reserved))
         {
             return Err(Refusal::Reserved(reserved));
@@ -191,14 +194,15 @@ pub(super) fn decide_takeover(
     name: &Name,
     live_gateways: &LiveGateways,
 ) -> TakeoverDecision {
-    if record.reserved_gateway.as_ref() == Some(name) {
+    if record.membership.reserved_gateway.as_ref() == Some(name) {
         return TakeoverDecision::Acquire;
     }
-    let live_owner = record.owner.as_ref().filter(|owner| {
+    let live_owner = record.membership.owner.as_ref().filter(|owner| {
         owner.get_gateway().is_some()
             && live_gateways.contains(&(owner.name.clone(), owner.incarnation))
     });
-    let requester = record.handover_request.as_ref().filter(|other| is_live(live_gateways, other));
+    let requester =
+        record.membership.handover_request.as_ref().filter(|other| is_live(live_gateways, other));
     let attachments = &record.attachments;
     match (live_owner, requester) {
         (Some(owner), _)
@@ -214,7 +218,7 @@ pub(super) fn decide_takeover(
 
 /// Returns whether the other gateway of a migration asks the owner `name` to release the volume.
 pub(super) fn is_handover_requested(record: &VolumeRecord, name: &Name) -> bool {
-    let requester = record.handover_request.as_ref();
+    let requester = record.membership.handover_request.as_ref();
     requester.is_some_and(|other| other != name && record.attachments.has_gateway(other))
 }
 
@@ -235,7 +239,9 @@ mod tests {
             incarnation: Incarnation(incarnation),
             id: OwnerId(1),
         });
-        VolumeRecord { owner, ..VolumeRecord::new(parse_name("volume"), volume, 2, []) }
+        let mut record = VolumeRecord::new(parse_name("volume"), volume, 2, []);
+        record.membership.owner = owner;
+        record
     }
 
     /// Every gateway but `dead` is registered with incarnation 1.
@@ -265,7 +271,7 @@ mod tests {
     #[test]
     fn handover_needs_attachments_on_both_gateways() {
         let mut record = build_record(Some((OwnerKind::Gateway, "other", 1)));
-        record.handover_request = Some(parse_name("local"));
+        record.membership.handover_request = Some(parse_name("local"));
         let build_entry = |name| {
             let principal = Principal::User { uid: None };
             Attachment::new(AttachmentId(1), parse_name(name), principal, Access::ReadWrite)
@@ -279,9 +285,9 @@ mod tests {
             assert_eq!(decide_for_local(&record) == TakeoverDecision::Share, is_shared);
             assert_eq!(is_handover_requested(&record, &parse_name("other")), is_requested);
         }
-        record.owner = None;
+        record.membership.owner = None;
         assert_eq!(decide_for_local(&record), TakeoverDecision::Acquire);
-        record.handover_request = Some(parse_name("other"));
+        record.membership.handover_request = Some(parse_name("other"));
         assert_eq!(decide_for_local(&record), TakeoverDecision::Yield);
     }
 }

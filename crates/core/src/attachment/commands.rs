@@ -140,8 +140,8 @@ impl VolumeRecord {
             return Err(CommandError::TooManyAttachments);
         }
         attachments.entries.push(new.clone());
-        self.reserved_gateway.take_if(|reserved| *reserved != new.gateway);
-        self.writer_permit_count += u64::from(is_migration);
+        self.membership.reserved_gateway.take_if(|reserved| *reserved != new.gateway);
+        self.specification.writer_permit_count += u64::from(is_migration);
         Ok(())
     }
 
@@ -160,7 +160,7 @@ impl VolumeRecord {
         let attachments = &mut self.attachments;
         let was_shared = std::mem::replace(&mut attachments.is_shared, is_shared);
         if is_shared && !was_shared {
-            self.writer_permit_count += 1;
+            self.specification.writer_permit_count += 1;
             // No later writer would replace them, and a takeover may have moved them.
             attachments.remove_entries(|entry| entry.is_writer() && entry.is_disconnected());
         } else if was_shared && !is_shared {
@@ -179,8 +179,8 @@ impl VolumeRecord {
     fn reserve_for_gateway(&mut self, gateway: &Name) {
         let attachments = &mut self.attachments;
         let is_in_use = attachments.iter_on_gateway(gateway).any(|entry| !entry.is_disconnected());
-        self.reserved_gateway = (!is_in_use).then(|| gateway.clone());
-        self.handover_request = None;
+        self.membership.reserved_gateway = (!is_in_use).then(|| gateway.clone());
+        self.membership.handover_request = None;
         let can_move = !attachments.has_gateway(gateway)
             && !attachments.is_migrating()
             && !attachments.is_shared;

@@ -99,7 +99,7 @@ impl Attachments {
 impl VolumeRecord {
     /// Returns whether this unwritten record may be written only by the first swap of a takeover.
     pub fn has_list_change(&self) -> bool {
-        self.attachments.epoch > self.epoch
+        self.attachments.epoch > self.membership.epoch
     }
 
     /// Follows each change from `previous` that a gateway or a command has decided on. The removal
@@ -108,14 +108,15 @@ impl VolumeRecord {
         let attachments = &mut self.attachments;
         for entry in attachments.entries.iter_mut().filter(|entry| entry.is_listed()) {
             let former = previous.entries.iter().find(|it| it.id == entry.id && it.is_listed());
-            entry.listed_epoch = former.map_or(self.epoch.get_next(), |it| it.listed_epoch);
+            entry.listed_epoch =
+                former.map_or(self.membership.epoch.get_next(), |it| it.listed_epoch);
         }
         let is_revoked = |entry: &Attachment| {
             attachments.find_by_id(entry.id).is_none_or(|it| it.gateway != entry.gateway)
         };
         let previous_list = previous.build_list();
         if attachments.build_list() != previous_list || previous.iter_all().any(is_revoked) {
-            attachments.epoch = self.epoch.get_next();
+            attachments.epoch = self.membership.epoch.get_next();
             // The changes of one swap share an epoch.
             if previous.epoch < attachments.epoch {
                 attachments.ancestors.insert(0, previous_list.compute_version());
@@ -141,7 +142,7 @@ impl VolumeRecord {
         replicas: impl IntoIterator<Item = &'a ReplicaDetails>,
     ) -> bool {
         let list = self.attachments.build_list();
-        let (nodes, quorum): (Vec<_>, _) = match &self.head {
+        let (nodes, quorum): (Vec<_>, _) = match &self.membership.head {
             Some(head) => {
                 let nodes = head.members.iter().map(|member| &member.node);
                 (
@@ -149,7 +150,9 @@ impl VolumeRecord {
                     head.count_takeover_quorum(),
                 )
             }
-            None => (self.assignments.iter().map(|assignment| &assignment.node).collect(), 1),
+            None => {
+                (self.membership.assignments.iter().map(|assignment| &assignment.node).collect(), 1)
+            }
         };
         let stored = replicas.into_iter().filter(|details| {
             nodes.contains(&&details.member.node) && details.label.attachments == list
@@ -161,7 +164,7 @@ impl VolumeRecord {
     /// lost: all members, or all but one of three or more, have not restarted, and so were not rolled
     /// back. They have every detach too, unless it succeeded while they were running and unreachable.
     pub fn has_running_members(&self, replicas: &[ReplicaDetails]) -> bool {
-        self.head.as_ref().is_some_and(|head| {
+        self.membership.head.as_ref().is_some_and(|head| {
             let is_running =
                 |it: &&ReplicaDetails| head.members.contains(&it.member) && it.summary.is_intact();
             let required_count = head.members.len().min(2).max(head.members.len() - 1);
@@ -186,7 +189,7 @@ impl VolumeRecord {
             Attachment { alias, listed_epoch, ..Attachment::new(id, gateway, principal, access) }
         };
         self.attachments = Attachments {
-            epoch: self.epoch,
+            epoch: self.membership.epoch,
             entries: list.entries.into_iter().map(restore_entry).collect(),
             is_shared: list.is_shared,
             ..Attachments::default()

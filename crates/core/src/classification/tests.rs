@@ -40,12 +40,11 @@ fn create_lineage() -> Lineage {
 fn build_record(ancestry: &Lineage) -> VolumeRecord {
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let forced = ancestry.iter().rfind(|entry| entry.is_forced());
-    VolumeRecord {
-        epoch: Epoch(10_000),
-        head: ancestry.get_last().cloned(),
-        last_forced_epoch: forced.map_or(Epoch::ZERO, |entry| entry.epoch),
-        ..VolumeRecord::new("volume".parse().unwrap(), volume, 2, [build_member().node])
-    }
+    let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, [build_member().node]);
+    record.membership.epoch = Epoch(10_000);
+    record.membership.head = ancestry.get_last().cloned();
+    record.membership.last_forced_epoch = forced.map_or(Epoch::ZERO, |entry| entry.epoch);
+    record
 }
 
 fn build_summary(
@@ -171,7 +170,7 @@ fn replica_older_than_the_history_diverges_unless_the_record_has_its_fork() {
     let diverged = Verdict::Diverged(Divergence::BeyondHistory);
     assert_eq!(classify_lineage(&record, &first), diverged);
     let fork = Position { generation: first.get_last_id(), sequence: Sequence(8) };
-    record.forks.insert(build_member().node, fork);
+    record.membership.forks.insert(build_member().node, fork);
     let behind = Verdict::Behind { common_sequence: Some(Sequence(8)) };
     assert_eq!(classify_lineage(&record, &first), behind);
     assert_eq!(classify_lineage(&record, &sibling), diverged);

@@ -57,7 +57,7 @@ impl CloneParent {
     pub fn is_lost(&self, record: &VolumeRecord) -> bool {
         let list = &record.snapshots;
         let is_outdated =
-            matches!(record.report.availability, Availability::MetadataOutdated { .. });
+            matches!(record.status.report.availability, Availability::MetadataOutdated { .. });
         !list.is_unconfirmed
             && !is_outdated
             && self.find_snapshot(record).is_none_or(|snapshot| list.is_damaged(snapshot))
@@ -113,7 +113,8 @@ impl VolumeRecord {
     /// Returns whether the parent must not be deleted. A quarantined replica may have unset blocks, and
     /// an operator can still keep its history.
     pub fn is_parent_pinned(&self) -> bool {
-        self.needs_parent() || (self.clone_state.is_some() && !self.quarantined.is_empty())
+        self.needs_parent()
+            || (self.clone_state.is_some() && !self.membership.quarantined.is_empty())
     }
 
     /// Returns the size up to which the volume can grow.

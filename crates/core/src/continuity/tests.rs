@@ -33,11 +33,11 @@ fn build_record(min_write_replicas: usize, assigned_count: usize) -> VolumeRecor
     );
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let assigned_nodes = nodes[..assigned_count].iter().cloned();
-    VolumeRecord {
-        head: Some(head),
-        confirmed_term: build_range(3, 3).first,
-        ..VolumeRecord::new("vm".parse().unwrap(), volume, min_write_replicas, assigned_nodes)
-    }
+    let mut record =
+        VolumeRecord::new("vm".parse().unwrap(), volume, min_write_replicas, assigned_nodes);
+    record.membership.head = Some(head);
+    record.membership.confirmed_term = build_range(3, 3).first;
+    record
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn ranges_are_joined_only_if_they_share_a_term() {
 /// The assigned nodes of `record` have `histories`.
 fn build_survey<'a>(record: &'a VolumeRecord, histories: &[NodeHistory]) -> NodeSurvey<'a> {
     let mut survey = NodeSurvey::new(record);
-    for (assignment, &history) in record.assignments.iter().zip(histories) {
+    for (assignment, &history) in record.membership.assignments.iter().zip(histories) {
         if history != Unknown {
             survey.add_history(&assignment.node, history);
         }
@@ -68,7 +68,10 @@ fn confirm_histories(record: &VolumeRecord, histories: &[NodeHistory]) -> bool {
 }
 
 fn build_summary(record: &VolumeRecord) -> ReplicaSummary {
-    ReplicaSummary { lineage: record.head.iter().cloned().collect(), ..ReplicaSummary::default() }
+    ReplicaSummary {
+        lineage: record.membership.head.iter().cloned().collect(),
+        ..ReplicaSummary::default()
+    }
 }
 
 #[test]
@@ -125,7 +128,11 @@ fn waiver_replaces_only_a_missing_answer() {
     ];
     for (histories, expected) in rows {
         let mut survey = build_survey(&record, &histories);
-        record.assignments.iter().for_each(|assignment| survey.waive_node(&assignment.node));
+        record
+            .membership
+            .assignments
+            .iter()
+            .for_each(|assignment| survey.waive_node(&assignment.node));
         assert_eq!(survey.confirm_record().is_ok(), expected, "{histories:?}");
     }
 }
@@ -133,29 +140,32 @@ fn waiver_replaces_only_a_missing_answer() {
 #[test]
 fn member_on_another_disk_is_absent_until_it_is_removed() {
     let mut record = build_record(2, 3);
-    let node = record.assignments[2].node.clone();
+    let node = record.membership.assignments[2].node.clone();
     for expected in [false, true] {
         let mut survey = NodeSurvey::new(&record);
-        for (assignment, history) in record.assignments.iter().zip([Intact, Intact, Lost]) {
+        for (assignment, history) in
+            record.membership.assignments.iter().zip([Intact, Intact, Lost])
+        {
             survey.add_history(&assignment.node, history);
         }
         survey.check_disk(&node, DiskId(7));
         assert_eq!(survey.confirm_record().is_ok(), expected);
-        record.removed_members.insert(node.clone());
+        record.membership.removed_members.insert(node.clone());
     }
 }
 
 #[test]
 fn one_of_two_assigned_members_does_not_confirm_a_record() {
     let mut record = build_record(2, 2);
-    record.head.as_mut().unwrap().members.truncate(2);
+    record.membership.head.as_mut().unwrap().members.truncate(2);
     assert!(!confirm_histories(&record, &[Intact, Lost]));
     assert!(!confirm_histories(&record, &[Intact, Unknown]));
 }
 
 #[test]
 fn record_without_a_head_needs_an_answer_from_every_node() {
-    let record = VolumeRecord { head: None, ..build_record(2, 3) };
+    let mut record = build_record(2, 3);
+    record.membership.head = None;
     assert!(!confirm_histories(&record, &[Lost, Lost, Unknown]));
     assert!(confirm_histories(&record, &[Lost, Lost, Lost]));
 }
@@ -163,7 +173,7 @@ fn record_without_a_head_needs_an_answer_from_every_node() {
 #[test]
 fn members_of_a_prepared_child_must_be_intact_too() {
     let record = build_record(1, 4);
-    let head = record.head.as_ref().unwrap();
+    let head = record.membership.head.as_ref().unwrap();
     let added = Member { node: "d".parse().unwrap(), ..head.members[0].clone() };
     let members = vec![head.members[0].clone(), added];
     let child = Generation::new(
@@ -178,7 +188,7 @@ fn members_of_a_prepared_child_must_be_intact_too() {
         let summary = ReplicaSummary { prepared, ..build_summary(&record) };
         let mut survey = NodeSurvey::new(&record);
         head.members.iter().for_each(|member| survey.add_answer(&member.node, &summary));
-        survey.add_history(&record.assignments[3].node, Lost);
+        survey.add_history(&record.membership.assignments[3].node, Lost);
         assert_eq!(survey.confirm_record().is_ok(), expected);
     }
 }
@@ -186,8 +196,9 @@ fn members_of_a_prepared_child_must_be_intact_too() {
 #[test]
 fn history_follows_the_decision_table() {
     let mut record = build_record(2, 4);
-    let head = record.head.clone().unwrap();
-    record.acked_position.position = Position { generation: head.id, sequence: Sequence(5) };
+    let head = record.membership.head.clone().unwrap();
+    record.membership.acked_position.position =
+        Position { generation: head.id, sequence: Sequence(5) };
     let current = ReplicaSummary { sequence: Sequence(5), ..build_summary(&record) };
     let first_copy = ReplicaSummary { resync_epoch: Some(Epoch(1)), ..ReplicaSummary::default() };
     let forced = Generation::new(

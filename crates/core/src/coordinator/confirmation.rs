@@ -112,12 +112,12 @@ impl RecordConfirmation {
 /// Returns whether `is_counted` holds for enough of the head's member processes to serve requests.
 /// A successor has fenced one of any such set, unless an operator forced it.
 fn has_member_quorum(volume: &OwnedVolume, is_counted: impl Fn(&ReplicaSession) -> bool) -> bool {
-    let Some(head) = &volume.record.get_stored().head else { return false };
+    let Some(head) = &volume.record.get_stored().membership.head else { return false };
     let is_member = |session: &&ReplicaSession| {
         session.get_open().is_some_and(|open| head.members.contains(&open.member))
     };
     let count = volume.sessions.iter().filter(is_member).filter(|it| is_counted(it)).count();
-    count >= count_fence_quorum(head, volume.record.get_stored().epoch)
+    count >= count_fence_quorum(head, volume.record.get_stored().membership.epoch)
 }
 
 impl Attempt {
@@ -159,7 +159,7 @@ impl Attempt {
 
     fn build_survey<'a>(&self, volume: &'a OwnedVolume) -> NodeSurvey<'a> {
         let record = volume.record.get_stored();
-        let own_head = record.head.as_ref().filter(|_| volume.owns_head());
+        let own_head = record.membership.head.as_ref().filter(|_| volume.owns_head());
         let mut survey = match own_head {
             Some(_) => NodeSurvey::for_head_owner(record),
             None => NodeSurvey::new(record),

@@ -192,7 +192,7 @@ impl Membership {
         let record = volume.record.get_stored();
         if self.ancestry.is_none() {
             let mut answers = volume.sessions.iter().filter_map(ReplicaSession::get_open);
-            self.ancestry = match record.head {
+            self.ancestry = match record.membership.head {
                 Some(_) => answers.find_map(|open| extract_ancestry(record, &open.summary)),
                 None => Some(Lineage::default()),
             };
@@ -247,12 +247,12 @@ impl Membership {
             return;
         }
         self.finish_resyncs(volume);
-        if indexes.len() < volume.record.get_stored().min_write_replicas
+        if indexes.len() < volume.record.get_stored().specification.min_write_replicas
             || self.await_finished_resyncs(volume, &indexes)
         {
             return;
         }
-        let head = volume.record.get_stored().head.clone();
+        let head = volume.record.get_stored().membership.head.clone();
         let start_sequence = volume.window.get_issued_sequence();
         self.start_change(volume, head.as_ref(), start_sequence, &indexes, reason);
     }
@@ -337,7 +337,7 @@ impl Membership {
         let parent = summary.lineage.get_last().ok_or(PromotionError::Blank)?.clone();
         // Activation clears only a `resync_epoch` below the entry's epoch, so this replica would be
         // the head's only member and could never be proven.
-        if summary.resync_epoch >= Some(volume.record.get_stored().epoch) {
+        if summary.resync_epoch >= Some(volume.record.get_stored().membership.epoch) {
             return Err(PromotionError::DamagedDuringPromotion);
         }
         let reason = select_promotion_reason(summary);
@@ -360,16 +360,22 @@ impl Membership {
         let members = sessions.filter_map(ReplicaSession::get_open).map(|open| open.member.clone());
         let record = volume.record.get_stored();
         let is_compared = record.can_trust_one_member();
-        let entry =
-            Generation::new(parent, start_sequence, record.epoch, members.collect(), reason, nonce)
-                .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
-                .with_comparison_state(is_compared)
-                .with_gateway(
-                    volume.context.owner.get_gateway().cloned(),
-                    volume.context.config.acked_position_file_id,
-                )
-                .with_min_acked_position_epoch(record.get_min_acked_position_epoch())
-                .with_import_state(volume.record.get_stored().is_importing);
+        let entry = Generation::new(
+            parent,
+            start_sequence,
+            record.membership.epoch,
+            members.collect(),
+            reason,
+            nonce,
+        )
+        .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
+        .with_comparison_state(is_compared)
+        .with_gateway(
+            volume.context.owner.get_gateway().cloned(),
+            volume.context.config.acked_position_file_id,
+        )
+        .with_min_acked_position_epoch(record.get_min_acked_position_epoch())
+        .with_import_state(volume.record.get_stored().specification.is_importing);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {
             if indexes.contains(&index) || session.get_writable_follower().is_some() {
@@ -415,7 +421,7 @@ impl Membership {
         };
         // `volume quorum NAME all` may already have succeeded on account of the present head.
         let has_revoked_quorum = change.entry.has_majority_quorum()
-            && volume.record.get_stored().write_quorum != change.entry.quorum;
+            && volume.record.get_stored().specification.write_quorum != change.entry.quorum;
         if has_lost_member
             || is_needless
             || has_revoked_quorum
@@ -489,6 +495,6 @@ impl Membership {
 /// Returns whether the sessions at `indexes` store every write that the head can acknowledge.
 fn is_removal(volume: &OwnedVolume, indexes: &[usize]) -> bool {
     let members = indexes.iter().filter_map(|&it| Some(&volume.sessions[it].get_open()?.member));
-    let head = volume.record.get_stored().head.as_ref();
+    let head = volume.record.get_stored().membership.head.as_ref();
     head.is_some_and(|head| quorum::includes_quorum(head, members))
 }

@@ -102,7 +102,8 @@ impl Coordinator {
             last_tick: now,
         };
         coordinator.io.create_clone_layer(&mut VolumeAccess::new(&mut coordinator.volume));
-        if let Availability::MetadataOutdated { .. } = coordinator.get_record().report.availability
+        if let Availability::MetadataOutdated { .. } =
+            coordinator.get_record().status.report.availability
         {
             coordinator.close(CloseReason::MetadataOutdated);
         }
@@ -136,14 +137,14 @@ impl Coordinator {
 
     /// Returns a position that includes every write that this owner has acknowledged, if it can have.
     pub fn get_acked_position(&self) -> Option<SavedAckedPosition> {
-        let head = self.get_record().head.as_ref()?;
+        let head = self.get_record().membership.head.as_ref()?;
         (self.volume.owns_head() && self.takeover.is_adopted()).then(|| SavedAckedPosition {
             generation: head.id,
             sequence: self.volume.window.get_acked_sequence(),
             generation_number: head.number,
             epoch: head.epoch,
-            last_forced_epoch: self.get_record().last_forced_epoch,
-            last_forced_id: self.get_record().last_forced_id,
+            last_forced_epoch: self.get_record().membership.last_forced_epoch,
+            last_forced_id: self.get_record().membership.last_forced_id,
         })
     }
 
@@ -494,7 +495,7 @@ impl Coordinator {
             // an etcd restart the record may lack the successor, so that it would name this owner
             // for ever.
             let record = &self.volume.record;
-            let may_be_outdated = epoch < record.get_stored().epoch
+            let may_be_outdated = epoch < record.get_stored().membership.epoch
                 || (record.get_continuity().is_some() && !record.is_confirmed());
             if self.volume.owns_head() && !may_be_outdated {
                 self.close(CloseReason::Fenced);
@@ -593,7 +594,7 @@ impl Coordinator {
         } else if record.get_continuity().is_some()
             && (!owns_head || record.poll_read_after_etcd_restart())
         {
-            let acked_position = record.get_stored().acked_position;
+            let acked_position = record.get_stored().membership.acked_position;
             record.start_release(
                 acked_position,
                 OwnerReport::default(),
@@ -610,7 +611,7 @@ impl Coordinator {
             return;
         };
         if !self.takeover.is_collecting_answers(&self.volume)
-            && self.get_record().unwitnessed_promotion.is_none()
+            && self.get_record().membership.unwitnessed_promotion.is_none()
             && let Err(error) = self.membership.propose_promotion(&mut self.volume, node)
         {
             let (node, reason) = (node.clone(), error.to_string());
@@ -659,14 +660,14 @@ impl Coordinator {
         self.volume.record.align_acked_position(acked_position, &self.volume.context);
         let reporter = self.get_reporter();
         let mut record = reporter.build_record();
-        let is_progress_report = reporter.is_progress_report(&record.report);
+        let is_progress_report = reporter.is_progress_report(&record.status.report);
         let OwnedVolume { record: access, context, .. } = &mut self.volume;
         access.add_confirmation(&mut record);
         if access.poll_swap(&record, self.io.get_read_round(), context)
             && !self.removal_delay.is_running()
             && !(is_progress_report && access.defer_progress(&record, context))
         {
-            self.membership.note_swap(record.head.as_ref());
+            self.membership.note_swap(record.membership.head.as_ref());
             self.health_reporter.record_swap_start(context.get_time());
             access.start_swap(record, acked_position, context);
         }

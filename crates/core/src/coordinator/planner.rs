@@ -35,7 +35,7 @@ pub struct Change {
 
 /// Returns the fewest members that slowness may leave. It never leaves a single copy.
 pub fn get_min_member_count(record: &VolumeRecord) -> usize {
-    record.min_write_replicas.max(2)
+    record.specification.min_write_replicas.max(2)
 }
 
 /// Returns the candidates, without the slow, stopping and stalled ones that writes can do without.
@@ -56,7 +56,9 @@ pub fn select_members<'a>(
         let slow = selected.iter_mut().filter(|it| it.latency_state == LatencyState::Slow);
         slow.for_each(|it| it.latency_state = LatencyState::Normal);
     }
-    selected.sort_by_key(|it| (it.latency_state, is_new_node(record.head.as_ref(), it.member)));
+    selected.sort_by_key(|it| {
+        (it.latency_state, is_new_node(record.membership.head.as_ref(), it.member))
+    });
     let normal_count = selected.partition_point(|it| it.latency_state == LatencyState::Normal);
     let member_count = normal_count.max(get_min_member_count(record));
     // While writes wait for one stalled replica, ejecting another would gain nothing.
@@ -74,13 +76,13 @@ pub fn plan_change(record: &VolumeRecord, candidates: &[Candidate]) -> Plan {
     members.sort();
     let change = Change {
         indexes: selected.iter().map(|it| it.index).collect(),
-        reason: find_reason(record.head.as_ref(), &members),
+        reason: find_reason(record.membership.head.as_ref(), &members),
     };
-    let own_head = record.head.as_ref().filter(|head| {
-        head.epoch == record.epoch
+    let own_head = record.membership.head.as_ref().filter(|head| {
+        head.epoch == record.membership.epoch
             && head.quorum == record.select_quorum(head.members.len())
             && (head.is_compared || !record.can_trust_one_member())
-            && head.is_importing == record.is_importing
+            && head.is_importing == record.specification.is_importing
     });
     match own_head {
         // No write waits for a member that lags, and omitting it would turn that rule off.

@@ -258,8 +258,8 @@ impl RecordAccess {
 
     /// Raises `record.confirmed_term` if the nodes have confirmed it, or if it commits a promotion.
     pub fn add_confirmation(&self, record: &mut VolumeRecord) {
-        let is_promotion = record.head != self.stored.record.head
-            && record.head.as_ref().is_some_and(Generation::is_forced);
+        let is_promotion = record.membership.head != self.stored.record.membership.head
+            && record.membership.head.as_ref().is_some_and(Generation::is_forced);
         let etcd_restart_id = self.continuity.map(|continuity| continuity.etcd_restart_id);
         let confirmation =
             self.confirmed_continuity.filter(|it| Some(it.etcd_restart_id) == etcd_restart_id);
@@ -270,7 +270,7 @@ impl RecordAccess {
             && !self.is_confirmed()
             && !self.may_precede_rebuild()
         {
-            record.confirmed_term = term;
+            record.membership.confirmed_term = term;
             if !is_promotion {
                 record.raise_min_takeover_position(&self.successor_sequences);
             }
@@ -345,7 +345,7 @@ impl RecordAccess {
         let availability = Availability::MetadataOutdated { node };
         let report = OwnerReport { availability, ..OwnerReport::default() };
         self.start_release(
-            self.stored.record.acked_position,
+            self.stored.record.membership.acked_position,
             report,
             CloseReason::MetadataOutdated,
         );
@@ -431,7 +431,7 @@ impl RecordAccess {
             // A rebuilt record has a later epoch, and may have an earlier version.
             Some(stored)
                 if stored.record.version <= self.stored.record.version
-                    && stored.record.epoch <= self.stored.record.epoch =>
+                    && stored.record.membership.epoch <= self.stored.record.membership.epoch =>
             {
                 return None;
             }
@@ -461,7 +461,9 @@ impl RecordAccess {
             return Some(RecordUpdate::OwnershipEnded(CloseReason::Deleted));
         };
         let (ours, theirs) = (&self.stored.record, &stored.record);
-        let result = if theirs.version > ours.version || theirs.epoch > ours.epoch {
+        let result = if theirs.version > ours.version
+            || theirs.membership.epoch > ours.membership.epoch
+        {
             self.adopt_record(stored, proposal, context)
         } else if theirs.version >= min_version && (theirs.version < ours.version || theirs == ours)
         {
@@ -493,9 +495,9 @@ impl RecordAccess {
         context: &Context,
     ) -> Result<Option<RecordUpdate>, RolledBack> {
         let (ours, theirs) = (&self.stored.record, &stored.record);
-        let is_owner = theirs.owner.as_ref() == Some(&context.owner);
-        let is_marked_in_epoch = theirs.epoch == ours.epoch
-            && matches!(theirs.report.availability, Availability::MetadataOutdated { .. });
+        let is_owner = theirs.membership.owner.as_ref() == Some(&context.owner);
+        let is_marked_in_epoch = theirs.membership.epoch == ours.membership.epoch
+            && matches!(theirs.status.report.availability, Availability::MetadataOutdated { .. });
         let end_ownership = |reason| Ok(Some(RecordUpdate::OwnershipEnded(reason)));
         let update = match &self.phase {
             Phase::Closed => return Ok(None),
@@ -511,31 +513,32 @@ impl RecordAccess {
             }
             Phase::Acquiring
                 if self.changed_record.is_none()
-                    && theirs.epoch == ours.epoch
-                    && theirs.reserved_gateway == ours.reserved_gateway =>
+                    && theirs.membership.epoch == ours.membership.epoch
+                    && theirs.membership.reserved_gateway == ours.membership.reserved_gateway =>
             {
                 None
             }
             Phase::Acquiring => return end_ownership(CloseReason::Contended),
-            _ if theirs.epoch < ours.epoch => return Err(RolledBack),
+            _ if theirs.membership.epoch < ours.membership.epoch => return Err(RolledBack),
             Phase::Releasing { reason, .. } if !is_owner => {
                 // A later epoch means that a successor, not old metadata, explains a refusal.
-                let is_fenced = theirs.epoch > ours.epoch && *reason != CloseReason::Released;
+                let is_fenced = theirs.membership.epoch > ours.membership.epoch
+                    && *reason != CloseReason::Released;
                 let reason = if is_fenced { CloseReason::Fenced } else { reason.clone() };
                 Some(RecordUpdate::OwnershipEnded(reason))
             }
             // A rebuild has refused the record. It admits no successor, like any other restored one.
             _ if is_marked_in_epoch => return Err(RolledBack),
-            _ if !is_owner || theirs.epoch > ours.epoch => {
+            _ if !is_owner || theirs.membership.epoch > ours.membership.epoch => {
                 return end_ownership(CloseReason::Fenced);
             }
             // The nodes compare the descriptor only when an owner first opens a session.
             _ if !theirs.volume.can_follow(&ours.volume) => return Err(RolledBack),
-            _ if theirs.head == ours.head => {
+            _ if theirs.membership.head == ours.membership.head => {
                 let is_continuous = self.is_confirmed() && self.continuity == self.swap_continuity;
                 is_continuous.then_some(RecordUpdate::HeadKept)
             }
-            _ if proposal.is_some() && proposal == theirs.head.as_ref() => {
+            _ if proposal.is_some() && proposal == theirs.membership.head.as_ref() => {
                 Some(RecordUpdate::HeadCommitted)
             }
             _ => return Err(RolledBack),
@@ -557,7 +560,7 @@ impl RecordAccess {
 
     /// Makes the first change after an idle interval join the next group.
     pub fn align_acked_position(&mut self, acked_position: AckedPosition, context: &Context) {
-        if acked_position == self.stored.record.acked_position {
+        if acked_position == self.stored.record.membership.acked_position {
             self.is_acked_position_idle = self.is_acked_position_due(context.get_time());
         } else if self.is_acked_position_idle {
             self.schedule_acked_position(1, context);
@@ -610,23 +613,23 @@ impl RecordAccess {
                 {
                     record.clone_from(changed);
                 }
-                if record.owner.is_some() || !record.is_clean_release() {
+                if record.membership.owner.is_some() || !record.is_clean_release() {
                     record.snapshots.note_takeover_without_clean_release();
                 }
-                record.epoch += 1;
-                record.owner = Some(context.owner.clone());
-                let evidence = record.report.evidence.take();
-                record.report = OwnerReport { evidence, ..OwnerReport::default() };
-                record.handover_request = None;
+                record.membership.epoch += 1;
+                record.membership.owner = Some(context.owner.clone());
+                let evidence = record.status.report.evidence.take();
+                record.status.report = OwnerReport { evidence, ..OwnerReport::default() };
+                record.membership.handover_request = None;
                 record.attachments.is_converted = false;
                 if context.owner.kind == OwnerKind::Gateway
-                    && record.reserved_gateway.as_ref() == Some(&context.owner.name)
+                    && record.membership.reserved_gateway.as_ref() == Some(&context.owner.name)
                 {
-                    record.reserved_gateway = None;
+                    record.membership.reserved_gateway = None;
                 }
             }
             Phase::Releasing { acked_position, report, reason } => {
-                (record.owner, record.acked_position, record.report) =
+                (record.membership.owner, record.membership.acked_position, record.status.report) =
                     (None, *acked_position, report.clone());
                 if let (CloseReason::Released, Some(gateway)) =
                     (reason, context.owner.get_gateway())
@@ -668,9 +671,7 @@ impl RecordAccess {
     /// Volumes share the due times, so that their writes are batched, and a short resync writes none.
     pub fn defer_progress(&mut self, record: &VolumeRecord, context: &mut Context) -> bool {
         let stored = &self.stored.record;
-        if self.is_failing()
-            || *record != (VolumeRecord { report: record.report.clone(), ..stored.clone() })
-        {
+        if self.is_failing() || !record.differs_only_in_report(stored) {
             return false;
         }
         let interval_count = context.get_time().div_duration_f64(PROGRESS_INTERVAL) as u32;
@@ -691,7 +692,7 @@ impl RecordAccess {
             self.checked_rebuild_ms = self.checked_rebuild_ms.or(self.get_rebuild_ms());
         }
         if self.is_serving() {
-            record.acked_position = acked_position;
+            record.membership.acked_position = acked_position;
             self.schedule_acked_position(ACKED_POSITION_STEP_COUNT, context);
         }
         self.operation_count += 1;

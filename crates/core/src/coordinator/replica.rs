@@ -228,7 +228,8 @@ impl RemoteReplica {
     pub fn may_hold_foreign_commit(&self, record: &VolumeRecord) -> bool {
         let may_be_committed = |entry: &Generation| {
             entry.is_forced()
-                || (entry.parent_id == record.get_head_id() && entry.epoch != record.epoch)
+                || (entry.parent_id == record.get_head_id()
+                    && entry.epoch != record.membership.epoch)
         };
         matches!(self.verdict, Verdict::Diverged(_))
             || self.summary.prepared.as_ref().is_some_and(may_be_committed)
@@ -237,7 +238,7 @@ impl RemoteReplica {
     /// Returns the last write in the head of `record` that the replica had stored when it answered: at
     /// its position, or from the stream of a resync by the owner that committed the head.
     pub fn find_last_head_write(&self, record: &VolumeRecord) -> Option<Sequence> {
-        let (head, summary) = (record.head.as_ref()?, &self.summary);
+        let (head, summary) = (record.membership.head.as_ref()?, &self.summary);
         let has_stream =
             summary.resync_epoch == Some(head.epoch) && summary.stream_generation.is_some();
         let position = (summary.lineage.get_last_id() == head.id).then_some(summary.sequence);

@@ -41,8 +41,8 @@ impl Reporter<'_> {
         let OwnedVolume { record: access, context, .. } = self.volume;
         let mut record = access.build_ownership_record(context);
         if !access.is_acquired() {
-            record.unwitnessed_promotion =
-                self.takeover.is_acquiring_for_promotion().then_some(record.epoch);
+            record.membership.unwitnessed_promotion =
+                self.takeover.is_acquiring_for_promotion().then_some(record.membership.epoch);
             if let Some(gateway) = context.owner.get_gateway()
                 && record.matches_acked_position_file(context.config.acked_position_file_id)
             {
@@ -54,17 +54,18 @@ impl Reporter<'_> {
             // Proceeding without a gateway does not cover the writes that this owner has yet to acknowledge.
             let head_id = record.get_head_id();
             record
+                .membership
                 .final_acked_position_generation
                 .take_if(|id| *id == head_id && self.volume.owns_head());
             let entry = self.membership.get_committable_entry(self.volume);
             if let Some(entry) = entry {
                 if entry.is_forced() {
-                    record.last_forced_epoch = entry.epoch;
-                    record.last_forced_id = Some(entry.id);
+                    record.membership.last_forced_epoch = entry.epoch;
+                    record.membership.last_forced_id = Some(entry.id);
                     if let Some(state) = &mut record.clone_state {
                         state.progress = Default::default();
                     }
-                    let assignments = record.assignments.iter_mut();
+                    let assignments = record.membership.assignments.iter_mut();
                     let promoted = assignments.filter(|it| entry.find_member(&it.node).is_some());
                     promoted.for_each(|assignment| assignment.unwitnessed_version = None);
                     if record.volume.snapshot_area.is_some() {
@@ -75,16 +76,17 @@ impl Reporter<'_> {
                         }
                     }
                 }
-                if let Some(scrub) = &mut record.surplus_scrub {
+                if let Some(scrub) = &mut record.specification.surplus_scrub {
                     scrub.nodes.retain(|node| entry.find_member(node).is_none());
                 }
-                record.lost_blocks.is_check_pending |= !record.lost_blocks.extents.is_empty();
+                record.status.lost_blocks.is_check_pending |=
+                    !record.status.lost_blocks.extents.is_empty();
                 record_forks(&mut record, entry);
-                record.head = Some(entry.clone());
-                record.stored_positions.0.clear();
-                record.min_takeover_position = None;
-                record.successor_sequences.clear();
-                record.removed_members.clear();
+                record.membership.head = Some(entry.clone());
+                record.membership.stored_positions.0.clear();
+                record.membership.min_takeover_position = None;
+                record.membership.successor_sequences.clear();
+                record.membership.removed_members.clear();
             } else if self.membership.is_changing() {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
@@ -94,40 +96,43 @@ impl Reporter<'_> {
             self.record_target_disks(&mut record);
             self.record_stream_origins(&mut record);
             if access.is_acked_position_due(context.get_time()) {
-                record.acked_position = self.compute_acked_position(false);
+                record.membership.acked_position = self.compute_acked_position(false);
             }
             // A quarantine waits for the verification, and is not reported before it is sent.
             let is_undecided =
                 self.get_availability() == Availability::Starting || access.is_verification_due();
             if entry.is_some() || !is_undecided {
-                record.report = self.build_report();
+                record.status.report = self.build_report();
             }
             if entry.is_none() && !is_undecided && !self.takeover.is_adopted() {
                 let generation = record.get_head_id();
                 for (node, sequence) in
                     self.takeover.get_stored_positions().iterate_sequences(generation)
                 {
-                    record.stored_positions.raise_position(node, Position { generation, sequence });
+                    record
+                        .membership
+                        .stored_positions
+                        .raise_position(node, Position { generation, sequence });
                 }
             }
         }
-        record.required_scrub_request =
-            record.required_scrub_request.max(self.volume.required_scrub_request);
+        record.specification.required_scrub_request =
+            record.specification.required_scrub_request.max(self.volume.required_scrub_request);
         if let Some(mut result) = self.io.get_scrub_result() {
             // A scrub that read some block on no replica has not found all lost blocks.
             // Nor has a resumed one that turns out to have started too early.
             if result.replica_count == 0 || result.epoch < self.volume.min_scrub_epoch {
-                result.epoch = record.last_scrub.epoch;
+                result.epoch = record.status.last_scrub.epoch;
                 if record.has_unknown_lost_blocks() {
-                    record.required_scrub_request =
-                        record.required_scrub_request.max(result.request + 1);
+                    record.specification.required_scrub_request =
+                        record.specification.required_scrub_request.max(result.request + 1);
                 }
             }
-            record.last_scrub = result;
+            record.status.last_scrub = result;
         }
-        let progress = self.io.get_scrub_checkpoint().or(record.scrub_progress.take());
-        record.scrub_progress = progress.filter(|ScrubProgress { result, .. }| {
-            result.request > record.last_scrub.request
+        let progress = self.io.get_scrub_checkpoint().or(record.status.scrub_progress.take());
+        record.status.scrub_progress = progress.filter(|ScrubProgress { result, .. }| {
+            result.request > record.status.last_scrub.request
                 && result.epoch >= self.volume.min_scrub_epoch
         });
         record.snapshots.withdraw_blocked_creations(&self.get_availability());
@@ -140,13 +145,13 @@ impl Reporter<'_> {
         }
         self.io.publish_copy_progress(&mut record);
         if let Some(lost_blocks) = self.io.summarize_lost_blocks(record.get_head_id()) {
-            record.lost_blocks = lost_blocks;
+            record.status.lost_blocks = lost_blocks;
         }
         self.record_replaced_disks(&mut record);
         self.takeover.record_acked_position_verdicts(&mut record);
-        record.are_members_compared |= self.io.has_compared_members();
+        record.membership.are_members_compared |= self.io.has_compared_members();
         for file in self.volume.unreported_files.get_files() {
-            record.discarded_writes.add_file(file.clone());
+            record.status.discarded_writes.add_file(file.clone());
         }
         if self.takeover.is_adopted() && !access.is_verification_due() {
             self.record_quarantines(&mut record);
@@ -166,7 +171,7 @@ impl Reporter<'_> {
         {
             (self.takeover.get_recorded_acked_sequence(record), false)
         } else {
-            return record.acked_position;
+            return record.membership.acked_position;
         };
         AckedPosition {
             position: Position { generation: record.get_head_id(), sequence },
@@ -181,7 +186,9 @@ impl Reporter<'_> {
         }
         let is_readable = |session: &ReplicaSession| self.volume.get_reader(session).is_some();
         let can_serve = !self.takeover.is_blocked_by_etcd_restart(self.volume);
-        if can_serve && self.volume.count_writable_followers() >= record.min_write_replicas {
+        if can_serve
+            && self.volume.count_writable_followers() >= record.specification.min_write_replicas
+        {
             if self.volume.owns_head() { Availability::Writable } else { Availability::Starting }
         } else if self.is_awaiting_first_answers() {
             Availability::Starting
@@ -257,7 +264,7 @@ impl Reporter<'_> {
         let evidence = match availability {
             Availability::Unavailable { .. } => Some(self.takeover.report_evidence(self.volume)),
             Availability::Starting if entry.is_none() => {
-                self.volume.record.get_stored().report.evidence.clone()
+                self.volume.record.get_stored().status.report.evidence.clone()
             }
             _ => None,
         };
@@ -266,7 +273,7 @@ impl Reporter<'_> {
 
     /// Returns whether `report` differs from the stored one only in resyncs that are under way.
     pub fn is_progress_report(&self, report: &OwnerReport) -> bool {
-        let stored = &self.volume.record.get_stored().report;
+        let stored = &self.volume.record.get_stored().status.report;
         let is_progress =
             |((old, new), session): ((&ReplicaReport, &ReplicaReport), &ReplicaSession)| {
                 let is_under_way = matches!(session.get_role(), Some(Role::Resyncing(_)));
@@ -292,6 +299,7 @@ impl Reporter<'_> {
             .volume
             .record
             .get_stored()
+            .membership
             .head
             .as_ref());
         let is_member = head.is_some_and(|head| head.members.contains(&open.member));
@@ -302,7 +310,7 @@ impl Reporter<'_> {
         // The controller retries no takeover for a quarantined replica, and `volume resolve` needs
         // its entry in `quarantined`.
         let is_quarantine_pending = self.volume.record.is_verification_due()
-            && record.quarantined.iter().all(|branch| branch.node != session.node);
+            && record.membership.quarantined.iter().all(|branch| branch.node != session.node);
         let (state, reason) = match (open.get_role(), verdict) {
             (Role::Idle, Verdict::Diverged(_)) if is_quarantine_pending => {
                 (ReplicaState::Behind, format!("{verdict}; its quarantine waits for etcd"))
@@ -375,8 +383,8 @@ impl Reporter<'_> {
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {
         let record = self.volume.record.get_stored();
         let recorded_acked_sequence = self.takeover.get_recorded_acked_sequence(record);
-        let head_number = record.head.as_ref().map_or(0, |head| head.number);
-        let later_acked_position = (record.saved_acked_positions.iter())
+        let head_number = record.membership.head.as_ref().map_or(0, |head| head.number);
+        let later_acked_position = (record.membership.saved_acked_positions.iter())
             .find(|it| it.generation_number > head_number && it.sequence > summary.sequence);
         let obstacle = if let Some(SavedAckedPosition { sequence, .. }) = later_acked_position {
             format!(
@@ -415,13 +423,18 @@ impl Reporter<'_> {
     /// A resync must also work without the metadata store, so each disk is recorded before it needs
     /// one. The disk of a running resync replaces it, in a swap that also publishes the acked position.
     fn record_target_disks(&self, record: &mut VolumeRecord) {
-        let (Some(head), stored) = (&record.head, self.volume.record.get_stored()) else { return };
-        for Assignment { node, target_disk_id, .. } in &mut record.assignments {
+        let (Some(head), stored) = (&record.membership.head, self.volume.record.get_stored())
+        else {
+            return;
+        };
+        for Assignment { node, target_disk_id, .. } in &mut record.membership.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == *node);
             let open = session.and_then(ReplicaSession::get_open);
             let known_disk_id = stored.find_expected_disk(node);
             *target_disk_id = match open {
-                _ if head.find_member(node).is_some() && !record.removed_members.contains(node) => {
+                _ if head.find_member(node).is_some()
+                    && !record.membership.removed_members.contains(node) =>
+                {
                     None
                 }
                 Some(open) if !open.is_idle() || known_disk_id.is_none() => {
@@ -433,10 +446,13 @@ impl Reporter<'_> {
     }
 
     fn record_replaced_disks(&self, record: &mut VolumeRecord) {
-        let (Some(head), stored) = (&record.head, self.volume.record.get_stored()) else { return };
+        let (Some(head), stored) = (&record.membership.head, self.volume.record.get_stored())
+        else {
+            return;
+        };
         let may_have_lost_blocks =
-            !record.lost_blocks.extents.is_empty() || record.has_unknown_lost_blocks();
-        for Assignment { node, has_replaced_disk, .. } in &mut record.assignments {
+            !record.status.lost_blocks.extents.is_empty() || record.has_unknown_lost_blocks();
+        for Assignment { node, has_replaced_disk, .. } in &mut record.membership.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == *node);
             if let Some(open) =
                 session.and_then(ReplicaSession::get_open).filter(|it| !it.is_idle())
@@ -455,14 +471,14 @@ impl Reporter<'_> {
             self.volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
         followers.clone().all(|it| !it.is_space_exhausted)
             || followers.filter(|it| !it.is_space_low).count()
-                >= self.volume.record.get_stored().min_write_replicas
+                >= self.volume.record.get_stored().specification.min_write_replicas
     }
 
     fn record_stream_origins(&self, record: &mut VolumeRecord) {
-        for assignment in &mut record.assignments {
+        for assignment in &mut record.membership.assignments {
             let session = self.volume.sessions.iter().find(|it| it.node == assignment.node);
             if let Some(Role::Resyncing(stream)) = session.and_then(ReplicaSession::get_role) {
-                assignment.stream_origin = Some((stream.generation, record.epoch));
+                assignment.stream_origin = Some((stream.generation, record.membership.epoch));
             }
         }
     }
@@ -471,8 +487,8 @@ impl Reporter<'_> {
         let is_assigned = |branch: &Branch| {
             self.volume.record.get_stored().find_assignment(&branch.node).is_some()
         };
-        record.quarantined.retain(is_assigned);
-        record.discards.retain(is_assigned);
+        record.membership.quarantined.retain(is_assigned);
+        record.membership.discards.retain(is_assigned);
         for session in &self.volume.sessions {
             let Some(open) = session.get_open() else { continue };
             let is_other = |branch: &Branch| branch.node != session.node;
@@ -481,14 +497,14 @@ impl Reporter<'_> {
                 _ if self.volume.is_replacing_quarantine(open) => {}
                 Verdict::Diverged(_) if open.is_idle() => {
                     let branch = Branch::from_summary(session.node.clone(), &open.summary);
-                    if !record.quarantined.contains(&branch) {
-                        record.quarantined.retain(is_other);
-                        record.quarantined.push(branch);
+                    if !record.membership.quarantined.contains(&branch) {
+                        record.membership.quarantined.retain(is_other);
+                        record.membership.quarantined.push(branch);
                     }
                 }
                 _ => {
-                    record.quarantined.retain(is_other);
-                    record.discards.retain(is_other);
+                    record.membership.quarantined.retain(is_other);
+                    record.membership.discards.retain(is_other);
                 }
             }
         }
@@ -497,8 +513,9 @@ impl Reporter<'_> {
 
 /// Updates `record.forks` and each `stream_origin` for the commit of `entry`, which is not the head yet.
 fn record_forks(record: &mut VolumeRecord, entry: &Generation) {
-    let inexact_head = record.head.as_ref().filter(|it| !is_fork_exact(it, entry.members.iter()));
-    for Assignment { node, stream_origin, .. } in &mut record.assignments {
+    let inexact_head =
+        record.membership.head.as_ref().filter(|it| !is_fork_exact(it, entry.members.iter()));
+    for Assignment { node, stream_origin, .. } in &mut record.membership.assignments {
         stream_origin.take_if(|(_, epoch)| {
             entry.is_forced()
                 || entry.find_member(node).is_some()
@@ -506,13 +523,16 @@ fn record_forks(record: &mut VolumeRecord, entry: &Generation) {
         });
     }
     if entry.is_forced() {
-        return record.forks.clear();
+        return record.membership.forks.clear();
     }
-    if let Some(head) = record.head.as_ref().filter(|it| is_fork_exact(it, entry.members.iter())) {
+    if let Some(head) =
+        record.membership.head.as_ref().filter(|it| is_fork_exact(it, entry.members.iter()))
+    {
         let fork = Position { generation: head.id, sequence: entry.start_sequence };
-        record.forks.extend(entry.list_removed_nodes(head).map(|node| (node, fork)));
+        record.membership.forks.extend(entry.list_removed_nodes(head).map(|node| (node, fork)));
     }
-    record.forks.retain(|node, _| {
-        entry.find_member(node).is_none() && record.assignments.iter().any(|it| it.node == *node)
+    record.membership.forks.retain(|node, _| {
+        entry.find_member(node).is_none()
+            && record.membership.assignments.iter().any(|it| it.node == *node)
     });
 }

@@ -35,7 +35,7 @@ const SOURCE_DEMOTION_PERIOD: Duration = Duration::from_secs(300);
 /// and no majority has acknowledged one without it.
 pub fn list_sources(volume: &OwnedVolume) -> impl Iterator<Item = &ReplicaSession> {
     let get_sequence = |session: &ReplicaSession| {
-        let has_head = volume.record.get_stored().head.is_some();
+        let has_head = volume.record.get_stored().membership.head.is_some();
         let member = session.get_follower().filter(|_| !has_head || volume.is_head_member(session));
         member
             .map(|open| open.sent_sequence)
@@ -143,7 +143,7 @@ fn is_missing_source(volume: &OwnedVolume, stream: &Stream) -> bool {
 }
 
 fn is_resync_urgent(volume: &OwnedVolume) -> bool {
-    volume.count_writable_followers() < volume.record.get_stored().min_write_replicas
+    volume.count_writable_followers() < volume.record.get_stored().specification.min_write_replicas
 }
 
 pub fn choose_priority(volume: &OwnedVolume) -> Priority {
@@ -209,15 +209,16 @@ pub fn request_save(context: &mut Context, session: &mut ReplicaSession, fork_se
 /// can precede this owner's first generation, and the fork is then the adopted position.
 fn find_uncommitted_fork(volume: &OwnedVolume, target: &ReplicaSession) -> Option<Sequence> {
     let record = volume.record.get_stored();
-    let (head, resync_epoch) = (record.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
-    ((head.epoch..record.epoch).contains(&resync_epoch) && !has_exact_followers(volume))
+    let (head, resync_epoch) =
+        (record.membership.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
+    ((head.epoch..record.membership.epoch).contains(&resync_epoch) && !has_exact_followers(volume))
         .then(|| volume.window.get_issued_sequence())
 }
 
 /// Returns whether a write in the head that no follower has is known to be unacknowledged.
 fn has_exact_followers(volume: &OwnedVolume) -> bool {
     let followers = volume.sessions.iter().filter_map(ReplicaSession::get_follower);
-    let head = volume.record.get_stored().head.as_ref();
+    let head = volume.record.get_stored().membership.head.as_ref();
     head.is_some_and(|head| is_fork_exact(head, followers.map(|open| &open.member)))
 }
 

@@ -12,7 +12,7 @@ use crate::{
 
 /// Makes current replicas follow the writes, and isolates diverged ones.
 pub fn assign_roles(volume: &mut OwnedVolume, abandonments: &mut Abandonments) {
-    let has_head = volume.record.get_stored().head.is_some();
+    let has_head = volume.record.get_stored().membership.head.is_some();
     let window = volume.window.get_acked_sequence()..=volume.window.get_issued_sequence();
     for index in 0..volume.sessions.len() {
         let session = &volume.sessions[index];
@@ -56,7 +56,7 @@ pub fn resume_members(
 }
 
 fn can_resume(volume: &OwnedVolume, open: &RemoteReplica, proposal: &Generation) -> bool {
-    let mut generations = volume.record.get_stored().head.iter().chain([proposal]);
+    let mut generations = volume.record.get_stored().membership.head.iter().chain([proposal]);
     let last_sequence = if open.summary.prepared.as_ref() == Some(proposal) {
         volume.window.get_issued_sequence()
     } else {
@@ -111,7 +111,13 @@ fn isolate_replica(volume: &mut OwnedVolume, index: usize) {
     let session = &mut volume.sessions[index];
     let node = session.node.clone();
     let summary = &mut session.get_open_mut().expect("a classified session is open").summary;
-    if volume.record.get_stored().discards.contains(&Branch::from_summary(node.clone(), summary)) {
+    if volume
+        .record
+        .get_stored()
+        .membership
+        .discards
+        .contains(&Branch::from_summary(node.clone(), summary))
+    {
         volume.context.send_request(session, OwnerRequest::DiscardHistory);
         volume.context.report_event(Event::HistoryDiscarded { node });
         volume.restart_session(index);

@@ -99,7 +99,7 @@ impl Takeover {
                 AckedPositionVerdict::Required => {}
                 AckedPositionVerdict::Lost => _ = record.add_saved_acked_position(acked_position),
                 AckedPositionVerdict::Obsolete => {
-                    record.saved_acked_positions.retain(|&it| it != acked_position)
+                    record.membership.saved_acked_positions.retain(|&it| it != acked_position)
                 }
             }
         }
@@ -188,7 +188,9 @@ impl Takeover {
     pub fn is_collecting_answers(&self, volume: &OwnedVolume) -> bool {
         let (deadline, is_any_eligible) = match self.state {
             State::Promoting { deadline, .. } => (deadline, true),
-            State::Collecting { deadline } => (deadline, volume.record.get_stored().head.is_none()),
+            State::Collecting { deadline } => {
+                (deadline, volume.record.get_stored().membership.head.is_none())
+            }
             _ => return false,
         };
         let now = volume.context.get_time();
@@ -242,7 +244,7 @@ impl Takeover {
     ) -> Result<(), CloseReason> {
         let record = volume.record.get_stored();
         self.acked_position_verdicts =
-            (record.saved_acked_positions.iter().chain(&self.saved_acked_position))
+            (record.membership.saved_acked_positions.iter().chain(&self.saved_acked_position))
                 .map(|&acked_position| {
                     (acked_position, classify_acked_position(record, ancestry, acked_position))
                 })
@@ -305,7 +307,9 @@ impl Takeover {
             .filter(|open| matches!(open.verdict, Verdict::HoldsHead | Verdict::Behind { .. }))
             .filter_map(|open| Some((&open.member.node, open.find_last_retained_write(record)?)))
             .filter(|&(_, sequence)| sequence > acked_sequence);
-        for (node, sequence) in shown.chain(record.stored_positions.iterate_sequences(generation)) {
+        for (node, sequence) in
+            shown.chain(record.membership.stored_positions.iterate_sequences(generation))
+        {
             let position = Position { generation, sequence };
             self.has_later_write |= self.stored_positions.raise_position(node, position);
         }

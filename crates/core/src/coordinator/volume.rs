@@ -78,12 +78,16 @@ impl OwnedVolume {
     pub fn owns_head(&self) -> bool {
         let record = self.record.get_stored();
         self.record.is_acquired()
-            && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch)
+            && record
+                .membership
+                .head
+                .as_ref()
+                .is_some_and(|head| head.epoch == record.membership.epoch)
     }
 
     /// Returns whether the head names the session's node, in whichever incarnation.
     pub fn is_head_member(&self, session: &ReplicaSession) -> bool {
-        let head = self.record.get_stored().head.as_ref();
+        let head = self.record.get_stored().membership.head.as_ref();
         head.is_some_and(|head| head.find_member(&session.node).is_some())
     }
 
@@ -106,21 +110,23 @@ impl OwnedVolume {
     }
 
     fn get_owned_head(&self) -> Option<&Generation> {
-        self.record.get_stored().head.as_ref().filter(|_| self.owns_head())
+        self.record.get_stored().membership.head.as_ref().filter(|_| self.owns_head())
     }
 
     /// Returns whether a write quorum of a head that this owner committed can store writes.
     pub fn can_acknowledge(&self) -> bool {
         self.get_owned_head().is_some_and(|head| {
-            quorum::has_write_quorum(head, self.record.get_stored().min_write_replicas, |member| {
-                self.find_voter(member).is_some_and(|open| !open.is_full)
-            })
+            quorum::has_write_quorum(
+                head,
+                self.record.get_stored().specification.min_write_replicas,
+                |member| self.find_voter(member).is_some_and(|open| !open.is_full),
+            )
         })
     }
 
     /// Returns whether a write quorum of `proposal` can store the writes that follow its entry.
     pub fn can_write_during(&self, proposal: &Generation) -> bool {
-        let min_write_replicas = self.record.get_stored().min_write_replicas;
+        let min_write_replicas = self.record.get_stored().specification.min_write_replicas;
         self.owns_head()
             && quorum::has_write_quorum(proposal, min_write_replicas, |member| {
                 self.find_follower(member).is_some_and(|open| !open.is_full)
@@ -141,7 +147,7 @@ impl OwnedVolume {
     /// Returns the last read round that enough members of `entry` have confirmed to exclude a successor.
     /// Only the named incarnation counts: a restarted node may have lost its fence with its disk.
     pub fn find_confirmed_round(&self, entry: &Generation) -> Option<u64> {
-        quorum::find_confirmed_round(entry, self.record.get_stored().epoch, |member| {
+        quorum::find_confirmed_round(entry, self.record.get_stored().membership.epoch, |member| {
             Some(self.find_open(member)?.confirmed_round)
         })
     }
@@ -179,7 +185,7 @@ impl OwnedVolume {
     /// A member that `needs_verification` cannot follow the writes, so a new generation would omit it.
     /// Before generation 1, each blank replica counts as a member.
     pub fn has_unverified_member(&self) -> bool {
-        let has_head = self.record.get_stored().head.is_some();
+        let has_head = self.record.get_stored().membership.head.is_some();
         let member_verdict = if has_head { Verdict::HoldsHead } else { Verdict::Blank };
         let members = self.sessions.iter().filter(|it| !has_head || self.is_head_member(it));
         members
@@ -282,7 +288,7 @@ impl OwnedVolume {
         let other_count = self.count_writable_followers()
             - usize::from(session.get_writable_follower().is_some());
         session.get_open().is_some_and(|open| !open.is_idle() && !open.is_full)
-            && other_count < self.record.get_stored().min_write_replicas
+            && other_count < self.record.get_stored().specification.min_write_replicas
     }
 
     /// Returns the lag that ends the session of a replica that requests wait for. The mean latency
@@ -324,7 +330,8 @@ impl OwnedVolume {
         if let Some(epoch) = find_unverified_resync_epoch(record, &member, &summary) {
             self.min_scrub_epoch = self.min_scrub_epoch.max(epoch.get_next());
             // A pending request suffices, because no scrub from before that epoch is resumed.
-            self.required_scrub_request = record.scrub_request.max(record.last_scrub.request + 1);
+            self.required_scrub_request =
+                record.specification.scrub_request.max(record.status.last_scrub.request + 1);
         }
         let operation_number = self.record.get_next_operation_number();
         let open = RemoteReplica::new(
@@ -420,14 +427,15 @@ impl OwnedVolume {
 
     /// Keeps one session per assigned replica, open and at the volume's size.
     pub fn update_sessions(&mut self) {
-        self.unreported_files.remove_files(self.record.get_stored().discarded_writes.get_files());
+        self.unreported_files
+            .remove_files(self.record.get_stored().status.discarded_writes.get_files());
         for index in (0..self.sessions.len()).rev() {
             if self.record.get_stored().find_assignment(&self.sessions[index].node).is_none() {
                 self.restart_session(index);
                 self.sessions.remove(index);
             }
         }
-        for assignment in &self.record.get_stored().assignments {
+        for assignment in &self.record.get_stored().membership.assignments {
             if self.sessions.iter().all(|session| session.node != assignment.node) {
                 self.sessions.push(ReplicaSession::new(
                     assignment.node.clone(),
@@ -465,7 +473,7 @@ impl OwnedVolume {
         let request = OwnerRequest::Open {
             volume: record.volume,
             label: record.build_label(),
-            epoch: record.epoch,
+            epoch: record.membership.epoch,
             intact_snapshots: IntactSnapshots::from_record(record).map(Box::new),
         };
         self.context.send_request(session, request);
@@ -543,7 +551,7 @@ impl OwnedVolume {
         let base_limit = self.sessions.iter().all(is_reached_by).then_some(common_sequence);
         // A member's former disk may hold the lost blocks, and only its peer dirty set proves them
         // current.
-        let has_no_lost_blocks = self.record.get_stored().lost_blocks.extents.is_empty()
+        let has_no_lost_blocks = self.record.get_stored().status.lost_blocks.extents.is_empty()
             && !self.record.get_stored().has_unverified_replacement();
         base_limit.filter(|_| has_no_lost_blocks)
     }

@@ -120,7 +120,7 @@ impl VolumeAccess<'_> {
 
     /// Returns whether `min_write_replicas` followers can store writes, as members or not.
     pub fn has_enough_followers(&self) -> bool {
-        self.volume.count_writable_followers() >= self.get_record().min_write_replicas
+        self.volume.count_writable_followers() >= self.get_record().specification.min_write_replicas
     }
 
     /// Returns the fewest members that slowness may leave.
@@ -187,7 +187,7 @@ impl VolumeAccess<'_> {
     /// Returns the last write that is durable on a write quorum of the head, whichever owner committed
     /// it. Every later takeover adopts that write.
     pub fn find_stored_sequence(&self) -> Option<Sequence> {
-        quorum::find_stored_sequence(self.get_record().head.as_ref()?, |member| {
+        quorum::find_stored_sequence(self.get_record().membership.head.as_ref()?, |member| {
             let session = self.volume.sessions.iter().find(|it| it.node == member.node)?;
             Some(session.get_follower().filter(|open| !open.was_resynced())?.durable_sequence)
         })

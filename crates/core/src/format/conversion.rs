@@ -67,6 +67,29 @@ macro_rules! define_stored_struct {
     };
 }
 
+/// Implements `StoredForm` for a stored struct that has the fields of a domain struct and of its parts
+/// side by side. A change of either side does not compile until the conversion names it.
+macro_rules! define_flat_conversion {
+    ($stored:ident for $domain:ident {
+        $($field:ident),*;
+        $($part:ident: $part_type:ident { $($part_field:ident,)* },)*
+    }) => {
+        $crate::define_conversion!(
+            $stored,
+            $domain,
+            |value| Self {
+                $($field: StoredForm::from_domain(&value.$field),)*
+                $($($part_field: StoredForm::from_domain(&value.$part.$part_field),)*)*
+            },
+            |stored| $domain {
+                $($field: stored.$field.into_domain(),)*
+                $($part: $part_type { $($part_field: stored.$part_field.into_domain(),)* },)*
+            }
+        );
+    };
+}
+pub(super) use define_flat_conversion;
+
 /// Like `define_stored_struct`, for an enum. The fields of a tuple variant need names.
 #[macro_export]
 macro_rules! define_stored_enum {

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use super::{
     Gated,
     conversion::{
-        StoredForm, build_default, define_conversion, define_stored_enum, define_stored_struct,
-        serialize_as,
+        StoredForm, build_default, define_conversion, define_flat_conversion, define_stored_enum,
+        define_stored_struct, serialize_as,
     },
     etcd::StoredTerm,
     revert::StoredRevert,
@@ -30,9 +30,9 @@ use crate::{
     lost_blocks::LostBlocks,
     proof::{HeadState, ReplicaEvidence, ReportedEvidence, StoredPositions},
     record::{
-        AckedPosition, Assignment, Availability, Branch, IoLimits, Owner, OwnerKind, OwnerReport,
-        ReplicaReport, ReplicaState, RequestBurst, ResyncProgress, ScrubProgress, ScrubResult,
-        Slowness, SurplusScrub, VolumeRecord,
+        AckedPosition, Assignment, Availability, Branch, IoLimits, Membership, Owner, OwnerKind,
+        OwnerReport, ReplicaReport, ReplicaState, RequestBurst, ResyncProgress, ScrubProgress,
+        ScrubResult, Slowness, Specification, Status, SurplusScrub, VolumeRecord,
     },
     replica::VolumeDescriptor,
     saved_acked_position::SavedAckedPosition,
@@ -48,7 +48,9 @@ serialize_as! {
     SnapshotList => StoredSnapshotList,
 }
 
-define_stored_struct!(StoredVolumeRecord for VolumeRecord {
+/// The fields of all parts are stored side by side, in this order.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct StoredVolumeRecord {
     version: u64,
     name: Name,
     volume: StoredVolumeDescriptor,
@@ -127,6 +129,26 @@ define_stored_struct!(StoredVolumeRecord for VolumeRecord {
     properties: Option<Gated<StoredProperties>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     clone_state: Option<Gated<StoredCloneState>>,
+}
+
+define_flat_conversion!(StoredVolumeRecord for VolumeRecord {
+    version, name, volume, attachments, snapshots, clone_state;
+    specification: Specification {
+        min_write_replicas, write_quorum, limits, properties, min_connection_bytes,
+        writer_permit_count, is_importing, scrub_request, periodic_scrub_millis, surplus_scrub,
+        required_scrub_request,
+    },
+    membership: Membership {
+        has_shared_rack, racks, assignments, removed_members, waiver, reserved_gateway,
+        handover_request, discards, epoch, owner, head, last_forced_epoch, last_forced_id,
+        unwitnessed_promotion, acked_position, saved_acked_positions,
+        final_acked_position_generation, min_acked_position_epoch, confirmed_term, stored_positions,
+        min_takeover_position, successor_sequences, forks, quarantined, are_members_compared,
+        is_origin_unknown,
+    },
+    status: Status {
+        report, last_scrub, scrub_progress, lost_blocks, discarded_writes,
+    },
 });
 
 define_stored_struct!(StoredCloneState for CloneState {

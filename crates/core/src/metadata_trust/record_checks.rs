@@ -17,7 +17,7 @@ pub enum SwapPreparation {
 }
 
 pub fn select_swap_preparation(known: &VolumeRecord, next: &VolumeRecord) -> SwapPreparation {
-    if next.confirmed_term != known.confirmed_term {
+    if next.membership.confirmed_term != known.membership.confirmed_term {
         SwapPreparation::CheckCluster
     } else if needs_continuity(known, next) {
         SwapPreparation::RefreshContinuity
@@ -35,7 +35,7 @@ pub fn may_send_swap(
     etcd_restart_id: Option<u64>,
     continuity: Option<Continuity>,
 ) -> bool {
-    let is_confirmation = next.confirmed_term != known.confirmed_term;
+    let is_confirmation = next.membership.confirmed_term != known.membership.confirmed_term;
     !needs_continuity(known, next)
         || continuity.is_some_and(|continuity| {
             continuity.covers_record(next)
@@ -91,9 +91,9 @@ pub fn filter_watch_event(
 
 /// A rebuild raises the epoch and names no owner, and so does a successor that has ended.
 fn may_be_rebuilt(known: &VolumeRecord, stored: &VolumeRecord) -> bool {
-    stored.epoch > known.epoch && stored.owner.is_none()
+    stored.membership.epoch > known.membership.epoch && stored.membership.owner.is_none()
 }
 
 fn is_marked_outdated(record: &VolumeRecord) -> bool {
-    matches!(record.report.availability, Availability::MetadataOutdated { .. })
+    matches!(record.status.report.availability, Availability::MetadataOutdated { .. })
 }

@@ -92,11 +92,11 @@ fn prove_first_member(
     let nodes = assigned.map(|(member, _)| member.node.clone());
     let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
     let replaced = members.iter().zip(states).filter(|(_, state)| matches!(state, Replaced));
-    record.removed_members.extend(replaced.map(|(member, _)| member.node.clone()));
+    record.membership.removed_members.extend(replaced.map(|(member, _)| member.node.clone()));
     let position = Position { generation: head.id, sequence: RECORDED_ACKED_SEQUENCE };
-    record.acked_position =
+    record.membership.acked_position =
         AckedPosition { position, is_clean_release: acked_position_state == CleanRelease };
-    (record.epoch, record.head) = (Epoch(2), Some(head));
+    (record.membership.epoch, record.membership.head) = (Epoch(2), Some(head));
 
     let replicas: Vec<(Member, ReplicaSummary)> = (states.into_iter().enumerate())
         .filter_map(|(index, state)| {
@@ -128,10 +128,11 @@ fn prove_first_member(
         awaited_gateway: None,
         is_acked_position_known_to_owner: acked_position_state == KnownToOwner,
         recorded_acked_sequence,
-        stored_positions: &record.stored_positions,
+        stored_positions: &record.membership.stored_positions,
         has_lost_acked_position: false,
     };
-    let proof = evidence.find_proof(record.head.as_ref().unwrap(), &evidence.replicas[0]).ok();
+    let proof =
+        evidence.find_proof(record.membership.head.as_ref().unwrap(), &evidence.replicas[0]).ok();
     assert!(proof.is_none() || find_current_replica(&evidence).is_ok(), "states={states:?}");
     proof
 }
@@ -237,7 +238,7 @@ fn waiver_confirms_a_record_whose_prepared_generation_names_a_blank_replica() {
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let nodes = members.iter().map(|member| member.node.clone());
     let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 1, nodes);
-    (record.epoch, record.head) = (Epoch(1), Some(head));
+    (record.membership.epoch, record.membership.head) = (Epoch(1), Some(head));
 
     let blank_summary = ReplicaSummary::default();
     let mut survey = crate::continuity::NodeSurvey::new(&record);

@@ -87,9 +87,9 @@ impl<'a> Evidence<'a> {
     pub fn iterate_absent_nodes(&self) -> impl Iterator<Item = &'a Name> {
         let record = self.record;
         let has_candidate = self.replicas.iter().any(|it| it.head_state == HeadState::Intact);
-        let assigned = record.assignments.iter().map(|assignment| &assignment.node);
+        let assigned = record.membership.assignments.iter().map(|assignment| &assignment.node);
         assigned.filter(|node| self.find_replica(node).is_none()).filter(move |&node| {
-            record.head.as_ref().is_none_or(|head| head.find_member(node).is_some())
+            record.membership.head.as_ref().is_none_or(|head| head.find_member(node).is_some())
                 || (has_candidate
                     && (self.confirmation.is_err()
                         || record.iterate_evidence_nodes().any(|it| it == node)))

@@ -16,14 +16,15 @@ pub fn check_former_disks(
     rebuilt: &VolumeRecord,
     answered_disks: &BTreeMap<Name, DiskId>,
 ) -> Result<(), RebuildRefusal> {
-    let member_disks = collect_member_disks(input, &rebuilt.head);
+    let member_disks = collect_member_disks(input, &rebuilt.membership.head);
     // A former member may have been promoted, unless its node has rejoined on its present disk.
     let former_members = member_disks.iter().map(|&(node, _)| node).filter(|&node| {
         answered_disks.get(node).is_some_and(|&disk_id| !member_disks.contains(&(node, disk_id)))
     });
-    let assigned = input.record.iter().flat_map(|record| &record.assignments).map(|it| &it.node);
+    let assigned =
+        input.record.iter().flat_map(|record| &record.membership.assignments).map(|it| &it.node);
     let awaited = assigned.filter(|&node| {
-        rebuilt.head.iter().all(|head| head.find_member(node).is_none())
+        rebuilt.membership.head.iter().all(|head| head.find_member(node).is_none())
             && answered_disks.get(node).is_some_and(|&id| awaits_other_replica(input, node, id))
     });
     let nodes = &BTreeSet::from_iter(former_members.chain(awaited).cloned()) - input.lost_nodes;
@@ -37,8 +38,8 @@ pub fn mark_replaced_disks(
     rebuilt: &mut VolumeRecord,
     answered_disks: &BTreeMap<Name, DiskId>,
 ) {
-    let member_disks = collect_member_disks(input, &rebuilt.head);
-    for Assignment { node, has_replaced_disk, .. } in &mut rebuilt.assignments {
+    let member_disks = collect_member_disks(input, &rebuilt.membership.head);
+    for Assignment { node, has_replaced_disk, .. } in &mut rebuilt.membership.assignments {
         let Some(&disk_id) = answered_disks.get(node) else { continue };
         *has_replaced_disk = !input.lost_nodes.contains(node)
             && (member_disks.iter().any(|&(name, id)| name == node && id != disk_id)
@@ -52,11 +53,15 @@ fn awaits_other_replica(input: &RebuildInput, node: &Name, disk_id: DiskId) -> b
     let Some(record) = input.record else { return false };
     let is_missing = |branch: &Branch| {
         let mut members = input.replicas.iter().map(|details| &details.member);
-        !record.discards.contains(branch)
+        !record.membership.discards.contains(branch)
             && !members.any(|it| (&it.node, it.instance) == (node, branch.instance))
     };
     record.awaits_former_disk(node, disk_id)
-        || record.quarantined.iter().any(|branch| branch.node == *node && is_missing(branch))
+        || record
+            .membership
+            .quarantined
+            .iter()
+            .any(|branch| branch.node == *node && is_missing(branch))
 }
 
 /// Returns the node and the disk of each member of a known generation.

@@ -75,7 +75,7 @@ pub fn check_other_histories<'a>(
     if input.kept_generations.contains(&head.entry.id) {
         return Ok(());
     }
-    if let Some(recorded) = input.record.and_then(|record| record.head.as_ref())
+    if let Some(recorded) = input.record.and_then(|record| record.membership.head.as_ref())
         && recorded.id != head.entry.id
         && !head.descends_from(recorded)
     {

@@ -244,7 +244,7 @@ impl VolumeRecord {
     /// Resolves `name` for a new reader. A list from a backup may give it to a deleted snapshot, which
     /// a replica that has missed the deletion would serve.
     pub fn resolve_snapshot(&self, name: &Name) -> Result<&Snapshot, SnapshotError> {
-        if matches!(self.report.availability, Availability::MetadataOutdated { .. }) {
+        if matches!(self.status.report.availability, Availability::MetadataOutdated { .. }) {
             return Err(SnapshotError::OutdatedRecord);
         }
         if self.snapshots.is_unconfirmed {

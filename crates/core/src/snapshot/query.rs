@@ -126,7 +126,7 @@ impl Sample {
             return Err(QueryError::InvalidReply);
         }
         let hasher = BlockHasher::new(record.volume.checksum_key);
-        let untrusted = record.lost_blocks.collect_untrusted_blocks(position.sequence);
+        let untrusted = record.status.lost_blocks.collect_untrusted_blocks(position.sequence);
         invalid_blocks.extend(indexes.iter().filter(|&&block| untrusted.contains(block)));
         invalid_blocks.extend(blocks.find_mismatches(&hasher, indexes.iter().copied()));
         let (mut data, mut valid_blocks, mut corrupt_blocks) =

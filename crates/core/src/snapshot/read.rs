@@ -66,7 +66,8 @@ impl SnapshotRead {
             page_index,
             contents: vec![None; blocks.len()],
             // No earlier format has written a clone, and its replicas differ by the fills that they lack.
-            needs_all_replicas: !record.are_members_compared && record.clone_state.is_none(),
+            needs_all_replicas: !record.membership.are_members_compared
+                && record.clone_state.is_none(),
             missing_indexes: (0..blocks.len()).collect(),
             blocks,
             index: PageIndex::default(),

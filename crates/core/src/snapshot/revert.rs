@@ -200,7 +200,7 @@ impl VolumeRecord {
     /// deletion may be what lets a resync start. The owner then executes it after the revert.
     pub fn refuses_deletion(&self, id: SnapshotId) -> bool {
         self.snapshots.conflicts_with_revert(&SnapshotRequest::Delete(id))
-            && self.report.availability != Availability::ReadOnly
+            && self.status.report.availability != Availability::ReadOnly
     }
 
     /// Returns the record that `Coordinator::with_record_change` must write to start a revert. It
@@ -221,7 +221,8 @@ impl VolumeRecord {
             (Some(_), _) => return Err(SnapshotError::RevertRunning.into()),
         };
         let stage = RevertStage::Requested { is_replacement };
-        let revert = Revert { id, epoch: self.epoch.get_next(), goal: goal.clone(), stage };
+        let revert =
+            Revert { id, epoch: self.membership.epoch.get_next(), goal: goal.clone(), stage };
         record.snapshots.revert = Some(active_format.gate_value(Feature::Reverts, revert)?);
         if !self.attachments.is_empty() {
             return Err(RevertError::Attached);
@@ -251,7 +252,7 @@ impl VolumeRecord {
     /// Requests the snapshot of the import `id`. Returns false unless that accepts writes.
     pub fn request_import_commit(&mut self, id: u64) -> bool {
         let revert = self.snapshots.revert.as_deref_mut().filter(|it| {
-            (it.id, it.epoch) == (id, self.epoch)
+            (it.id, it.epoch) == (id, self.membership.epoch)
                 && matches!(it.stage, RevertStage::Importing | RevertStage::Committing)
         });
         revert.map(|revert| revert.stage = RevertStage::Committing).is_some()

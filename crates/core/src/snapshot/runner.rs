@@ -137,7 +137,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
 
     /// Returns the index of the assignment that runs the query, or that has answered it.
     pub fn get_assignment_index(&self) -> usize {
-        (self.first_index + self.attempt_count) % self.record.assignments.len().max(1)
+        (self.first_index + self.attempt_count) % self.record.membership.assignments.len().max(1)
     }
 
     /// Returns the replicas that have failed in the latest round.
@@ -211,15 +211,16 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
     }
 
     fn start_attempt(&mut self) -> RunnerStep<Q::Output> {
-        if self.attempt_count < self.record.assignments.len() {
+        if self.attempt_count < self.record.membership.assignments.len() {
             self.query.restart_query();
             return self.build_call();
         }
         // An interrupted replica is present, so the next round must compare it. A single answer
         // may be the old one, and suffices only if no other member could contradict it.
         let is_single_answer = self.failures.len() + 1 == self.attempt_count;
-        let is_member =
-            |node: &Name| self.record.head.iter().any(|it| it.find_member(node).is_some());
+        let is_member = |node: &Name| {
+            self.record.membership.head.iter().any(|it| it.find_member(node).is_some())
+        };
         let is_awaited = |(node, error): &(Name, QueryError)| match error {
             QueryError::Node(_) => {
                 is_single_answer && is_member(node) && self.record.needs_second_member()
@@ -242,7 +243,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
 
     fn get_called_node(&self) -> Name {
         let offset = self.incomplete.as_ref().map_or(0, |it| it.donor_offset);
-        let assignments = &self.record.assignments;
+        let assignments = &self.record.membership.assignments;
         assignments[(self.get_assignment_index() + offset) % assignments.len()].node.clone()
     }
 
@@ -274,7 +275,8 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
             })
         });
         let volume = self.record.volume.id;
-        let head_epoch = self.record.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
+        let head_epoch =
+            self.record.membership.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
         let request =
             AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read, options };
         RunnerStep::CallNode { node: self.get_called_node(), request, timeout: self.reply_timeout }
@@ -307,7 +309,7 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
                 (sample, donor_offset + 1)
             }
         };
-        let has_donor = donor_offset < self.record.assignments.len();
+        let has_donor = donor_offset < self.record.membership.assignments.len();
         match self.query.handle_blocks(&sample) {
             Err(QueryError::Corrupt { block })
                 if has_donor && sample.list_corrupt_blocks().contains(&block) =>
@@ -323,7 +325,8 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
 /// Requests a scrub, unless all of `corrupt_blocks` are known to be lost. Only the volume's owner
 /// can rewrite a block, and a scrub also finds the other corrupt blocks of that disk.
 pub fn request_repair(record: &mut VolumeRecord, corrupt_blocks: &[u64], unix_millis: u64) {
-    if !corrupt_blocks.iter().all(|&block| record.lost_blocks.contains_block(block)) {
-        record.scrub_request = unix_millis.max(record.scrub_request + 1);
+    if !corrupt_blocks.iter().all(|&block| record.status.lost_blocks.contains_block(block)) {
+        record.specification.scrub_request =
+            unix_millis.max(record.specification.scrub_request + 1);
     }
 }

@@ -133,9 +133,10 @@ fn round_covers_only_the_decisions_from_before_its_start() {
     let mut previous = VolumeRecord::new(build_name("vm", 0), volume, 2, [initial.clone()]);
     let decide = |previous: &VolumeRecord| {
         let mut record = previous.clone();
-        record.assignments.push(Assignment::new(added.clone()));
+        record.membership.assignments.push(Assignment::new(added.clone()));
         record.require_witnesses(previous);
-        VolumeRecord { unwitnessed_promotion: Some(Epoch(previous.version)), ..record }
+        record.membership.unwitnessed_promotion = Some(Epoch(previous.version));
+        record
     };
     let mut record = decide(&previous);
     assert!(record.awaits_witnesses(&added) && !record.awaits_witnesses(&initial));
@@ -150,7 +151,7 @@ fn round_covers_only_the_decisions_from_before_its_start() {
         assert_eq!(marked, later);
     }
     PendingDecisions::from_promotion(&record).unwrap().mark_witnessed(&mut record);
-    assert!(record.awaits_witnesses(&added) && record.unwitnessed_promotion.is_none());
+    assert!(record.awaits_witnesses(&added) && record.membership.unwitnessed_promotion.is_none());
     decisions.mark_witnessed(&mut record);
     assert_eq!(PendingDecisions::from_record(&record), None);
 }

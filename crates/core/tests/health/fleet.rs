@@ -143,7 +143,7 @@ impl Fleet {
         let descriptor = VolumeDescriptor::new(VolumeId(index as u64), 1 << 20, ChecksumKey(0));
         let mut record =
             VolumeRecord::new(get_name(index), descriptor, 2, nodes.into_iter().map(get_name));
-        record.write_quorum = quorum;
+        record.specification.write_quorum = quorum;
         let (kind, id) = (OwnerKind::Gateway, OwnerId(index as u64));
         let owner = Owner { kind, name: get_name(0), incarnation: Incarnation(1), id };
         let stored = StoredRecord { revision: 1, record };
@@ -159,7 +159,8 @@ impl Fleet {
     }
 
     pub fn count_volumes_with_member(&self, node: usize) -> usize {
-        let heads = self.volumes.iter().filter_map(|volume| volume.stored.record.head.as_ref());
+        let heads =
+            self.volumes.iter().filter_map(|volume| volume.stored.record.membership.head.as_ref());
         heads.filter(|head| head.find_member(&get_name(node)).is_some()).count()
     }
 
@@ -297,7 +298,9 @@ impl Fleet {
     ) {
         let node_index: usize = node.as_str().parse().unwrap();
         let reply = match request {
-            OwnerRequest::Open { .. } if self.volumes[index].stored.record.head.is_none() => {
+            OwnerRequest::Open { .. }
+                if self.volumes[index].stored.record.membership.head.is_none() =>
+            {
                 let member = Member {
                     node,
                     disk_id: DiskId(1),

@@ -34,7 +34,9 @@ pub async fn observe_volume(
     let stored = stored?;
     let is_confirmed = matches!((&continuity, &stored), (Ok(it), Some(stored)) if it.covers_record(&stored.record));
     // A record that names the present ownership cannot lead to a takeover.
-    if owner.is_none() || stored.as_ref().is_none_or(|stored| stored.record.owner != owner) {
+    if owner.is_none()
+        || stored.as_ref().is_none_or(|stored| stored.record.membership.owner != owner)
+    {
         continuity?;
     }
     let mut observation = Observation { is_confirmed, ..Observation::default() };

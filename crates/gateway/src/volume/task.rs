@@ -419,7 +419,8 @@ impl VolumeTask {
         match action {
             Action::ReadVolume => {
                 self.index_key.iter_mut().for_each(|key| key.is_read_started = true);
-                let owner = volume.and_then(|volume| volume.get_status().record.owner.clone());
+                let owner =
+                    volume.and_then(|volume| volume.get_status().record.membership.owner.clone());
                 let known_id = self.manager.get_record().map(|record| record.volume.id);
                 let read = observe_volume(gateway.clone(), name.clone(), owner, known_id);
                 self.call = Some(Box::pin(async { CallResult::Read(read.await) }));

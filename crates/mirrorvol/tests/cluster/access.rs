@@ -254,7 +254,7 @@ fn node_certificate_cannot_change_a_volume() {
     let result = Disk::block_on(async {
         let client = mirrorvol_metadata::Client::new(&endpoints, &credentials)?;
         let change = |record: &mut VolumeRecord| {
-            record.min_write_replicas = 1;
+            record.specification.min_write_replicas = 1;
             Ok::<(), mirrorvol_metadata::Error>(())
         };
         client.update_record(&"vm".parse().unwrap(), change).await

@@ -83,8 +83,8 @@ impl TestCluster {
         let id = id.map(|id| AttachmentId(u64::from_str_radix(id, 16).unwrap()));
         let detach = |record: &mut VolumeRecord| {
             *record = record.apply_command(&Command::Detach(id), true)?;
-            record.epoch = record.attachments.get_epoch();
-            let owner = record.owner.as_mut().expect("a gateway owns the volume");
+            record.membership.epoch = record.attachments.get_epoch();
+            let owner = record.membership.owner.as_mut().expect("a gateway owns the volume");
             (owner.kind, owner.name) = (OwnerKind::Controller, "crashed".parse()?);
             Ok::<_, anyhow::Error>(())
         };

@@ -349,7 +349,7 @@ fn restored_import_mark_does_not_end_the_attachment_of_a_guest() {
     cluster.stop(&["gateway-0"]);
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     let mark = |record: &mut VolumeRecord| {
-        record.is_importing = true;
+        record.specification.is_importing = true;
         Ok::<_, mirrorvol_metadata::Error>(())
     };
     Disk::block_on(client.update_record(&name, mark)).unwrap();

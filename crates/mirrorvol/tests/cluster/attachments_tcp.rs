@@ -119,7 +119,7 @@ fn converted_client_keeps_its_export_name_until_a_detach() {
         attachment.alias = Some("guest".parse()?);
         *record =
             record.apply_command(&Command::Attach { attachment, is_migration: false }, true)?;
-        record.epoch = record.attachments.get_epoch();
+        record.membership.epoch = record.attachments.get_epoch();
         Ok::<_, anyhow::Error>(())
     };
     let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());

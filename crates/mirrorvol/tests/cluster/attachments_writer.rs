@@ -140,7 +140,7 @@ fn attachment_that_reuses_an_id_has_its_own_options() {
             &attachment::Command::Attach { attachment, is_migration: false },
             true,
         )?;
-        record.epoch = record.attachments.get_epoch();
+        record.membership.epoch = record.attachments.get_epoch();
         Ok::<_, anyhow::Error>(())
     };
     Disk::block_on(cluster.connect_etcd().update_record(&"vm".parse().unwrap(), replace)).unwrap();
@@ -419,7 +419,7 @@ fn restarted_controller_completes_the_interrupted_detach_of_an_isolated_gateways
     let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
     wait_until("the controller has taken the volume over and released it", || {
         let stored = Disk::block_on(etcd.read_record(&name)).unwrap().unwrap();
-        stored.record.owner.map_or(Ok(()), Err)
+        stored.record.membership.owner.map_or(Ok(()), Err)
     });
     assert_write_is_fenced(&cluster, &guest);
 }

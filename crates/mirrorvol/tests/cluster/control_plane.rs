@@ -28,7 +28,7 @@ const EXPIRY_METRIC: &str = "mirrorvol_etcd_expired_leases_total";
 /// Returns the epoch, which every takeover raises.
 fn read_epoch(cluster: &TestCluster) -> Epoch {
     let stored = Disk::block_on(cluster.connect_etcd().read_record(&VOLUME.parse().unwrap()));
-    stored.unwrap().unwrap().record.epoch
+    stored.unwrap().unwrap().record.membership.epoch
 }
 
 #[track_caller]
@@ -151,7 +151,7 @@ fn fill_etcd(cluster: &TestCluster) {
         }
     });
     let swap = client.update_record(&name, |record| {
-        record.limits.requests_per_second = Some(1 << 20);
+        record.specification.limits.requests_per_second = Some(1 << 20);
         Ok::<(), Error>(())
     });
     assert!(Disk::block_on(swap).is_err(), "a full etcd accepted a swap");
@@ -243,7 +243,8 @@ fn ejection_that_times_out_on_a_full_etcd_is_cancelled() {
     cluster.pause(&["gateway-0", "controller-0"]);
     free_etcd(&cluster);
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
-    let read_head = || Disk::block_on(client.read_record(&name)).unwrap().unwrap().record.head;
+    let read_head =
+        || Disk::block_on(client.read_record(&name)).unwrap().unwrap().record.membership.head;
     let head = read_head();
     etcd_connection.write_all(&delayed_commit).unwrap();
     for _ in 0..100 {

@@ -299,7 +299,7 @@ fn rebuild_is_repeated_if_a_record_changes_after_its_survey() {
             let limit = listing_limit.load(Ordering::SeqCst);
             if limit > 0 && controller.read_metric(LISTING_METRIC).is_ok_and(|it| it < limit) {
                 Disk::block_on(client.update_record(&VOLUME.parse().unwrap(), |record| {
-                    record.min_connection_bytes += 1;
+                    record.specification.min_connection_bytes += 1;
                     Ok::<(), mirrorvol_metadata::Error>(())
                 }))
                 .unwrap();

@@ -9,7 +9,7 @@ use std::{
 };
 
 use mirrorvol_api::{ClusterStatus, NodeState, NodeStatus};
-use mirrorvol_core::record::{Assignment, Availability, ReplicaState, SwapOutcome, VolumeRecord};
+use mirrorvol_core::record::{Assignment, Availability, ReplicaState, SwapOutcome};
 use mirrorvol_metadata::{Client, Error, Event, EventLevel};
 
 use crate::{
@@ -231,7 +231,7 @@ fn swap_of_a_lost_record_fails_although_its_revision_is_in_use_again() {
     let client = cluster.connect_etcd();
     let stored = Disk::block_on(client.read_record(&VOLUME.parse().unwrap())).unwrap().unwrap();
     let mut lost = stored.record.clone();
-    lost.epoch += 1;
+    lost.membership.epoch += 1;
     let swap = |previous| Disk::block_on(client.replace_record(stored.revision, previous, &lost));
     assert_eq!(swap(&lost), SwapOutcome::Conflict(Some(stored.clone().into())));
     assert!(matches!(swap(&stored.record), SwapOutcome::Written { .. }));
@@ -261,13 +261,13 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
     cluster.kill(&[&spares[..], &["controller"]].concat());
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     Disk::block_on(client.update_record(&name, |record| {
-        record.assignments.push(Assignment::new(d.parse().unwrap()));
+        record.membership.assignments.push(Assignment::new(d.parse().unwrap()));
         Ok::<(), Error>(())
     }))
     .unwrap();
     let read_record = |client: &Client| Disk::block_on(client.read_record(&name)).unwrap().unwrap();
     wait_until("the owner reports the replacement", || {
-        let reports = read_record(&client).record.report.replicas;
+        let reports = read_record(&client).record.status.report.replicas;
         let is_offline = reports.get(3).is_some_and(|it| it.state == ReplicaState::Offline);
         if is_offline { Ok(()) } else { Err(reports) }
     });
@@ -282,13 +282,13 @@ fn displaced_owner_neither_writes_nor_reads_after_a_restore() {
     cluster.kill(&["gateway-1", "controller", &c, d]);
     replace_etcd(&cluster, Some(&backup));
     let client = cluster.connect_etcd();
-    let head = read_record(&client).record.head;
+    let head = read_record(&client).record.membership.head;
     let write = former.spawn_write(get_region(1));
     cluster.resume(&["gateway-0", &a, &b]);
     wait_until("the former owner reports that it cannot continue", || {
         let record = read_record(&client).record;
-        assert_eq!(record.head, head, "the former owner has committed a generation");
-        match record.report.availability {
+        assert_eq!(record.membership.head, head, "the former owner has committed a generation");
+        match record.status.report.availability {
             Availability::Unavailable { .. } => Ok(()),
             other => Err(other),
         }
@@ -322,7 +322,8 @@ fn commit_is_not_sent_to_an_etcd_that_restarted_after_the_last_check() {
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     Disk::block_on(client.check_cluster()).unwrap();
     let stored = Disk::block_on(client.read_record(&name)).unwrap().unwrap();
-    let record = VolumeRecord { head: None, ..stored.record.clone() };
+    let mut record = stored.record.clone();
+    record.membership.head = None;
     cluster.kill(&["etcd"]);
     cluster.start_processes(&["etcd"]);
     assert!(client.get_continuity().unwrap().covers_record(&record));
@@ -425,14 +426,16 @@ fn idle_owner_confirms_its_record_after_an_etcd_restart() {
     let _disk = cluster.attach(VOLUME);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let previous = read_record().unwrap();
-    assert!(previous.owner.is_some());
+    assert!(previous.membership.owner.is_some());
     cluster.kill(&["etcd"]);
     cluster.start_processes(&["etcd"]);
     let confirmed = wait_until("the record is confirmed", || match read_record() {
-        Some(record) if record.confirmed_term > previous.confirmed_term => Ok(record),
-        other => Err(other.map(|record| record.confirmed_term)),
+        Some(record) if record.membership.confirmed_term > previous.membership.confirmed_term => {
+            Ok(record)
+        }
+        other => Err(other.map(|record| record.membership.confirmed_term)),
     });
-    assert_eq!(confirmed.owner, previous.owner);
+    assert_eq!(confirmed.membership.owner, previous.membership.owner);
 }
 
 #[test]

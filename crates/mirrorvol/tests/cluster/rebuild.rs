@@ -65,7 +65,7 @@ fn restore_does_not_revert_the_write_quorum() {
     rebuild_metadata(&cluster, Some(&backup));
     let (client, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     let record = Disk::block_on(client.read_record(&name)).unwrap().unwrap().record;
-    assert_eq!(record.write_quorum, expected, "the rebuild reverted write_quorum");
+    assert_eq!(record.specification.write_quorum, expected, "the rebuild reverted write_quorum");
 }
 
 #[test]
@@ -109,8 +109,11 @@ fn record_of_an_unfinished_rebuild_does_not_stop_a_running_guest() {
     let disk = cluster.attach(VOLUME);
     disk.write(get_region(0));
     let lost = lose_metadata(&cluster);
-    let (epoch, report) = (lost.epoch.get_next(), OwnerReport::default());
-    let rebuilt = VolumeRecord { epoch, owner: None, report, ..lost };
+    let (epoch, report) = (lost.membership.epoch.get_next(), OwnerReport::default());
+    let mut rebuilt = lost;
+    rebuilt.membership.epoch = epoch;
+    rebuilt.membership.owner = None;
+    rebuilt.status.report = report;
     Disk::block_on(cluster.connect_etcd().create_entry(&rebuilt)).unwrap();
     write_across_acked_position_update(&disk);
     cluster.run(&REBUILD);

@@ -139,9 +139,11 @@ fn corrupt_copies_are_combined_reported_and_repaired() {
         let events = cluster.run(&["cluster", "events"]);
         if events.contains("is corrupt") { Ok(()) } else { Err(events) }
     });
-    wait_until("a scrub has repaired the blocks", || match read_record(&cluster).last_scrub {
-        scrub if scrub.repaired_block_count == 3 => Ok(()),
-        scrub => Err(scrub),
+    wait_until("a scrub has repaired the blocks", || {
+        match read_record(&cluster).status.last_scrub {
+            scrub if scrub.repaired_block_count == 3 => Ok(()),
+            scrub => Err(scrub),
+        }
     });
     NODES.iter().for_each(|node| assert_same_content(&cluster.export_replica(node), &expected));
 }

@@ -111,7 +111,7 @@ fn no_client_is_accepted_while_a_timed_out_takeover_has_not_fenced_the_replicas(
         move || {
             is_healed.load(Ordering::SeqCst)
                 || Disk::block_on(client.read_record(&VOLUME.parse().unwrap()))
-                    .is_ok_and(|stored| stored.unwrap().record.owner.is_none())
+                    .is_ok_and(|stored| stored.unwrap().record.membership.owner.is_none())
         }
     });
     cluster.redirect_etcd_endpoint("gateway-0", &endpoint);

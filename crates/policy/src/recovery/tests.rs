@@ -24,7 +24,7 @@ fn parse_names(names: &[&str]) -> Vec<Name> {
 fn cut_power(dead_names: &[&str]) -> Fleet {
     let mut fleet = Fleet::with_one_volume(3, 1);
     fleet.attach_gateway();
-    fleet.edit_record().head.as_mut().unwrap().gateway = "gateway-0".parse().ok();
+    fleet.edit_record().membership.head.as_mut().unwrap().gateway = "gateway-0".parse().ok();
     fleet.view.gateways.values_mut().for_each(|gateway| gateway.incarnation.0 += 1);
     fleet.view.gateways.retain(|name, _| !dead_names.contains(&name.as_str()));
     for node in NODES {
@@ -62,7 +62,7 @@ fn risk_depends_on_the_remaining_replicas_and_on_a_restart_of_etcd() {
     ];
     for (names, quorum, has_etcd_restart, outcome, risks) in table {
         let mut fleet = cut_power(names);
-        fleet.edit_record().head.as_mut().unwrap().quorum = quorum;
+        fleet.edit_record().membership.head.as_mut().unwrap().quorum = quorum;
         fleet.view.continuity.terms.first.raft_term = has_etcd_restart.into();
         let plan = proceed_without(&mut fleet, names);
         assert_eq!((plan.status.outcome, &plan.risks[..]), (outcome, risks), "{names:?} {quorum}");
@@ -74,7 +74,7 @@ fn risk_depends_on_the_remaining_replicas_and_on_a_restart_of_etcd() {
 fn cleanly_released_volume_waits_only_after_a_restart_of_etcd() {
     let mut fleet = cut_power(&["node-0-0"]);
     let record = fleet.edit_record();
-    (record.owner, record.acked_position.is_clean_release) = (None, true);
+    (record.membership.owner, record.membership.acked_position.is_clean_release) = (None, true);
     assert!(plan_recovery(&fleet.view, None).volumes.is_empty());
     fleet.view.continuity.terms.first.raft_term = 1;
     assert_eq!(proceed_without(&mut fleet, &["rack-0"]).risks, [RestoredEtcd]);
@@ -111,9 +111,9 @@ fn ownerless_volume_without_a_member_at_its_acked_position_gets_no_waiver() {
     });
     let (replicas, recorded_acked_sequence) = (replicas.collect(), Sequence(5));
     let record = fleet.edit_record();
-    record.owner = None;
-    record.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
-    record.report.evidence =
+    record.membership.owner = None;
+    record.status.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
+    record.status.report.evidence =
         Some(ReportedEvidence { replicas, recorded_acked_sequence, ..Default::default() });
     let plan = proceed_without(&mut fleet, &["node-0-0"]);
     assert_eq!((plan.status.outcome, plan.waiver), (Unrecoverable, None));
@@ -123,7 +123,7 @@ fn ownerless_volume_without_a_member_at_its_acked_position_gets_no_waiver() {
 #[test]
 fn unfinished_creation_names_the_nodes_that_it_needs() {
     let mut fleet = cut_power(&NODES);
-    fleet.edit_record().head = None;
+    fleet.edit_record().membership.head = None;
     assert_eq!(list_awaited_names(&fleet), parse_names(&NODES));
     assert_eq!(proceed_without(&mut fleet, &NODES).status.outcome, Unrecoverable);
 }
@@ -146,7 +146,7 @@ fn waiver_does_not_apply_to_a_namesake() {
     let waiver = plan_recovery(&fleet.view, None).volumes.remove(0).waiver.unwrap();
     fleet.edit_record().volume.id.0 += 1;
     waiver.apply_to(fleet.edit_record());
-    assert_eq!(fleet.get_record().waiver, None);
+    assert_eq!(fleet.get_record().membership.waiver, None);
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn summary_counts_the_volumes_of_each_awaited_machine() {
     let mut fleet = cut_power(&["node-0-0", "gateway-0"]);
     let mut other = (**fleet.view.volumes.values().next().unwrap()).clone();
     other.record.name = "volume-1".parse().unwrap();
-    other.record.head.as_mut().unwrap().gateway = None;
+    other.record.membership.head.as_mut().unwrap().gateway = None;
     fleet.view.volumes.insert(other.record.name.clone(), Arc::new(other));
     let status = summarize_cluster(&fleet.view, ResyncRates::default());
     let awaited = status.awaited.iter().map(|it| (it.name.as_str(), it.kind, it.volume_count));

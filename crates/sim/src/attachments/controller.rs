@@ -152,7 +152,7 @@ impl Controller {
             build_acquired_record(record, Owner { kind, name, incarnation: Incarnation(1), id });
         world.record_line(format_args!(
             "controller: epoch {}, blocked_replicas={:?}, {:?}",
-            record.epoch, self.blocked_replicas, record.attachments
+            record.membership.epoch, self.blocked_replicas, record.attachments
         ));
         let version = record.version - 1;
         if !world.metadata.update_record(|it| *it = VolumeRecord { version, ..record.clone() }) {
@@ -162,11 +162,11 @@ impl Controller {
         let is_accepted = reachable.all(|index| world.open_session(index, &record));
         let (term, has_all_answers) = (world.metadata.term, !self.blocked_replicas.contains(&true));
         world.metadata.update_record(|record| {
-            record.owner = None;
+            record.membership.owner = None;
             if !is_accepted {
                 mark_outdated(record);
             } else if has_all_answers {
-                record.confirmed_term = term;
+                record.membership.confirmed_term = term;
             }
         });
         world.note_permits();
@@ -208,7 +208,7 @@ pub fn create_volume(world: &mut World) {
         let volume = VolumeDescriptor::new(VolumeId(world.generate_id()), 1 << 20, ChecksumKey(1));
         let nodes = (0..REPLICA_COUNT).map(|index| create_name(format!("node{index}")));
         let mut record = VolumeRecord::new(create_name("volume".into()), volume, 2, nodes);
-        record.confirmed_term = world.metadata.term;
+        record.membership.confirmed_term = world.metadata.term;
         world.replicas.insert(volume.id, Replicas::new(&record));
         world.metadata.replace_record(Some(record));
     }
@@ -225,9 +225,13 @@ pub fn rebuild_volume(world: &mut World, lost_index: Option<usize>) -> CheckResu
     world.has_missed_list = false;
     let replicas = world.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
     world.rebuild_count += 1;
-    record.epoch.0 = world.rebuild_count * REBUILD_EPOCH_STEP;
-    (record.owner, record.reserved_gateway, record.handover_request) = (None, None, None);
-    (record.confirmed_term, record.report) = (metadata.term, Default::default());
+    record.membership.epoch.0 = world.rebuild_count * REBUILD_EPOCH_STEP;
+    (
+        record.membership.owner,
+        record.membership.reserved_gateway,
+        record.membership.handover_request,
+    ) = (None, None, None);
+    (record.membership.confirmed_term, record.status.report) = (metadata.term, Default::default());
     if let Some(index) = lost_index {
         replicas.replace_disk(index, &record);
     }

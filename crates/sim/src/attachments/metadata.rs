@@ -44,7 +44,7 @@ impl Metadata {
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.record.as_ref().is_some_and(|record| record.confirmed_term == self.term)
+        self.record.as_ref().is_some_and(|record| record.membership.confirmed_term == self.term)
     }
 
     pub fn restart_members(&mut self) {
@@ -55,7 +55,9 @@ impl Metadata {
         match &self.record {
             _ if self.is_lost => SwapOutcome::Unknown,
             Some(previous) if expected_revision == self.revision => {
-                if needs_continuity(previous, &record) && record.confirmed_term != self.term {
+                if needs_continuity(previous, &record)
+                    && record.membership.confirmed_term != self.term
+                {
                     return SwapOutcome::Unknown;
                 }
                 self.replace_record(Some(record));

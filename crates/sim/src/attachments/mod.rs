@@ -79,7 +79,8 @@ impl World {
     /// Returns the record, unless it awaits a rebuild.
     fn read_current_record(&self) -> Option<VolumeRecord> {
         let record = self.metadata.get_record().filter(|_| !self.metadata.is_lost)?;
-        let is_marked = matches!(record.report.availability, Availability::MetadataOutdated { .. });
+        let is_marked =
+            matches!(record.status.report.availability, Availability::MetadataOutdated { .. });
         (!is_marked).then(|| record.clone())
     }
 
@@ -88,8 +89,11 @@ impl World {
         let replicas = self.replicas.get_mut(&record.volume.id).expect("the volume has replicas");
         let former_list = replicas.0[index].label.attachments.clone();
         let is_accepted = replicas.open_session(index, record);
-        self.has_missed_list |= record.epoch.0 < self.rebuild_count * REBUILD_EPOCH_STEP
-            && self.metadata.get_record().is_some_and(|it| it.epoch > record.epoch)
+        self.has_missed_list |= record.membership.epoch.0 < self.rebuild_count * REBUILD_EPOCH_STEP
+            && self
+                .metadata
+                .get_record()
+                .is_some_and(|it| it.membership.epoch > record.membership.epoch)
             && replicas.0[index].label.attachments != former_list;
         is_accepted
     }

@@ -37,22 +37,25 @@ pub struct ModelOwner {
 
 fn commit_generation(record: &mut VolumeRecord) {
     let members = Replicas::new(record).0.into_iter().map(|replica| replica.member).collect();
-    let (parent, reason) = (record.head.as_ref(), ChangeReason::Created);
-    record.head = Some(Generation::new(parent, Sequence::ZERO, record.epoch, members, reason, 0));
+    let (parent, reason) = (record.membership.head.as_ref(), ChangeReason::Created);
+    record.membership.head =
+        Some(Generation::new(parent, Sequence::ZERO, record.membership.epoch, members, reason, 0));
 }
 
 /// Returns what the first swap of a takeover writes.
 pub fn build_acquired_record(mut record: VolumeRecord, owner: Owner) -> VolumeRecord {
-    record.reserved_gateway.take_if(|gateway| *gateway == owner.name);
-    (record.version, record.epoch) = (record.version + 1, record.epoch.get_next());
-    (record.owner, record.handover_request) = (Some(owner), None);
+    record.membership.reserved_gateway.take_if(|gateway| *gateway == owner.name);
+    (record.version, record.membership.epoch) =
+        (record.version + 1, record.membership.epoch.get_next());
+    (record.membership.owner, record.membership.handover_request) = (Some(owner), None);
     record
 }
 
 /// A replica has refused the owner that `record` names.
 pub fn mark_outdated(record: &mut VolumeRecord) {
-    let node = record.assignments[0].node.clone();
-    (record.owner, record.report.availability) = (None, Availability::MetadataOutdated { node });
+    let node = record.membership.assignments[0].node.clone();
+    (record.membership.owner, record.status.report.availability) =
+        (None, Availability::MetadataOutdated { node });
 }
 
 impl RequestSink for ModelOwner {
@@ -98,7 +101,7 @@ impl ModelOwner {
             None => OwnerEvent::Closed(CloseReason::Deleted),
             // It keeps serving, until a rebuild or a takeover of the restored record has a later epoch.
             Some(record) if is_record_rolled_back(&self.record, record) => OwnerEvent::Status,
-            Some(record) if record.owner != self.record.owner => {
+            Some(record) if record.membership.owner != self.record.membership.owner => {
                 OwnerEvent::Closed(CloseReason::Fenced)
             }
             Some(_) if self.is_refused => {
@@ -106,11 +109,11 @@ impl ModelOwner {
                 OwnerEvent::Closed(CloseReason::MetadataOutdated)
             }
             Some(_) if self.is_releasing && !self.is_busy() => {
-                metadata.update_record(|record| record.owner = None);
+                metadata.update_record(|record| record.membership.owner = None);
                 OwnerEvent::Closed(CloseReason::Released)
             }
             Some(_) if has_all_replicas && !is_confirmed => {
-                metadata.update_record(|record| record.confirmed_term = term);
+                metadata.update_record(|record| record.membership.confirmed_term = term);
                 self.record.clone_from(metadata.get_record().expect("it was just written"));
                 OwnerEvent::Status
             }
@@ -129,7 +132,7 @@ impl ModelOwner {
 
     /// Performs one exchange with the replicas, after the acquiring swap.
     pub fn contact_replicas(&mut self, world: &mut World) -> CheckResult<OwnerEvent> {
-        let (volume, epoch) = (self.record.volume.id, self.record.epoch);
+        let (volume, epoch) = (self.record.volume.id, self.record.membership.epoch);
         // Nodes that are slow, or that a successor has fenced, leave a takeover without a proof.
         if self.availability == Availability::Starting && world.rng.u8(..20) == 0 {
             self.availability = Availability::Unavailable { waiting_for: Vec::new() };

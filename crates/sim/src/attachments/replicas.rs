@@ -13,8 +13,8 @@ use mirrorvol_core::{
 pub struct Replicas(pub Vec<ReplicaDetails>);
 
 fn get_fence(record: &VolumeRecord) -> Fence {
-    let owner_id = record.owner.as_ref().map_or(OwnerId::NONE, |owner| owner.id);
-    Fence { epoch: record.epoch, owner_id }
+    let owner_id = record.membership.owner.as_ref().map_or(OwnerId::NONE, |owner| owner.id);
+    Fence { epoch: record.membership.epoch, owner_id }
 }
 
 fn accepts_owner(
@@ -22,7 +22,7 @@ fn accepts_owner(
     record: &VolumeRecord,
 ) -> bool {
     *fence == get_fence(record)
-        || (record.epoch > fence.epoch
+        || (record.membership.epoch > fence.epoch
             && record.attachments.build_list().can_follow(&label.attachments))
 }
 
@@ -36,11 +36,11 @@ impl Replicas {
                 instance: InstanceId(1),
             },
             volume: record.volume,
-            label: VolumeLabel::new(record.name.clone(), record.min_write_replicas),
+            label: VolumeLabel::new(record.name.clone(), record.specification.min_write_replicas),
             fence: get_fence(record),
             summary: Default::default(),
         };
-        Self(record.assignments.iter().map(build_replica).collect())
+        Self(record.membership.assignments.iter().map(build_replica).collect())
     }
 
     /// Returns whether replica `index` accepts the owner of `record`.

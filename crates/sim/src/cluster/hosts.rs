@@ -164,7 +164,7 @@ impl<S: Store> Cluster<S> {
 
     /// Returns the host whose running coordinator the record names as the owner.
     pub fn find_owner(&self, volume: VolumeIndex) -> Option<HostIndex> {
-        let id = self.get_record(volume).owner.as_ref()?.id;
+        let id = self.get_record(volume).membership.owner.as_ref()?.id;
         self.hosts.iter().position(|host| host.owner.as_ref().is_some_and(|owner| owner.id == id))
     }
 
@@ -201,7 +201,8 @@ impl<S: Store> Cluster<S> {
         let name = get_host_name(host);
         let incarnation = Incarnation(state.incarnation);
         let owner = Owner { kind: state.kind, name, incarnation, id };
-        let (config, epoch) = (self.coordinator_config.clone(), stored.record.epoch.get_next());
+        let (config, epoch) =
+            (self.coordinator_config.clone(), stored.record.membership.epoch.get_next());
         let mut coordinator = match promoted_node.map(get_node_name) {
             Some(node) => Coordinator::new_promotion(config, owner, stored, node, self.now),
             None => Coordinator::new(config, owner, stored, self.now),
@@ -501,10 +502,10 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Released => owner.is_releasing,
                     CloseReason::Contended => {
                         let record = outdated_record.as_ref().unwrap_or(oracle.get_record());
-                        record.epoch >= owner.epoch
+                        record.membership.epoch >= owner.epoch
                             || owner.changed_version.is_some_and(|it| it < record.version)
                     }
-                    CloseReason::Fenced => oracle.get_record().epoch > owner.epoch,
+                    CloseReason::Fenced => oracle.get_record().membership.epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
                     CloseReason::NewerReplicaFound { ref node } => {
                         // A rebuild, too, can give up writes of which an unfinished copy knows.
@@ -514,7 +515,7 @@ impl<S: Store> Cluster<S> {
                     }
                     CloseReason::SavedAckedPositionMissing { sequence } => {
                         let record = owner.coordinator.get_record();
-                        let acked_sequence = match record.head {
+                        let acked_sequence = match record.membership.head {
                             // An owner without a generation of its own stays at the position of its proof.
                             Some(_) => {
                                 (owner.coordinator.get_acked_position().map(|it| it.sequence))

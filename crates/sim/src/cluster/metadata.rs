@@ -108,7 +108,7 @@ impl<S: Store> Cluster<S> {
         let mut record = self.get_record(volume).clone();
         update(&mut record);
         record.version += 1;
-        let members = record.head.iter().flat_map(|head| &head.members);
+        let members = record.membership.head.iter().flat_map(|head| &head.members);
         for member in members.filter(|member| record.find_assignment(&member.node).is_none()) {
             let oracle = &mut self.volumes[volume].oracle;
             oracle.record_data_loss(get_node_index(&member.node), DataLoss::Detectable);
@@ -147,7 +147,7 @@ impl<S: Store> Cluster<S> {
         for channel in Vec::from_iter(self.network.iterate_channels()) {
             if let Some(Message::SwapRecord { expected, record }) =
                 self.network.peek_message(channel)
-                && expected.head != record.head
+                && expected.membership.head != record.membership.head
             {
                 self.network.pop_message(channel);
             }

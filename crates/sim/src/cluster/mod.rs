@@ -72,7 +72,7 @@ pub fn convert_to_clone(record: &mut VolumeRecord, parent_bytes: u64, area: Snap
         name,
         size_bytes: parent_bytes,
         created_millis: 0,
-        epoch: record.epoch,
+        epoch: record.membership.epoch,
         origin_id: None,
         group_id: None,
     };

@@ -62,12 +62,12 @@ impl Oracle {
     /// Records the corrupt blocks that a scrub must find before a replica is deleted: those that
     /// exist when it leaves the head, and when a scrub is requested on its behalf.
     pub(super) fn record_detectable_blocks(&mut self, previous: &VolumeRecord) {
-        let previous_members = previous.head.iter().flat_map(|head| &head.members);
+        let previous_members = previous.membership.head.iter().flat_map(|head| &head.members);
         let excluded_nodes = previous_members
             .map(|member| &member.node)
             .filter(|&node| self.iterate_members().all(|member| member.node != *node));
-        let scrub = self.record.surplus_scrub.iter();
-        let scrub = scrub.filter(|scrub| scrub.request > previous.scrub_request);
+        let scrub = self.record.specification.surplus_scrub.iter();
+        let scrub = scrub.filter(|scrub| scrub.request > previous.specification.scrub_request);
         let surplus_nodes = excluded_nodes.chain(scrub.flat_map(|scrub| &scrub.nodes));
         for surplus_node in Vec::from_iter(surplus_nodes.map(get_node_index)) {
             for damage in self.nodes.iter_mut().map(|node| &mut node.damage) {
@@ -288,7 +288,7 @@ impl Oracle {
                         && self.nodes[node].faults.has_affected(block)
                 })
         };
-        iterate_blocks(&self.record.lost_blocks.extents).filter(is_zeroed).collect()
+        iterate_blocks(&self.record.status.lost_blocks.extents).filter(is_zeroed).collect()
     }
 
     /// Checks an idle, scrubbed volume whose nodes have all just recovered: a block is lost only if
@@ -318,6 +318,7 @@ impl Oracle {
             }
             let is_reported = self
                 .record
+                .status
                 .lost_blocks
                 .extents
                 .iter()

@@ -88,7 +88,7 @@ impl Oracle {
     /// An owner that has enough other members continues without `node`. It stays in the head until
     /// the next commit, which the quorum `majority` does not need.
     pub(super) fn record_ejection(&mut self, node: NodeIndex) {
-        if self.iterate_members().count() > self.record.min_write_replicas {
+        if self.iterate_members().count() > self.record.specification.min_write_replicas {
             self.nodes[node].faults.ejection_head = Some(self.record.get_head_id());
             self.record_possible_losses();
         }

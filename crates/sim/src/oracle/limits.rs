@@ -144,13 +144,14 @@ impl OwnerKnowledge {
         previous: &VolumeRecord,
         record: &VolumeRecord,
     ) -> CheckResult {
-        let is_confirmation = record.confirmed_term != previous.confirmed_term
-            && record.head.is_some()
-            && record.head == previous.head;
-        let mut nodes = (record.assignments.iter())
-            .filter(|it| !record.removed_members.contains(&it.node))
+        let is_confirmation = record.membership.confirmed_term
+            != previous.membership.confirmed_term
+            && record.membership.head.is_some()
+            && record.membership.head == previous.membership.head;
+        let mut nodes = (record.membership.assignments.iter())
+            .filter(|it| !record.membership.removed_members.contains(&it.node))
             .map(|it| get_node_index(&it.node));
-        let mut members = record.head.iter().flat_map(|head| &head.members);
+        let mut members = record.membership.head.iter().flat_map(|head| &head.members);
         ensure!(
             !is_confirmation
                 || self.adoption.is_some()
@@ -248,7 +249,7 @@ impl Oracle {
         let head = Position { generation: record.get_head_id(), sequence: Sequence::ZERO };
         acked_sequence < sequence
             && self.is_restored()
-            && record.saved_acked_positions.iter().any(|acked_position| {
+            && record.membership.saved_acked_positions.iter().any(|acked_position| {
                 acked_position.sequence == sequence
                     && acked_position.generation != head.generation
                     && self.history.is_ancestor(head, acked_position.get_position())
@@ -308,7 +309,7 @@ impl Oracle {
 
     /// Does what `record_event` will do once the owner learns that it has committed the head.
     pub(super) fn record_unanswered_commit(&mut self, knowledge: &OwnerKnowledge) {
-        let head = self.record.head.as_ref();
+        let head = self.record.membership.head.as_ref();
         let unanswered = head.filter(|it| knowledge.open_proposals.contains(&it.id));
         let nodes = unanswered.iter().flat_map(|it| &it.members).map(|it| get_node_index(&it.node));
         for node in Vec::from_iter(nodes.filter(|node| !knowledge.proposed_nodes.contains(node))) {
@@ -346,7 +347,8 @@ impl Oracle {
             answered.chain(acked_position).chain([self.stored_acked_position]).chain(streamed);
         let sequence = traces.filter(|it| it.generation == head).map(|it| it.sequence).max();
         // The answers precede the head if this owner has promoted it.
-        let sequence = sequence.max(record.head.as_ref().map(|head| head.start_sequence));
+        let sequence =
+            sequence.max(record.membership.head.as_ref().map(|head| head.start_sequence));
         let position = Position { generation: head, sequence: sequence.unwrap_or(Sequence::ZERO) };
         knowledge.restore_former_answers(position);
         knowledge.is_exempt = if head == self.record.get_head_id() {
@@ -361,9 +363,9 @@ impl Oracle {
             head == stored_head && self.may_revert_head(head, knowledge)
         };
         if knowledge.is_exempt {
-            self.reset_to_position(position, record.epoch);
+            self.reset_to_position(position, record.membership.epoch);
         }
-        knowledge.adoption = Some(self.create_adoption(position, record.epoch));
+        knowledge.adoption = Some(self.create_adoption(position, record.membership.epoch));
         knowledge.answers.clear();
         knowledge.streams.clear();
     }
@@ -393,7 +395,8 @@ impl Oracle {
     pub(super) fn may_have_abandoned_stream(&self, stream: Stream) -> bool {
         let Stream { epoch, generation, .. } = stream;
         generation.is_some_and(|generation| self.lacks_promotion(generation))
-            || (epoch < self.record.last_forced_epoch && (self.is_rebuilt || generation.is_none()))
+            || (epoch < self.record.membership.last_forced_epoch
+                && (self.is_rebuilt || generation.is_none()))
             || self.resets.iter().any(|reset| epoch < reset.epoch)
             || self.is_affected_by_restore(epoch)
     }
@@ -418,7 +421,7 @@ impl Oracle {
     /// Returns whether the operator has kept the parent of both `head` and the head of `previous`, in
     /// which no replica has stored a write. This resets nothing, so `head` still needs every write.
     pub(super) fn follows_kept_parent(&self, head: &Generation, previous: &VolumeRecord) -> bool {
-        previous.head.as_ref().is_some_and(|replaced| {
+        previous.membership.head.as_ref().is_some_and(|replaced| {
             let start = Position { generation: replaced.id, sequence: replaced.start_sequence };
             replaced.parent_id == head.parent_id
                 && self.kept_generations.contains(&(replaced.id, head.parent_id))
@@ -524,7 +527,7 @@ impl Oracle {
 
     /// Returns whether an assigned resync target knows of a write after `position`, and has not answered.
     fn has_unconsulted_stream(&self, knowledge: &OwnerKnowledge, position: Position) -> bool {
-        let nodes = self.record.assignments.iter().map(|it| get_node_index(&it.node));
+        let nodes = self.record.membership.assignments.iter().map(|it| get_node_index(&it.node));
         let summaries = (nodes.filter(|&node| !knowledge.has_answer(node)))
             .filter_map(|node| Some(&self.find_intact_snapshot(node)?.replica.summary));
         summaries.filter(|it| !it.is_quarantined).filter_map(Stream::from_summary).any(|stream| {
@@ -537,7 +540,8 @@ impl Oracle {
     /// of its successor. A rebuild must wait for `min_write_replicas` absent nodes even then.
     fn is_head_untraceable(&self, old_head: GenerationId, knowledge: &OwnerKnowledge) -> bool {
         let is_found_by_rebuild = self.is_rebuilt
-            && self.iterate_intact_members().count() >= self.record.min_write_replicas;
+            && self.iterate_intact_members().count()
+                >= self.record.specification.min_write_replicas;
         let is_denied = (self.abandoned_generations.contains(&old_head) && !is_found_by_rebuild)
             || self.nodes.iter().any(|node| node.rolled_back_incarnation > 0);
         self.iterate_intact_members().all(|node| is_denied && !knowledge.has_answer(node))
@@ -551,7 +555,7 @@ impl Oracle {
                     .find_intact_snapshot(node)
                     .is_some_and(|it| self.explain_stale(&it.image, 0..it.image.len()).is_some())
         };
-        self.record.head.is_some()
+        self.record.membership.head.is_some()
             && self.iterate_intact_members().count() < 2
             && self.iterate_intact_members().all(lacks_write)
     }
@@ -564,6 +568,7 @@ impl Oracle {
             .map_or(Sequence::ZERO, |acked_position| acked_position.position.sequence);
         self.is_rebuilt_by_reset()
             && previous
+                .membership
                 .head
                 .as_ref()
                 .is_some_and(|head| recorded_acked_sequence <= head.start_sequence)
@@ -571,8 +576,8 @@ impl Oracle {
 
     /// Returns whether the current record comes from a rebuild that found no intact member of the last head.
     pub(super) fn is_rebuilt_by_reset(&self) -> bool {
-        let rebuilt = (self.record.get_head_id(), self.record.epoch);
-        self.record.owner.is_none()
+        let rebuilt = (self.record.get_head_id(), self.record.membership.epoch);
+        self.record.membership.owner.is_none()
             && self.resets.last().is_some_and(|reset| (reset.head, reset.epoch) == rebuilt)
     }
 

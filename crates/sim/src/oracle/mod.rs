@@ -191,30 +191,30 @@ impl Oracle {
 
     /// Precedes `check_record`, and also gets the records that name an outdated head.
     pub fn record_write(&mut self, record: &VolumeRecord) {
-        self.max_epoch = self.max_epoch.max(record.epoch);
-        let acked_position = record.acked_position.position;
+        self.max_epoch = self.max_epoch.max(record.membership.epoch);
+        let acked_position = record.membership.acked_position.position;
         if acked_position.generation != self.stored_acked_position.generation
             || acked_position.sequence > self.stored_acked_position.sequence
         {
             self.stored_acked_position = acked_position;
         }
-        self.backup_epoch.take_if(|epoch| *epoch != record.epoch);
+        self.backup_epoch.take_if(|epoch| *epoch != record.membership.epoch);
         self.max_size.0 = self.max_size.0.max(record.volume.size_bytes);
         self.max_size.1 = self.max_size.1.max(record.volume.get_block_count());
         self.write_log.record_assignments(record, self.nodes.len());
-        self.discards.retain(|branch| !record.discards.contains(branch));
-        self.discards.extend_from_slice(&record.discards);
+        self.discards.retain(|branch| !record.membership.discards.contains(branch));
+        self.discards.extend_from_slice(&record.membership.discards);
     }
 
     /// The report in `backup` describes the past, so only a later change of it is checked.
     pub fn record_restore(&mut self, backup: &VolumeRecord) {
-        if backup.head == self.record.head {
-            self.record.report = backup.report.clone();
+        if backup.membership.head == self.record.membership.head {
+            self.record.status.report = backup.status.report.clone();
         }
         (self.restored_epoch, self.recovered_epoch) = (Some(self.max_epoch), None);
         self.snapshots.is_list_restored = true;
-        self.stored_acked_position = backup.acked_position.position;
-        (self.backup_epoch, self.is_rebuilt) = (Some(backup.epoch), false);
+        self.stored_acked_position = backup.membership.acked_position.position;
+        (self.backup_epoch, self.is_rebuilt) = (Some(backup.membership.epoch), false);
     }
 
     /// Follows `record_restore` if the metadata store is empty instead.
@@ -244,14 +244,14 @@ impl Oracle {
 
     /// Returns whether a later generation has replaced the head of `record`.
     pub fn is_outdated(&self, record: &VolumeRecord) -> bool {
-        record.head != self.record.head
+        record.membership.head != self.record.membership.head
             && self.committed_generations.contains(&record.get_head_id())
     }
 
     /// Returns whether histories may have diverged: by a forced promotion, by the exemption, or
     /// because a generation without writes was lost with the metadata.
     fn may_diverge(&self) -> bool {
-        self.record.last_forced_epoch > Epoch::ZERO
+        self.record.membership.last_forced_epoch > Epoch::ZERO
             || self.is_restored()
             || self.has_reached_limit()
     }
@@ -271,7 +271,7 @@ impl Oracle {
     }
 
     fn iterate_members(&self) -> impl Iterator<Item = &Member> {
-        self.record.head.iter().flat_map(|head| &head.members)
+        self.record.membership.head.iter().flat_map(|head| &head.members)
     }
 
     fn advance_clock(&mut self) -> Instant {
@@ -314,19 +314,21 @@ impl Oracle {
 
     /// Checks a successful write to the metadata store.
     pub fn check_record(&mut self, record: &VolumeRecord) -> CheckResult {
-        if let Some(head) = &record.head
-            && record.owner.is_none()
-            && record.head != self.record.head
+        if let Some(head) = &record.membership.head
+            && record.membership.owner.is_none()
+            && record.membership.head != self.record.membership.head
         {
-            self.record_rebuilt_head(head, record.epoch);
+            self.record_rebuilt_head(head, record.membership.epoch);
         }
         let previous = std::mem::replace(&mut self.record, record.clone());
         self.record_snapshot_list(&previous);
         self.record_detectable_blocks(&previous);
-        if let Some(head) = record.head.as_ref().filter(|head| head.id != previous.get_head_id()) {
+        if let Some(head) =
+            record.membership.head.as_ref().filter(|head| head.id != previous.get_head_id())
+        {
             self.committed_generations.insert(head.id);
             self.record_possible_losses();
-            let abandoned = previous.head.as_ref().filter(|parent| {
+            let abandoned = previous.membership.head.as_ref().filter(|parent| {
                 parent.members.iter().all(|member| head.find_member(&member.node).is_none())
             });
             self.abandoned_generations.extend(abandoned.map(|parent| parent.id));
@@ -336,8 +338,8 @@ impl Oracle {
             }
         }
         self.check_revert_stage(&previous)?;
-        let mut states = record.report.replicas.iter().map(|report| report.state);
-        let has_quarantine = !record.quarantined.is_empty()
+        let mut states = record.status.report.replicas.iter().map(|report| report.state);
+        let has_quarantine = !record.membership.quarantined.is_empty()
             || states.any(|state| state == ReplicaState::Quarantined);
         ensure!(
             !has_quarantine || self.may_diverge(),
@@ -345,7 +347,7 @@ impl Oracle {
             "{}",
             describe_record(record)
         );
-        if record.report != previous.report {
+        if record.status.report != previous.status.report {
             self.check_report(&previous)?;
         }
         Ok(())
@@ -428,27 +430,27 @@ impl Oracle {
 
     /// A report is about one incarnation, and says nothing once that has ended.
     fn check_report(&self, previous: &VolumeRecord) -> CheckResult {
-        for report in &self.record.report.replicas {
+        for report in &self.record.status.report.replicas {
             let node = get_node_index(&report.node);
             let NodeModel { incarnation, lost_incarnation, .. } = self.nodes[node];
             let is_live = report.incarnation.is_some_and(|id| id.0 == incarnation)
                 && incarnation > lost_incarnation;
             // Under a majority, a resync can begin while an earlier report is in transit.
             let is_overtaken = self.record.has_majority_head()
-                && self
-                    .find_intact_snapshot(node)
-                    .is_some_and(|it| it.replica.summary.resync_epoch == Some(self.record.epoch));
+                && self.find_intact_snapshot(node).is_some_and(|it| {
+                    it.replica.summary.resync_epoch == Some(self.record.membership.epoch)
+                });
             // A restore lets the backup's owner write again although it is fenced. It repeats what the
             // backup says about a node until that node tells it of the successor.
             let is_fenced = (self.nodes[node].replica.get_latest())
-                .is_some_and(|it| it.replica.fence.epoch > self.record.epoch);
-            let is_repeated = previous.report.replicas.iter().any(|it| {
+                .is_some_and(|it| it.replica.fence.epoch > self.record.membership.epoch);
+            let is_repeated = previous.status.report.replicas.iter().any(|it| {
                 (&it.node, it.state, it.incarnation)
                     == (&report.node, report.state, report.incarnation)
             });
             let is_from_backup = self.backup_epoch.is_some() && is_fenced && is_repeated;
             if report.state == ReplicaState::InSync && is_live && !is_overtaken && !is_from_backup {
-                let is_member = self.record.head.is_none()
+                let is_member = self.record.membership.head.is_none()
                     || self.iterate_members().any(|member| member.node == report.node);
                 ensure!(is_member, ContentMismatch, "node {node} is in sync, but not a member");
                 if let Some(reason) = self.explain_not_current(node) {

@@ -239,7 +239,7 @@ impl Oracle {
             Arc::new(ReplicaSnapshot { replica, image })
         });
         self.nodes[node].replica.unsynced.push_back((index.0, after.clone()));
-        if after.is_none() && self.record.head.is_some() {
+        if after.is_none() && self.record.membership.head.is_some() {
             self.record_data_loss(node, DataLoss::Detectable);
         }
         let (Some(before), Some(record), Some(after)) = (before, record, after) else {
@@ -407,7 +407,7 @@ impl Oracle {
     /// Returns whether the head is a promotion that its member has only prepared. It has acknowledged
     /// no write and its command has not succeeded. Without the record it looks like a failed one.
     pub(super) fn is_promotion_inactive(&self) -> bool {
-        self.record.head.as_ref().filter(|head| head.is_forced()).is_some_and(|head| {
+        self.record.membership.head.as_ref().filter(|head| head.is_forced()).is_some_and(|head| {
             let member =
                 self.iterate_intact_members().find_map(|node| self.find_intact_snapshot(node));
             member.is_some_and(|it| !it.replica.summary.lineage.contains(head))
@@ -479,7 +479,7 @@ impl Oracle {
 
     /// P1: every acknowledged write is durable on a write quorum of the head, lost members aside.
     pub(super) fn check_intact_members(&self, indexes: Range<usize>) -> CheckResult {
-        let Some(head) = &self.record.head else { return Ok(()) };
+        let Some(head) = &self.record.membership.head else { return Ok(()) };
         let mut reasons = Vec::new();
         for node in self.iterate_intact_members() {
             let Some(durable) = &self.nodes[node].replica.durable else {
@@ -535,7 +535,7 @@ impl Oracle {
 
     /// Returns why the replica on `node` must not serve reads or count as in sync, if so.
     pub(super) fn explain_not_current(&self, node: NodeIndex) -> Option<String> {
-        let head = self.record.head.as_ref()?;
+        let head = self.record.membership.head.as_ref()?;
         let Some(snapshot) = self.nodes[node].replica.get_latest() else {
             return Some("it has no replica".into());
         };
@@ -602,10 +602,15 @@ impl Oracle {
         );
         // The owner ignores the answer if it is fenced, has released the volume, or has since
         // excluded the node. Only its id identifies it, since epochs repeat after a restore.
-        let is_excluded = self.record.head.as_ref().is_some_and(|head| {
+        let is_excluded = self.record.membership.head.as_ref().is_some_and(|head| {
             head.epoch == fence.epoch && head.find_member(&get_node_name(node)).is_none()
         });
-        if self.record.owner.as_ref().is_some_and(|owner| Some(owner.id) == reading_owner)
+        if self
+            .record
+            .membership
+            .owner
+            .as_ref()
+            .is_some_and(|owner| Some(owner.id) == reading_owner)
             && !is_excluded
             && let Some(reason) = self.explain_not_current(node)
         {

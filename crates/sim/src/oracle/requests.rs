@@ -115,7 +115,7 @@ impl Oracle {
             self.check_error(knowledge, id, &request, error)?;
         }
         // A forced promotion voids the promises of the owners before it.
-        let is_void = request.epoch < self.record.last_forced_epoch
+        let is_void = request.epoch < self.record.membership.last_forced_epoch
             || self.precedes_promotion(knowledge)
             || self.is_superseded(knowledge, request.start);
         let reply = result.as_ref().ok().filter(|_| !is_void);

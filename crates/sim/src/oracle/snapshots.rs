@@ -250,7 +250,7 @@ impl Oracle {
         Head {
             fork: Position { generation: head.parent_id, sequence: head.start_sequence },
             epoch: head.epoch,
-            owner_id: self.record.owner.as_ref().map(|owner| owner.id),
+            owner_id: self.record.membership.owner.as_ref().map(|owner| owner.id),
             inherited: head.is_forced().then(|| ids.copied().collect()),
             is_partial: summary.map(|it| it.resync_epoch.is_some()),
         }
@@ -267,8 +267,9 @@ impl Oracle {
 
     pub(super) fn record_snapshot_list(&mut self, previous: &VolumeRecord) {
         // After a restore, a promotion can repeat the epoch of an earlier one.
-        let mut is_promotion = self.record.last_forced_epoch > previous.last_forced_epoch;
-        if let Some(head) = &self.record.head
+        let mut is_promotion =
+            self.record.membership.last_forced_epoch > previous.membership.last_forced_epoch;
+        if let Some(head) = &self.record.membership.head
             && !self.snapshots.heads.contains_key(&head.id)
         {
             self.snapshots.heads.insert(head.id, self.describe_head(head));
@@ -295,13 +296,13 @@ impl Oracle {
         if is_promotion {
             // The operator has given up the history that the promoted replica lacks.
             model.forget_acknowledgements();
-        } else if previous.owner.is_some()
-            && previous.epoch == self.record.epoch
+        } else if previous.membership.owner.is_some()
+            && previous.membership.epoch == self.record.membership.epoch
             && previous.version < self.record.version
         {
             let [old, new] = [&previous.snapshots, list]
                 .map(|list| BTreeSet::from_iter(list.published.iter().map(|it| it.id)));
-            let acked_position = self.record.acked_position.position;
+            let acked_position = self.record.membership.acked_position.position;
             // A read-only owner may list a creation that was never acknowledged.
             let is_acknowledged = |id: &SnapshotId| {
                 !list.is_provisional
@@ -419,7 +420,7 @@ impl Oracle {
             );
         }
         let has_other_histories =
-            self.record.last_forced_epoch > Epoch::ZERO || self.has_reached_limit();
+            self.record.membership.last_forced_epoch > Epoch::ZERO || self.has_reached_limit();
         for &id in &model.required {
             ensure!(
                 list.published.iter().any(|snapshot| snapshot.id == id)

@@ -81,7 +81,7 @@ impl State {
         let timeout = Duration::from_millis(1);
         let mut record = create_record(0, (REGION_BLOCKS + 1) * BLOCK_BYTES as u64, 2, &[0, 1, 2]);
         if bounds.majority {
-            record.write_quorum = WriteQuorum::Majority;
+            record.specification.write_quorum = WriteQuorum::Majority;
         }
         let cluster = Cluster::new(ClusterConfig {
             node_count: REPLICA_COUNT,
@@ -410,7 +410,7 @@ impl State {
     pub fn check_recovery(mut self, trace: &Trace) -> CheckResult {
         trace.record_line(self.cluster.now, format_args!("all owners crash, and a new one starts"));
         self.crash_hosts(trace)?;
-        let has_head = self.cluster.get_record(0).head.is_some();
+        let has_head = self.cluster.get_record(0).membership.head.is_some();
         if has_head && !self.cluster.get_oracle(0).has_provable_head() {
             return Ok(());
         }
@@ -418,8 +418,12 @@ impl State {
         for _ in 0..MAX_RECOVERY_ROUNDS {
             self.deliver_all_messages(trace)?;
             let record = self.cluster.get_record(0);
-            if record.report.availability == Availability::Writable
-                && record.head.as_ref().is_some_and(|head| head.members.len() == REPLICA_COUNT)
+            if record.status.report.availability == Availability::Writable
+                && record
+                    .membership
+                    .head
+                    .as_ref()
+                    .is_some_and(|head| head.members.len() == REPLICA_COUNT)
             {
                 return self.cluster.get_oracle(0).check_identical_members();
             }
@@ -430,7 +434,7 @@ impl State {
             }
             let acked_position_answer = self.cluster.find_acked_position_answer(0);
             self.cluster.update_record(0, |record| {
-                record.discards = record.quarantined.clone();
+                record.membership.discards = record.membership.quarantined.clone();
                 if let Some((host, acked_position)) = acked_position_answer {
                     record.add_final_acked_position(&get_host_name(host), acked_position);
                 }

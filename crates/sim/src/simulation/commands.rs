@@ -25,7 +25,7 @@ pub const SCRIPT_CLIENT: u64 = 0;
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn switch_quorum(record: &mut VolumeRecord) {
-    record.write_quorum = match record.write_quorum {
+    record.specification.write_quorum = match record.specification.write_quorum {
         WriteQuorum::All => WriteQuorum::Majority,
         WriteQuorum::Majority => WriteQuorum::All,
     };
@@ -132,12 +132,14 @@ impl Simulation {
     }
 
     pub fn request_scrub(&mut self, volume: VolumeIndex) -> CheckResult {
-        self.update_record(volume, "scrub", |record| record.scrub_request += 1)
+        self.update_record(volume, "scrub", |record| record.specification.scrub_request += 1)
     }
 
     /// Resolves a divergence in favor of the head.
     pub fn discard_quarantined(&mut self, volume: VolumeIndex) -> CheckResult {
-        self.update_record(volume, "resolve", |record| record.discards = record.quarantined.clone())
+        self.update_record(volume, "resolve", |record| {
+            record.membership.discards = record.membership.quarantined.clone()
+        })
     }
 
     pub fn submit_operation(

@@ -42,7 +42,9 @@ impl Coverage {
         let state = match (channel, message) {
             (Channel::MetadataRequest(call), Message::SwapRecord { expected, record }) => {
                 let stored = cluster.read_record(cluster.get_host_volume(call.host));
-                if stored.record != **expected || record.head == stored.record.head {
+                if stored.record != **expected
+                    || record.membership.head == stored.record.membership.head
+                {
                     return false;
                 }
                 (!cluster.is_call_awaited(call))

@@ -65,10 +65,10 @@ impl SnapshotReader {
     ) -> Self {
         let mut record = simulation.cluster.get_record(volume).clone();
         if let Some(node) = only_node {
-            record.assignments = vec![Assignment::new(get_node_name(node))];
+            record.membership.assignments = vec![Assignment::new(get_node_name(node))];
         }
         let blocks = 0..record.get_max_size_bytes() / BLOCK_LENGTH;
-        let first_index = simulation.rng.usize(..record.assignments.len().max(1));
+        let first_index = simulation.rng.usize(..record.membership.assignments.len().max(1));
         let is_foreground = cache.is_some() && first_index % 2 == 1;
         let priority =
             if is_foreground { ReadPriority::Foreground } else { ReadPriority::Background };

@@ -119,8 +119,8 @@ impl Simulation {
 
     /// The owner of a generation with one member asks every node to advance its counter.
     fn record_sole_members(&mut self) {
-        let heads =
-            (0..self.cluster.get_volume_count()).flat_map(|it| &self.cluster.get_record(it).head);
+        let heads = (0..self.cluster.get_volume_count())
+            .flat_map(|it| &self.cluster.get_record(it).membership.head);
         let heads =
             Vec::from_iter(heads.filter(|head| head.members.len() == 1).map(|head| head.id));
         let previous = std::mem::replace(&mut self.witnesses.sole_member_heads, heads);

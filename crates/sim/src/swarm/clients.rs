@@ -68,7 +68,8 @@ impl Run {
     /// Returns the gateway that owns the volume and whose lease is valid.
     pub(super) fn find_live_gateway(&self, volume: VolumeIndex) -> Option<HostIndex> {
         let cluster = &self.simulation.cluster;
-        let is_gateway = cluster.get_record(volume).owner.as_ref()?.kind == OwnerKind::Gateway;
+        let is_gateway =
+            cluster.get_record(volume).membership.owner.as_ref()?.kind == OwnerKind::Gateway;
         cluster.find_owner(volume).filter(|&host| {
             is_gateway && !self.simulation.is_link_blocked(Process::Metadata, Process::Host(host))
         })

@@ -69,7 +69,8 @@ impl Run {
             }
             let is_attached = !self.profile.converges_detached;
             if !self.wait_until_healthy(volume, is_attached)? {
-                if self.simulation.cluster.get_oracle(volume).get_record().head.is_some() {
+                if self.simulation.cluster.get_oracle(volume).get_record().membership.head.is_some()
+                {
                     outcome = Outcome::AllReplicasLost;
                 }
                 self.delete_lost_volume(volume)?;
@@ -155,7 +156,7 @@ impl Run {
             self.wait_until_applied()?;
             self.simulation.request_scrub(volume)?;
             self.wait_until_healthy(volume, true)?;
-            let scrub = &self.simulation.cluster.get_record(volume).last_scrub;
+            let scrub = &self.simulation.cluster.get_record(volume).status.last_scrub;
             let is_complete = scrub.replica_count >= REPLICA_COUNT as u64;
             if is_complete || self.simulation.get_time() >= deadline {
                 return self.check_condition(volume, is_complete, "no scrub reads all members");
@@ -287,7 +288,12 @@ impl Run {
                 if !self.try_rebuild(volume)? && now > operator_time {
                     return Ok(false);
                 }
-            } else if record.quarantined.iter().any(|branch| !record.discards.contains(branch)) {
+            } else if record
+                .membership
+                .quarantined
+                .iter()
+                .any(|branch| !record.membership.discards.contains(branch))
+            {
                 self.resolve_divergence(volume)?;
             } else if now > operator_time && self.is_promotion_needed(volume) {
                 if !self.promote_any_replica(volume)? {
@@ -296,7 +302,7 @@ impl Run {
                 operator_time = now + OPERATOR_DELAY;
                 self.run_for(POLL_INTERVAL)?;
             } else if now > operator_time {
-                if let Availability::Unavailable { .. } = record.report.availability
+                if let Availability::Unavailable { .. } = record.status.report.availability
                     && !self.remove_former_disks(volume)?
                     && let Some(node) = self.find_unproven_survivor(volume)
                 {
@@ -364,19 +370,20 @@ impl Run {
     fn check_health(&self, volume: VolumeIndex) -> CheckResult {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let members = record.head.iter().flat_map(|head| &head.members);
-        let reports = &record.report.replicas;
+        let members = record.membership.head.iter().flat_map(|head| &head.members);
+        let reports = &record.status.report.replicas;
         let in_sync_count =
             reports.iter().filter(|report| report.state == ReplicaState::InSync).count();
         // The controller keeps a surplus replica that has seen a later epoch than a restored record.
         let mut replicas = (0..cluster.get_node_count())
             .filter_map(|node| cluster.get_node(node)?.describe_replica(record.volume.id).ok());
-        let assigned_count = record.assignments.len();
-        let is_in_sync = match record.owner {
+        let assigned_count = record.membership.assignments.len();
+        let is_in_sync = match record.membership.owner {
             Some(_) => in_sync_count == assigned_count,
             None => record.is_clean_release(),
         };
-        let is_unavailable = matches!(record.report.availability, Availability::Unavailable { .. });
+        let is_unavailable =
+            matches!(record.status.report.availability, Availability::Unavailable { .. });
         let are_members_assigned = members.clone().count() == assigned_count
             && members.clone().all(|member| record.find_assignment(&member.node).is_some());
         let are_replicas_assigned = replicas.all(|details| {
@@ -386,18 +393,21 @@ impl Run {
         let conditions = [
             (!self.is_metadata_outdated(volume), "the metadata is outdated"),
             (
-                record.owner.is_none() || cluster.find_owner(volume).is_some(),
+                record.membership.owner.is_none() || cluster.find_owner(volume).is_some(),
                 "the recorded owner has ended",
             ),
             (!is_unavailable, "the volume is unavailable"),
             (record.snapshots.find_active_revert().is_none(), "a revert has not ended"),
-            (record.quarantined.is_empty(), "a replica is quarantined"),
-            (record.scrub_request == record.last_scrub.request, "a scrub is pending"),
-            (!record.lost_blocks.is_check_pending, "the check of lost blocks is pending"),
+            (record.membership.quarantined.is_empty(), "a replica is quarantined"),
+            (
+                record.specification.scrub_request == record.status.last_scrub.request,
+                "a scrub is pending",
+            ),
+            (!record.status.lost_blocks.is_check_pending, "the check of lost blocks is pending"),
             (assigned_count >= REPLICA_COUNT, "too few replicas are assigned"),
             (
                 assigned_count == REPLICA_COUNT
-                    || record.lost_blocks.block_count > 0
+                    || record.status.lost_blocks.block_count > 0
                     || !record.snapshots.lost_ranges.is_empty(),
                 "a surplus replica is assigned",
             ),
@@ -451,8 +461,10 @@ impl Run {
     fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let is_available =
-            matches!(record.report.availability, Availability::Writable | Availability::ReadOnly);
+        let is_available = matches!(
+            record.status.report.availability,
+            Availability::Writable | Availability::ReadOnly
+        );
         let oracle = cluster.get_oracle(volume);
         let is_quarantined = |node| {
             cluster.get_replica(node, volume).is_some_and(|replica| replica.summary.is_quarantined)
@@ -473,11 +485,11 @@ impl Run {
                     && Some(it.summary.sequence) >= recorded_acked_sequence
             })
         };
-        let is_restored_head_unprovable = record.head.as_ref().is_some_and(|head| {
+        let is_restored_head_unprovable = record.membership.head.as_ref().is_some_and(|head| {
             oracle.get_record().get_head_id() != head.id
                 && head.members.iter().filter(has_history).count() < required_count
         });
-        (!is_available || record.assignments.is_empty())
+        (!is_available || record.membership.assignments.is_empty())
             && (!oracle.has_provable_head()
                 || is_blocked_by_quarantine
                 || self.lacks_intact_histories(volume)
@@ -492,9 +504,9 @@ impl Run {
     fn is_stored_write_destroyed(&self, volume: VolumeIndex) -> bool {
         let (cluster, record) =
             (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
-        let replicas = (record.assignments.iter())
+        let replicas = (record.membership.assignments.iter())
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
-        let Some(head) = &record.head else { return false };
+        let Some(head) = &record.membership.head else { return false };
         let find_last_write = |replica: &Replica| {
             let summary = &replica.summary;
             let holds_head =
@@ -505,7 +517,7 @@ impl Run {
                 .max(has_stream.then_some(replica.stream_sequence))
         };
         let sequence = replicas.filter_map(find_last_write).max();
-        let shown_sequences = (record.stored_positions.iterate_sequences(head.id))
+        let shown_sequences = (record.membership.stored_positions.iterate_sequences(head.id))
             .filter_map(|(node, shown)| record.find_assignment(node).and(Some(shown)));
         let acked_sequence = record.get_head_acked_position().map(|it| it.position.sequence);
         // The record is the product's claim, so the oracle must have seen that write.
@@ -523,7 +535,7 @@ impl Run {
             (0..cluster.get_node_count()).filter_map(|node| cluster.get_replica(node, volume));
         let mut lineages = replicas.clone().map(|it| &it.summary.lineage);
         let ancestry = lineages.find(|it| it.get_last_id() == record.get_head_id());
-        if record.saved_acked_positions.iter().any(|&acked_position| {
+        if record.membership.saved_acked_positions.iter().any(|&acked_position| {
             oracle.has_reset_below(acked_position.sequence)
                 && ancestry.is_some_and(|it| {
                     classify_acked_position(record, it, acked_position)
@@ -542,7 +554,7 @@ impl Run {
 
     fn promote_any_replica(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         let cluster = &self.simulation.cluster;
-        let assignments = cluster.get_record(volume).assignments.iter();
+        let assignments = cluster.get_record(volume).membership.assignments.iter();
         let mut nodes = assignments.map(|assignment| get_node_index(&assignment.node));
         let get_summary = |node| cluster.get_replica(node, volume).map(|replica| &replica.summary);
         let has_history = |&node: &usize| {
@@ -552,8 +564,12 @@ impl Run {
             // Before generation 1 there is nothing to lose, unless a restore has erased that generation.
             let record = cluster.get_record(volume);
             let has_lost_writes = cluster.get_oracle(volume).is_restored()
-                && record.saved_acked_positions.iter().any(|it| it.sequence > Sequence::ZERO);
-            return Ok(record.head.is_none() && !has_lost_writes);
+                && record
+                    .membership
+                    .saved_acked_positions
+                    .iter()
+                    .any(|it| it.sequence > Sequence::ZERO);
+            return Ok(record.membership.head.is_none() && !has_lost_writes);
         };
         self.simulation.coverage.count_state("operator: promotion needed to converge");
         self.force_promote(volume, node)?;

@@ -82,7 +82,7 @@ impl Run {
                 // A write that a full member refuses reaches no other member, so it ejects none
                 // that is silent. A node without power closes its connections, and is ejected.
                 let record = self.simulation.cluster.get_record(volume);
-                let replicas = record.report.replicas.iter();
+                let replicas = record.status.report.replicas.iter();
                 let in_sync = replicas.filter(|entry| entry.state == ReplicaState::InSync);
                 let in_sync = in_sync.map(|entry| get_node_index(&entry.node));
                 let retained_nodes = BTreeSet::from_iter(
@@ -133,12 +133,13 @@ impl Run {
         let has_not_restarted = |member: &Member| {
             witnesses.contains(&get_node_index(&member.node)) && cluster.is_member_running(member)
         };
-        let members = record.head.iter().flat_map(|head| &head.members);
+        let members = record.membership.head.iter().flat_map(|head| &head.members);
         // A member without free space stays in sync, so a retiring replica does not rejoin for it.
         let is_staying_member = |entry: &&Assignment| {
             !entry.is_retiring && members.clone().any(|member| member.node == entry.node)
         };
         let staying = record
+            .membership
             .assignments
             .iter()
             .filter(is_staying_member)
@@ -146,12 +147,16 @@ impl Run {
         let is_retiring_surplus =
             staying.filter(|node| is_working(node) || retained_nodes.contains(node)).count()
                 >= REPLICA_COUNT;
-        let usable =
-            record.assignments.iter().filter(|it| !(it.is_retiring && is_retiring_surplus));
+        let usable = record
+            .membership
+            .assignments
+            .iter()
+            .filter(|it| !(it.is_retiring && is_retiring_surplus));
         let witness_set = &self.simulation.witnesses.model.get_witnesses().current;
         let has_quorum = witness_set.has_quorum(|it| is_working(&get_node_index(it)), |_| false);
         let usable = usable.filter(|it| has_quorum || it.unwitnessed_version.is_none());
-        let is_quarantined = |node: &Name| record.quarantined.iter().any(|it| it.node == *node);
+        let is_quarantined =
+            |node: &Name| record.membership.quarantined.iter().any(|it| it.node == *node);
         let assigned =
             usable.filter(|it| !is_quarantined(&it.node)).map(|it| get_node_index(&it.node));
         let running_count = members.filter(|member| has_not_restarted(member)).count();
@@ -162,7 +167,11 @@ impl Run {
                 && record.iterate_evidence_nodes().all(|node| is_working(&get_node_index(node)));
             let is_acked_position_exact = record.is_clean_release()
                 || (self.find_live_gateway(volume).is_some()
-                    && record.head.as_ref().is_some_and(|head| head.epoch == record.epoch));
+                    && record
+                        .membership
+                        .head
+                        .as_ref()
+                        .is_some_and(|head| head.epoch == record.membership.epoch));
             running_count >= 1
                 || (witnesses.len() >= 2 && (is_acked_position_exact || have_all_answered))
         };
@@ -177,8 +186,8 @@ impl Run {
         has_proof
             && has_takeover_position
             && !self.has_gateway_shown_exempt_loss(volume)
-            && assigned.filter(is_working).count() >= record.min_write_replicas
-            && !oracle.is_affected_by_restore(record.epoch)
+            && assigned.filter(is_working).count() >= record.specification.min_write_replicas
+            && !oracle.is_affected_by_restore(record.membership.epoch)
             && cluster.continuity.covers_record(record)
             && !cluster.is_marked_outdated
             && !(is_marked_outdated(record) && is_mark_explained)

@@ -243,7 +243,8 @@ impl Run {
             Disruption::Handover => self.simulation.release_owner(owner),
             Disruption::ForcePromote => self.force_promote(volume, node),
             Disruption::Resolve => {
-                let kept = self.simulation.cluster.get_record(volume).quarantined.first();
+                let kept =
+                    self.simulation.cluster.get_record(volume).membership.quarantined.first();
                 match kept.map(|branch| get_node_index(&branch.node)).filter(|_| is_first_variant) {
                     Some(node) => self.force_promote(volume, node),
                     None => self.resolve_divergence(volume),
@@ -276,7 +277,7 @@ impl Run {
     /// Prefers the nodes that hold the volume.
     pub(super) fn choose_node(&mut self, volume: VolumeIndex) -> NodeIndex {
         let (cluster, rng) = (&self.simulation.cluster, &mut self.simulation.rng);
-        match rng.choice(&cluster.get_record(volume).assignments) {
+        match rng.choice(&cluster.get_record(volume).membership.assignments) {
             Some(assignment) if rng.u8(..10) > 0 => get_node_index(&assignment.node),
             _ => rng.usize(..cluster.get_node_count()),
         }
@@ -376,7 +377,12 @@ impl Run {
         let cluster = &self.simulation.cluster;
         self.profile.allows_total_loss
             || cluster.list_existing_volumes().into_iter().all(|volume| {
-                let members = cluster.get_record(volume).head.iter().flat_map(|head| &head.members);
+                let members = cluster
+                    .get_record(volume)
+                    .membership
+                    .head
+                    .iter()
+                    .flat_map(|head| &head.members);
                 let mut intact_members =
                     Vec::from_iter(cluster.get_oracle(volume).iterate_intact_members());
                 intact_members.retain(|&member| !self.simulation.has_pending_loss(member));

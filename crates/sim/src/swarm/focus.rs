@@ -114,7 +114,7 @@ impl Focus {
         }
         if self == Self::Majority {
             for (record, _) in &mut config.volumes {
-                record.write_quorum = WriteQuorum::Majority;
+                record.specification.write_quorum = WriteQuorum::Majority;
             }
         }
     }

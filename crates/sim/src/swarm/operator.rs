@@ -36,7 +36,7 @@ impl Run {
     fn list_head_holders(&self, volume: VolumeIndex) -> (Vec<NodeIndex>, bool) {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let Some(head) = &record.head else { return (Vec::new(), true) };
+        let Some(head) = &record.membership.head else { return (Vec::new(), true) };
         let has_position = |member: &&Member| {
             let node = cluster.get_node(get_node_index(&member.node));
             node.and_then(|node| node.describe_replica(record.volume.id).ok()).is_none_or(|it| {
@@ -60,10 +60,11 @@ impl Run {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
         let (_, is_exact) = self.list_head_holders(volume);
-        if record.head.is_none() || is_exact && cluster.continuity.covers_record(record) {
+        if record.membership.head.is_none() || is_exact && cluster.continuity.covers_record(record)
+        {
             return Vec::new();
         }
-        let disks = record.assignments.iter().filter_map(|it| {
+        let disks = record.membership.assignments.iter().filter_map(|it| {
             let node = cluster.get_node(get_node_index(&it.node))?;
             Some((it.node.clone(), node.get_store().get_disk_id()))
         });
@@ -73,7 +74,7 @@ impl Run {
     /// Returns the only member that holds the head, if nothing shows that it was not rolled back.
     pub(super) fn find_unproven_survivor(&self, volume: VolumeIndex) -> Option<NodeIndex> {
         let record = self.simulation.cluster.get_record(volume);
-        let members = record.head.iter().flat_map(|head| &head.members);
+        let members = record.membership.head.iter().flat_map(|head| &head.members);
         let retained_count = members.filter(|it| !record.is_member_removed(&it.node)).count();
         let (holders, is_exact) = self.list_head_holders(volume);
         (!is_exact && holders.len() == 1 && retained_count > 1).then(|| holders[0])
@@ -103,7 +104,7 @@ impl Run {
         let plan = self.proceed_without(volume, &machines, has_two_members)?;
         let is_pending = |plan: &VolumePlan| {
             plan.status.outcome == RecoveryOutcome::Pending
-                && self.simulation.cluster.get_record(volume).waiver.is_some()
+                && self.simulation.cluster.get_record(volume).membership.waiver.is_some()
         };
         if plan.is_some_and(|plan| has_two_members(&plan) || is_pending(&plan)) {
             return Ok(true);

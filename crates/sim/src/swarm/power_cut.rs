@@ -118,7 +118,7 @@ impl Run {
     ) -> Option<Vec<&ReplicaSummary>> {
         let cluster = &self.simulation.cluster;
         let record = cluster.get_record(volume);
-        let replicas = (record.assignments.iter())
+        let replicas = (record.membership.assignments.iter())
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
         (!cluster.continuity.covers_record(record))
             .then(|| replicas.map(|it| &it.summary).collect())
@@ -148,7 +148,7 @@ impl Run {
     fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let members = cluster.get_oracle(volume).iterate_intact_members();
-        let head = cluster.get_record(volume).head.as_ref();
+        let head = cluster.get_record(volume).membership.head.as_ref();
         head.is_some_and(|head| {
             members.filter(|&node| node != dead_node).count() >= head.count_takeover_quorum()
         })
@@ -166,8 +166,8 @@ impl Run {
         self.handle_notifications();
         // Below `min_write_replicas`, a read waits for an overlapping write that a client has resent.
         let record = self.simulation.cluster.get_record(volume);
-        let is_read_only = record.report.availability == Availability::ReadOnly
-            && record.assignments.len() <= record.min_write_replicas;
+        let is_read_only = record.status.report.availability == Availability::ReadOnly
+            && record.membership.assignments.len() <= record.specification.min_write_replicas;
         Ok(matches!(result, Some(Ok(_))) || is_read_only)
     }
 }

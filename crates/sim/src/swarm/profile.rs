@@ -147,7 +147,7 @@ fn generate_volume(rng: &mut Rng, volume: usize, node_count: usize) -> (VolumeRe
     rng.shuffle(&mut nodes);
     let mut record = create_record(volume, size_bytes, min_write_replicas, &nodes[..3]);
     if rng.u8(..3) == 0 {
-        record.write_quorum = WriteQuorum::Majority;
+        record.specification.write_quorum = WriteQuorum::Majority;
     }
     (record, Layout::new(blocks))
 }

@@ -113,7 +113,7 @@ impl Run {
         stale_counts: &[(usize, NodeIndex)],
     ) -> CheckResult {
         let cluster = &self.simulation.cluster;
-        let Some(head) = &cluster.get_record(volume).head else { return Ok(()) };
+        let Some(head) = &cluster.get_record(volume).membership.head else { return Ok(()) };
         let committed = Position { generation: committed_head, sequence: Sequence::ZERO };
         let can_serve = |node| {
             cluster.get_replica(node, volume).is_some_and(|Replica { summary, .. }| {

@@ -180,9 +180,9 @@ impl Run {
     pub(super) fn lacks_intact_histories(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
-        let Some(head) = &record.head else { return false };
+        let Some(head) = &record.membership.head else { return false };
         let get_summary = |node| Some(&cluster.get_replica(get_node_index(node), volume)?.summary);
-        let assigned = || record.assignments.iter().map(|assignment| &assignment.node);
+        let assigned = || record.membership.assignments.iter().map(|assignment| &assignment.node);
         let children = assigned().filter_map(|node| get_summary(node)?.prepared.as_ref());
         let successors = children.filter(|entry| entry.parent_id == head.id);
         let is_spare = |node: &&Name| head.find_member(node).is_none();
@@ -215,7 +215,8 @@ impl Run {
         let lost_count = lost_members.len() + spares.into_iter().filter(is_lost).count();
         let lacks_confirmation = !cluster.continuity.covers_record(record)
             && !has_all_members
-            && lost_count >= record.min_write_replicas.min(2).min(node_count - 1).max(1);
+            && lost_count
+                >= record.specification.min_write_replicas.min(2).min(node_count - 1).max(1);
         // Every intact member has restarted, and may have been rolled back from the position of a
         // damaged one, whose writes a resync has dropped.
         let get_replica =
@@ -239,7 +240,7 @@ impl Run {
         let cluster = &self.simulation.cluster;
         let (record, oracle) = (cluster.get_record(volume), cluster.get_oracle(volume));
         let Some(acked_position) = record.get_head_acked_position() else { return false };
-        let summaries = (record.assignments.iter())
+        let summaries = (record.membership.assignments.iter())
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume))
             .map(|replica| &replica.summary);
         oracle.is_restored()

@@ -54,7 +54,7 @@ impl Run {
                 self.attach_time = self.simulation.get_time() + duration;
                 self.detach_volume(volume)
             }
-            _ if record.owner.is_some() && self.simulation.rng.u8(..20) > 0 => Ok(()),
+            _ if record.membership.owner.is_some() && self.simulation.rng.u8(..20) > 0 => Ok(()),
             _ => {
                 let Some(snapshot) = self.simulation.rng.choice(&record.snapshots.published) else {
                     return self.create_snapshot(volume);
@@ -154,7 +154,7 @@ impl Run {
         revert: &Revert,
     ) -> CheckResult {
         let (cluster, rng) = (&self.simulation.cluster, &mut self.simulation.rng);
-        let is_importer = cluster.get_record(volume).epoch == revert.epoch
+        let is_importer = cluster.get_record(volume).membership.epoch == revert.epoch
             && cluster
                 .get_coordinator(host)
                 .is_some_and(|it| it.get_record().snapshots.find_active_revert() == Some(revert));

@@ -80,7 +80,7 @@ impl Workload {
             let record = cluster.get_record(volume);
             format!(
                 " v{volume}: min_write_replicas={} write_quorum={:?}",
-                record.min_write_replicas, record.write_quorum
+                record.specification.min_write_replicas, record.specification.write_quorum
             )
         });
         format!("node_count={}{}", cluster.get_node_count(), String::from_iter(volumes))

@@ -27,7 +27,7 @@ impl Run {
             (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
         let mut snapshots = record.snapshots.published.clone();
         if cluster.get_oracle(volume).has_corruption()
-            || record.min_write_replicas > 2
+            || record.specification.min_write_replicas > 2
             || !record.snapshots.damaged.is_empty()
         {
             return Ok(());
@@ -101,10 +101,11 @@ impl Run {
     /// Deletes the snapshots for which a replica's resync or removal waits, according to the status.
     pub(super) fn delete_blocking_snapshots(&mut self, volume: VolumeIndex) -> CheckResult {
         let record = self.simulation.cluster.get_record(volume);
-        let in_sync = record.report.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
+        let in_sync =
+            record.status.report.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
         // No replica is left whose return could restore a damaged snapshot.
-        let has_surplus_in_sync =
-            record.assignments.len() > REPLICA_COUNT && in_sync.count() == record.assignments.len();
+        let has_surplus_in_sync = record.membership.assignments.len() > REPLICA_COUNT
+            && in_sync.count() == record.membership.assignments.len();
         if has_surplus_in_sync || self.has_replica_reason(volume, "lost the snapshot directory") {
             // The deletion would hide a snapshot that is marked as damaged without a cause.
             if !self.is_metadata_outdated(volume) {
@@ -147,7 +148,7 @@ impl Run {
     /// that no member can read its block. Returns whether there was such a disk.
     pub(super) fn remove_blocking_disks(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
         let record = self.simulation.cluster.get_record(volume);
-        let members = record.head.iter().flat_map(|head| &head.members);
+        let members = record.membership.head.iter().flat_map(|head| &head.members);
         let members = Vec::from_iter(
             members.filter(|it| record.has_former_disk(&it.node, it.disk_id)).cloned(),
         );
@@ -165,7 +166,7 @@ impl Run {
     }
 
     fn has_replica_reason(&self, volume: VolumeIndex, text: &str) -> bool {
-        let replicas = &self.simulation.cluster.get_record(volume).report.replicas;
+        let replicas = &self.simulation.cluster.get_record(volume).status.report.replicas;
         replicas.iter().flat_map(|it| &it.reason).any(|it| it.contains(text))
     }
 
@@ -205,7 +206,7 @@ impl Run {
     /// Returns whether some replica is in sync, and faults explain that none of those can read `block`.
     fn may_be_unreadable_on_sources(&self, volume: VolumeIndex, block: u64) -> bool {
         let cluster = &self.simulation.cluster;
-        let replicas = cluster.get_record(volume).report.replicas.iter();
+        let replicas = cluster.get_record(volume).status.report.replicas.iter();
         let mut sources = replicas.filter(|it| it.state == ReplicaState::InSync).peekable();
         sources.peek().is_some()
             && sources.all(|it| {

@@ -65,7 +65,7 @@ impl Run {
     }
 
     fn wait_for_discard(&mut self, volume: VolumeIndex) -> CheckResult<Option<NodeIndex>> {
-        let discards = &self.simulation.cluster.get_record(volume).discards;
+        let discards = &self.simulation.cluster.get_record(volume).membership.discards;
         let nodes = Vec::from_iter(discards.iter().map(|branch| get_node_index(&branch.node)));
         let limit = self.simulation.get_time() + DISCARD_TIMEOUT;
         while !nodes.is_empty() && self.simulation.run_step(limit)? {

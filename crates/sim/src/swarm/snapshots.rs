@@ -165,7 +165,7 @@ impl Run {
         loop {
             self.wait_for_snapshot_work(volume)?;
             let record = self.simulation.cluster.get_record(volume);
-            let members = record.head.iter().flat_map(|head| &head.members);
+            let members = record.membership.head.iter().flat_map(|head| &head.members);
             let nodes = Vec::from_iter(members.map(|member| get_node_index(&member.node)));
             let oracle = self.simulation.cluster.get_oracle(volume);
             oracle.check_snapshot_list()?;
@@ -252,7 +252,7 @@ impl Run {
     /// its next retry or scrub. Returns whether the record has a lost block that `query` may need,
     /// and a scrub reduces its count of lost blocks.
     fn recover_lost_blocks(&mut self, volume: VolumeIndex, query: &Query) -> CheckResult<bool> {
-        let lost_blocks = &self.simulation.cluster.get_record(volume).lost_blocks;
+        let lost_blocks = &self.simulation.cluster.get_record(volume).status.lost_blocks;
         let may_be_needed = |lost: &Extent| {
             lost.get_end() > AREA.first_block
                 || matches!(query, Query::Read(_, extent) if lost.overlaps(*extent))
@@ -263,7 +263,7 @@ impl Run {
         let old_count = lost_blocks.block_count;
         self.simulation.request_scrub(volume)?;
         self.wait_for_snapshot_work(volume)?;
-        Ok(self.simulation.cluster.get_record(volume).lost_blocks.block_count < old_count)
+        Ok(self.simulation.cluster.get_record(volume).status.lost_blocks.block_count < old_count)
     }
 
     /// Reads a copy of the disk, since the node paces its own reads behind other volumes' resyncs.

@@ -11,7 +11,7 @@ fn removal_of_the_third_member_does_not_prove_members_below_the_acked_position()
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.write_block(BLOCKS[0]);
     script.wait_until("the acked position", |it| {
-        it.get_record().acked_position.position.sequence == Sequence(1)
+        it.get_record().membership.acked_position.position.sequence == Sequence(1)
     });
     let stamp = script.write_block(BLOCKS[0]);
     script.write_block(BLOCKS[1]);

@@ -98,7 +98,9 @@ fn write_that_only_a_failed_member_has_shown_does_not_stop_an_exact_proof() {
     script.run_for(SECOND / 100);
     script.abandon_writer();
     let position = script.get_summary(C).get_position();
-    script.update_record(|it| _ = it.stored_positions.raise_position(&get_node_name(C), position));
+    script.update_record(|it| {
+        _ = it.membership.stored_positions.raise_position(&get_node_name(C), position)
+    });
     script.cut_power(&[C]);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B]);

@@ -27,7 +27,7 @@ fn only_a_command_ends_an_explicit_attachment() {
             assert_eq!(fixture.connect_by_name(0, 2), READ_ONLY);
         }
         fixture.managers.remove(&0);
-        fixture.record.owner = None;
+        fixture.record.membership.owner = None;
         assert_eq!(fixture.connect_by_name(1, 3), Err(Refusal::InUse(get_gateway_name(0))));
         fixture.run_command(Command::Evacuate(get_gateway_name(0))).unwrap();
         fixture.restart_gateway(0);
@@ -182,7 +182,7 @@ fn handover_closes_the_connections_only_of_an_owner_that_has_only_read() {
         fixture.managers.get_mut(&1).unwrap().set_requests_waiting(true, fixture.now);
         let is_source_open = fixture.wait_for_answer(connections[0]).is_ok();
         assert_eq!(is_source_open, availability == Availability::Writable);
-        assert_eq!(fixture.record.owner.unwrap().name, get_gateway_name(1));
+        assert_eq!(fixture.record.membership.owner.unwrap().name, get_gateway_name(1));
     }
 }
 

@@ -201,7 +201,7 @@ impl Fixture {
         self.record = self.record.apply_command(&command, self.is_confirmed)?;
         self.record.version += 1;
         if self.record.has_list_change() {
-            self.record.epoch += 1;
+            self.record.membership.epoch += 1;
             self.fence_owner();
         }
         self.notify_gateways();
@@ -209,7 +209,7 @@ impl Fixture {
     }
 
     pub fn fence_owner(&mut self) {
-        let Some(owner) = self.record.owner.take() else { return };
+        let Some(owner) = self.record.membership.owner.take() else { return };
         let mut managers = self.managers.iter_mut();
         if let Some((_, manager)) =
             managers.find(|(index, _)| get_gateway_name(**index) == owner.name)
@@ -241,7 +241,7 @@ impl Fixture {
         let others = self.managers.keys().filter(|&&other| other != index);
         let live_gateways = others.map(|&it| (get_gateway_name(it), Incarnation(1))).collect();
         if let Action::Acquire { .. } = action {
-            self.record.owner.take_if(|owner| owner.name == name);
+            self.record.membership.owner.take_if(|owner| owner.name == name);
             self.fence_owner();
         }
         let Self { record, managers, bindings, connections, .. } = self;
@@ -272,16 +272,17 @@ impl Fixture {
             Action::Acquire { record: next, .. } => {
                 assert!(self.is_confirmed || !next.needs_confirmed_record(record));
                 *record = *next;
-                record.reserved_gateway.take_if(|reserved| *reserved == name);
+                record.membership.reserved_gateway.take_if(|reserved| *reserved == name);
                 let (kind, incarnation, id) = (OwnerKind::Gateway, Incarnation(1), OwnerId(1));
-                (record.version, record.epoch) = (record.version + 1, record.epoch.get_next());
-                (record.owner, record.handover_request) =
+                (record.version, record.membership.epoch) =
+                    (record.version + 1, record.membership.epoch.get_next());
+                (record.membership.owner, record.membership.handover_request) =
                     (Some(Owner { kind, name, incarnation, id }), None);
                 self.is_confirmed |= !matches!(self.availability, Availability::Unavailable { .. });
                 manager.handle_owner_status(record.clone().into(), self.availability.clone(), now);
             }
             Action::Release => {
-                record.owner.take_if(|owner| owner.name == name);
+                record.membership.owner.take_if(|owner| owner.name == name);
                 record.version += 1;
                 let has_answered_read = self.availability == Availability::ReadOnly;
                 manager.handle_owner_close(CloseReason::Released, has_answered_read, now);

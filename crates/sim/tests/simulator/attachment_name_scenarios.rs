@@ -169,7 +169,7 @@ fn reservation_refuses_new_clients_only_while_its_gateway_is_live() {
     fixture.managers.remove(&1);
     assert_eq!(fixture.connect_by_name(0, 1), reserved);
     assert_eq!([2, 1].map(|pid| fixture.connect_by_name(0, pid)), [WRITABLE, FENCED]);
-    assert_eq!(fixture.record.reserved_gateway, None);
+    assert_eq!(fixture.record.membership.reserved_gateway, None);
 }
 
 #[test]
@@ -188,10 +188,10 @@ fn end_of_sharing_keeps_only_the_oldest_connected_writer() {
 fn reader_raises_the_epoch_only_when_a_command_detaches_it() {
     let mut fixture = Fixture::start();
     let writer = fixture.open_by_name(0, 1, WRITABLE);
-    let epoch = fixture.record.epoch;
+    let epoch = fixture.record.membership.epoch;
     let [first, second] = [2, 3].map(|pid| fixture.open_by_name(0, pid, READ_ONLY));
     fixture.close_connection(first, CloseCause::ClientWithoutWrites);
-    assert_eq!(fixture.record.epoch, epoch);
+    assert_eq!(fixture.record.membership.epoch, epoch);
     let id = fixture.record.attachments.iter_all().last().unwrap().id;
     fixture.run_command(Command::Detach(Some(id))).unwrap();
     assert!(fixture.record.attachments.get_epoch() > epoch);

@@ -69,7 +69,7 @@ fn rebuild_finds_explicit_attachments_after_a_power_cut() {
     script.update_record(|record| record.attachments = Default::default());
     let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
     assert_eq!(rebuilt.attachments.build_list().entries, expected);
-    assert_eq!(rebuilt.attachments.get_epoch(), rebuilt.epoch);
+    assert_eq!(rebuilt.attachments.get_epoch(), rebuilt.membership.epoch);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn replica_with_a_later_list_marks_a_record_with_a_higher_epoch_as_outdated() {
     let mut script = Script::start_with_attachments();
     let mut backup = script.simulation.cluster.read_record(0);
     script.detach_writer_on_one_replica();
-    backup.record.epoch = script.get_record().epoch + 5;
+    backup.record.membership.epoch = script.get_record().membership.epoch + 5;
     script.simulation.cluster.restore_record(0, backup);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), None);
@@ -117,7 +117,7 @@ fn replica_with_a_later_list_marks_a_record_with_a_higher_epoch_as_outdated() {
 fn list_is_stored_only_with_a_member_of_every_write_quorum() {
     let mut script = Script::start_with_attachments();
     assert!(script.is_list_stored_on(&[A]) && !script.is_list_stored_on(&[]));
-    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.update_record(|record| record.specification.write_quorum = WriteQuorum::Majority);
     script.wait_until("the head has a majority", |script| script.get_record().has_majority_head());
     assert!(script.is_list_stored_on(&[A, C]) && !script.is_list_stored_on(&[A]));
 }
@@ -161,7 +161,7 @@ fn takeover_continues_without_its_list_change_after_a_restart_of_etcd() {
 fn later_list_of_an_erased_history_does_not_revert_a_detach() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
-    erased.record.epoch += 5;
+    erased.record.membership.epoch += 5;
     let command = build_attach_command(3, Access::ReadOnly);
     erased.record = erased.record.apply_command(&command, true).unwrap();
     script.detach_writer_on_one_replica();
@@ -180,7 +180,7 @@ fn later_list_of_an_erased_history_does_not_revert_a_detach() {
 fn later_list_of_an_erased_history_does_not_end_an_attachment() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
-    erased.record.epoch += 5;
+    erased.record.membership.epoch += 5;
     erased.record = erased.record.apply_command(&Command::Share(true), true).unwrap();
     script.run_command(build_attach_command(3, Access::ReadOnly));
     script.crash_writer();
@@ -198,7 +198,7 @@ fn later_list_of_an_erased_history_does_not_end_an_attachment() {
 fn erased_list_on_a_node_that_missed_an_attach_does_not_end_that_attachment() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
-    erased.record.epoch += 5;
+    erased.record.membership.epoch += 5;
     erased.record = erased.record.apply_command(&Command::Share(true), true).unwrap();
     script.cut_power(&[B]);
     script.run_command(build_attach_command(3, Access::ReadOnly));
@@ -216,7 +216,7 @@ fn erased_list_on_a_node_that_missed_an_attach_does_not_end_that_attachment() {
 fn rebuild_does_not_take_sharing_from_an_erased_history() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
-    erased.record.epoch += 5;
+    erased.record.membership.epoch += 5;
     erased.record = erased.record.apply_command(&Command::Share(true), true).unwrap();
     script.detach_writer_on_one_replica();
     script.simulation.cluster.restore_record(0, erased);

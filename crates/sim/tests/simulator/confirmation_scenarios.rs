@@ -58,7 +58,7 @@ fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit(
     let stamp = script.write_block(BLOCKS[0]);
     script.release_writer();
     let (backup, erased_host) = (script.simulation.cluster.read_record(0), script.host + 1);
-    script.update_record(|record| record.epoch += 2);
+    script.update_record(|record| record.membership.epoch += 2);
     script.cut_off_host(erased_host, &nodes);
     script.attach_writer();
     script.run_for(SECOND / 100);
@@ -66,7 +66,7 @@ fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit(
 
     script.simulation.cluster.restore_record(0, backup);
     script.hold_messages(|_, message| {
-        matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+        matches!(message, Message::SwapRecord { expected, record } if expected.membership.head != record.membership.head)
     });
     script.attach_writer();
     script.run_for(SECOND / 20);
@@ -76,7 +76,7 @@ fn owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit(
     script.release_messages();
     script.run_for(SECOND);
     assert_eq!(script.get_stored_stamp(A, BLOCKS[0]), stamp);
-    assert_eq!(script.get_summary(A).prepared, script.get_record().head);
+    assert_eq!(script.get_summary(A).prepared, script.get_record().membership.head);
 }
 
 /// A answers late with another owner's prepared entry, while the change to B alone gets no answer.
@@ -85,7 +85,7 @@ fn generation_does_not_omit_a_member_that_awaits_verification() {
     let mut script = Script::start_with(1, 1, 3);
     script.release_writer();
     script.hold_messages(|_, message| {
-        matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+        matches!(message, Message::SwapRecord { expected, record } if expected.membership.head != record.membership.head)
     });
     script.attach_writer();
     script.run_for(SECOND / 10);
@@ -122,14 +122,14 @@ fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
     script.inject_fault(Fault::WipeDisk(B));
     for (node, other, epoch_step) in [(C, A, 2), (A, C, 4)] {
         script.simulation.cluster.restore_record(0, first_backup.clone());
-        script.update_record(|record| record.epoch += epoch_step);
+        script.update_record(|record| record.membership.epoch += epoch_step);
         script.cut_power(&[other]);
         script.start_nodes(&[node]);
         script.force_promote(node);
         script.run_for(SECOND);
         script.abandon_writer();
     }
-    let expected = script.get_record().head.clone();
+    let expected = script.get_record().membership.head.clone();
     script.start_nodes(&[B, C]);
     script.simulation.cluster.restore_record(0, second_backup);
     let cluster = &script.simulation.cluster;
@@ -138,7 +138,7 @@ fn rebuild_can_select_a_promotion_of_a_member_of_the_erased_head() {
     };
     let branch = branches.iter().find(|it| it.nodes.contains(&get_node_name(A)));
     let rebuilt = cluster.derive_selected_record(&[B], &[branch.unwrap().generation_id]).unwrap();
-    assert_eq!(rebuilt.head, expected);
+    assert_eq!(rebuilt.membership.head, expected);
 }
 
 /// With `min_write_replicas` 1, A may have acknowledged writes alone before it lost its history.
@@ -169,7 +169,7 @@ fn two_replicas_confirm_no_restored_record_if_the_third_may_have_written_alone()
 fn new_volume_is_not_unavailable_while_its_replicas_await_verification() {
     let mut script = Script::start_detached(1, 2, 3);
     script.hold_messages(|_, message| {
-        matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+        matches!(message, Message::SwapRecord { expected, record } if expected.membership.head != record.membership.head)
     });
     script.attach_writer();
     script.run_for(SECOND / 10);
@@ -201,7 +201,7 @@ fn oracle_explains_a_missing_saved_acked_position_after_a_restore() {
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.publish_saved_acked_positions(0).unwrap();
     let (oracle, record) = (script.simulation.cluster.get_oracle(0), script.get_record());
-    let sequence = record.saved_acked_positions[0].sequence;
+    let sequence = record.membership.saved_acked_positions[0].sequence;
     assert!(
         !oracle.lacks_erased_acked_position(record, sequence, sequence),
         "the owner has that write"

@@ -39,17 +39,17 @@ impl Script {
 
     /// Attaches a writer, and stops as soon as the record names it.
     fn claim_volume(&mut self) {
-        let epoch = self.get_record().epoch;
+        let epoch = self.get_record().membership.epoch;
         self.run_for(SECOND / 100);
         self.attach_writer();
-        self.wait_until("the claim", |script| script.get_record().epoch > epoch);
+        self.wait_until("the claim", |script| script.get_record().membership.epoch > epoch);
     }
 
     fn list_conflict_in_format_4(&mut self) {
         self.update_record(|record| {
-            record.lost_blocks.block_count = 1;
-            record.lost_blocks.extents = vec![Extent::from_block(BLOCK)];
-            record.lost_blocks.format_4_conflicts.insert_range(BLOCK..BLOCK + 1);
+            record.status.lost_blocks.block_count = 1;
+            record.status.lost_blocks.extents = vec![Extent::from_block(BLOCK)];
+            record.status.lost_blocks.format_4_conflicts.insert_range(BLOCK..BLOCK + 1);
         });
     }
 
@@ -63,14 +63,19 @@ impl Script {
         self.wait_until_in_sync(&[A, B, C]);
         self.scrub_volume();
         record_conflict(self);
-        assert_eq!((self.read_block(BLOCK), self.get_record().lost_blocks.block_count), (None, 1));
+        assert_eq!(
+            (self.read_block(BLOCK), self.get_record().status.lost_blocks.block_count),
+            (None, 1)
+        );
         assert_eq!(self.list_marked_stamps(), expected.map(Some));
     }
 
     #[track_caller]
     fn assert_overwrite_recovers(&mut self) {
         let stamp = self.write_block(BLOCK);
-        self.wait_until("the recovery", |it| it.get_record().lost_blocks == Default::default());
+        self.wait_until("the recovery", |it| {
+            it.get_record().status.lost_blocks == Default::default()
+        });
         self.assert_converged(&[(BLOCK, stamp)]);
     }
 
@@ -211,7 +216,7 @@ fn overwritten_conflict_is_readable_after_a_restore_and_a_new_disk() {
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
     script.run_for(5 * SECOND);
-    assert_eq!(script.get_record().lost_blocks.extents, [], "the overwritten block is lost");
+    assert_eq!(script.get_record().status.lost_blocks.extents, [], "the overwritten block is lost");
     script.assert_converged(&[(BLOCK, stamp)]);
 }
 
@@ -233,7 +238,7 @@ fn comparison_is_repeated_if_its_owner_crashes_before_the_mark_is_stored() {
     script.hold_marks(&[A, B, C]);
     script.attach_writer();
     script.run_for(SECOND);
-    assert!(!script.get_record().are_members_compared);
+    assert!(!script.get_record().membership.are_members_compared);
     script.abandon_writer();
     script.attach_writer();
     assert_eq!(script.read_block(BLOCK), None);
@@ -250,7 +255,7 @@ fn conflict_of_format_4_is_marked_although_only_its_old_copy_remains() {
     script.attach_writer();
     assert_eq!(script.read_block(BLOCK), None);
     script.assert_conflict_remains([old, Stamp::ZERO, Stamp::ZERO]);
-    assert!(!script.get_record().lost_blocks.has_unmigrated_conflicts());
+    assert!(!script.get_record().status.lost_blocks.has_unmigrated_conflicts());
     script.assert_overwrite_recovers();
 }
 
@@ -306,12 +311,12 @@ fn extent_of_format_3_leaves_a_mark_only_on_its_conflict() {
     let intact = script.write_block(BLOCK + 1);
     script.release_writer();
     let extent = Extent::from_range(BLOCK..BLOCK + 8);
-    script.update_record(|record| record.lost_blocks.format_3_conflicts = vec![extent]);
+    script.update_record(|record| record.status.lost_blocks.format_3_conflicts = vec![extent]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCK), None);
     script.assert_conflict_remains(stamps);
     assert_eq!(script.read_block(BLOCK + 1), Some(intact));
-    assert!(!script.get_record().lost_blocks.has_unmigrated_conflicts());
+    assert!(!script.get_record().status.lost_blocks.has_unmigrated_conflicts());
 }
 
 /// A and C have lost the write of the snapshot's `BLOCK`. C misses the mark.
@@ -362,7 +367,7 @@ fn conflict_stays_unreadable_and_keeps_its_copies_under_random_faults() {
         let (mut script, stamps) = start_with_hidden_conflict(seed, random.bool());
         script.release_writer();
         match seed % 3 {
-            0 => script.update_record(|record| record.are_members_compared = false),
+            0 => script.update_record(|record| record.membership.are_members_compared = false),
             1 => script.list_conflict_in_format_4(),
             _ => {
                 script.attach_writer();

@@ -26,7 +26,7 @@ fn erase_ejection(script: &mut Script, members: &[NodeIndex]) -> Stamp {
     assert!(script.wait_for_acknowledgement(id));
     script.wait_until("the commit", |script| script.count_members() == members.len());
     script.abandon_writer();
-    assert_eq!(script.get_summary(A).prepared, script.get_record().head);
+    assert_eq!(script.get_summary(A).prepared, script.get_record().membership.head);
     script.simulation.cluster.restore_record(0, backup);
     Stamp::from_request(id)
 }
@@ -86,7 +86,7 @@ fn ejected_member_does_not_serve_alone_after_a_confirmation_by_two_nodes() {
 fn two_ejected_members_do_not_serve_without_the_only_member() {
     for write_quorum in [WriteQuorum::All, WriteQuorum::Majority] {
         let mut script = Script::start_with(1, 1, 3);
-        script.update_record(|record| record.write_quorum = write_quorum);
+        script.update_record(|record| record.specification.write_quorum = write_quorum);
         script.run_for(SECOND);
         let stamp = erase_ejection(&mut script, &[A]);
         confirm_record(&mut script);
@@ -151,7 +151,7 @@ fn ejected_member_does_not_serve_alone_after_two_restores() {
 
     script.simulation.cluster.restore_record(0, backup);
     // This backup follows the takeover, and precedes its confirmation.
-    script.update_record(|record| record.epoch += 1);
+    script.update_record(|record| record.membership.epoch += 1);
     script.cut_power(&[B]);
     script.remove_node(B);
     confirm_record(&mut script);

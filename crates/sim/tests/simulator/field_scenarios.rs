@@ -218,8 +218,8 @@ fn f6_replica_with_a_damaged_file_is_verified() {
         script.inject_fault(fault);
         script.simulation.heal_faults().expect("every node starts");
         script.wait_until_in_sync(&[A, B, C]);
-        script.update_record(|record| record.scrub_request = 1);
-        script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+        script.update_record(|record| record.specification.scrub_request = 1);
+        script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 1);
         script.assert_converged(&expected);
     }
 }
@@ -274,7 +274,8 @@ fn f8_resolving_an_old_divergence_replaces_every_differing_block() {
     script.wait_until_quarantined(&[B, C]);
     script.update_record(|record| {
         let is_kept_side = |branch: &&Branch| branch.node == get_node_name(B);
-        record.discards = record.quarantined.iter().filter(is_kept_side).cloned().collect();
+        record.membership.discards =
+            record.membership.quarantined.iter().filter(is_kept_side).cloned().collect();
     });
     let mut latest = Stamp::ZERO;
     for node in [B, A, B] {
@@ -286,7 +287,8 @@ fn f8_resolving_an_old_divergence_replaces_every_differing_block() {
     script.wait_until_in_sync(&[A, B]);
     script.wait_until("cleared bitmaps", |script| script.are_bitmaps_clear(&[A, B]));
 
-    script.update_record(|record| record.discards = record.quarantined.clone());
+    script
+        .update_record(|record| record.membership.discards = record.membership.quarantined.clone());
     script.assert_converged(&[
         (BLOCKS[0], old_side),
         (BLOCKS[1], Stamp::ZERO),
@@ -302,11 +304,11 @@ fn f9_write_waits_until_the_exclusion_is_durable() {
         script.wait_for_announcement(&[C]);
         let first_host = script.host;
         script.cut_off_host(first_host, &[Process::Node(C)]);
-        let head = script.get_record().head.clone();
+        let head = script.get_record().membership.head.clone();
         script.hold_messages(move |channel, message| match channel {
             // The read that precedes the commit is answered.
             _ if matches!(message, Message::ReadRecord) => false,
-            _ if matches!(message, Message::Record(Some(it)) if it.record.head == head) => false,
+            _ if matches!(message, Message::Record(Some(it)) if it.record.membership.head == head) => false,
             Channel::MetadataRequest(call) => call.host == first_host && !is_commit_applied,
             Channel::MetadataReply(call) => call.host == first_host,
             _ => channel == Channel::Watch(first_host),
@@ -368,7 +370,7 @@ fn f12_full_disks_stop_writes_and_lose_nothing() {
     script.run_for(5 * SECOND);
     let refused = script.submit_write(BLOCKS[3]);
     assert!(!script.wait_for_acknowledgement(refused));
-    assert_eq!(script.get_record().report.availability, Availability::ReadOnly);
+    assert_eq!(script.get_record().status.report.availability, Availability::ReadOnly);
     assert_eq!(script.read_block(BLOCKS[0]), Some(flushed));
 
     [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::SetDiskFull(node, false)));

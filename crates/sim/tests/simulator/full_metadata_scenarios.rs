@@ -45,7 +45,7 @@ fn cancel_unanswered_commit(seed: u64) {
     let first_commit = Cell::new(None);
     script.hold_messages(move |channel, message| match (channel, message) {
         (Channel::MetadataRequest(_), Message::SwapRecord { expected, record })
-            if expected.head != record.head =>
+            if expected.membership.head != record.membership.head =>
         {
             first_commit.set(first_commit.get().or(Some(channel)));
             first_commit.get() == Some(channel)
@@ -101,7 +101,8 @@ fn refusal_that_follows_an_etcd_restart_does_not_settle_the_commit() {
     let id = script.submit_write(BLOCKS[0]);
     assert!(!script.wait_for_acknowledgement(id), "a write passed an unsettled commit");
     script.simulation.cluster.is_metadata_full = false;
-    script.wait_until("the owner's release", |script| script.get_record().owner.is_none());
+    script
+        .wait_until("the owner's release", |script| script.get_record().membership.owner.is_none());
     script.attach_writer();
     let stamp = script.write_block(BLOCKS[0]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);

@@ -27,7 +27,7 @@ use crate::{
 const MAX_WRITE_LATENCY: Duration = Duration::from_millis(3);
 
 fn is_commit(message: &Message) -> bool {
-    matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+    matches!(message, Message::SwapRecord { expected, record } if expected.membership.head != record.membership.head)
 }
 
 /// With `is_applied`, the metadata store executes the next commit, and only its owner does not learn that.
@@ -44,7 +44,7 @@ fn hold_commit(script: &mut Script, is_applied: bool) {
 
 fn start_without_third_member(write_quorum: WriteQuorum) -> Script {
     let mut script = Script::start(1);
-    script.update_record(|record| record.write_quorum = write_quorum);
+    script.update_record(|record| record.specification.write_quorum = write_quorum);
     script.run_for(SECOND);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
@@ -285,7 +285,7 @@ fn rebuild_selects_a_prepared_entry_that_writes_follow() {
     script.simulation.cluster.restore_record(0, backup);
     script.start_nodes(&[C]);
     rebuild_record(&mut script);
-    assert_eq!(script.get_record().head, script.get_summary(A).prepared);
+    assert_eq!(script.get_record().membership.head, script.get_summary(A).prepared);
     script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
@@ -316,7 +316,7 @@ fn ejections_beyond_the_retained_history_cost_an_absent_replica_only_its_missed_
     let mut script = Script::start_with(1, 1, 3);
     let unchanged = script.write_block(BLOCKS[0]);
     script.run_for(3 * SECOND);
-    let last_number = script.get_record().head.as_ref().unwrap().number;
+    let last_number = script.get_record().membership.head.as_ref().unwrap().number;
     script.cut_power(&[C]);
     let mut missed = Stamp::ZERO;
     for _ in 0..=RETAINED_GENERATION_COUNT / 2 {
@@ -349,7 +349,7 @@ fn replica_older_than_the_retained_history_is_quarantined_after_a_promotion() {
     let last_id = script.get_summary(C).lineage.get_last_id();
     script.inject_fault(Fault::ShutDownNode(C));
     script.write_block(BLOCKS[1]);
-    assert!(script.get_record().forks.values().any(|fork| fork.generation == last_id));
+    assert!(script.get_record().membership.forks.values().any(|fork| fork.generation == last_id));
     script.release_writer();
     script.cut_power(&[A]);
     script.start_nodes(&[B]);
@@ -430,7 +430,7 @@ fn abandon_promotion_over_a_prepared_entry(
         script.attach_writer();
         script.write_block(BLOCKS[2]);
     }
-    let head_number = script.get_record().head.as_ref().unwrap().number;
+    let head_number = script.get_record().membership.head.as_ref().unwrap().number;
     assert_eq!(head_number, entry.number + later_generation_count);
 
     script.abandon_writer();

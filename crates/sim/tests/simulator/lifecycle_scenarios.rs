@@ -47,7 +47,7 @@ fn handover_answers_outstanding_writes_and_needs_no_resync() {
 fn drained_replica_stays_a_member_until_its_replacement_is_one() {
     let mut script = Script::start_with(1, 2, 4);
     let stamp = script.write_block(BLOCKS[0]);
-    script.update_record(|record| record.assignments[A].is_retiring = true);
+    script.update_record(|record| record.membership.assignments[A].is_retiring = true);
     script.run_for(SECOND);
     script.assign_node(D);
     script.wait_until("the replacement", |script| {
@@ -85,7 +85,10 @@ fn gateway_releases_a_restored_record_only_if_its_owner_has_ended() {
     script.simulation.cluster.restore_record(0, backup.clone());
     expect_no_violation(script.simulation.release_ended_owner(0));
     let record = script.get_record();
-    assert_eq!((&record.owner, record.acked_position), (&None, backup.record.acked_position));
+    assert_eq!(
+        (&record.membership.owner, record.membership.acked_position),
+        (&None, backup.record.membership.acked_position)
+    );
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
@@ -101,12 +104,12 @@ fn retiring_replica_stays_a_member_while_the_others_are_in_two_racks() {
     script.assign_node(D);
     script.wait_until_in_sync(&[A, B, C, D]);
     script.update_record(|record| {
-        record.assignments[A].is_retiring = true;
-        record.racks = list_racks(["a", "b", "c", "c"]);
+        record.membership.assignments[A].is_retiring = true;
+        record.membership.racks = list_racks(["a", "b", "c", "c"]);
     });
     script.run_for(5 * SECOND);
     assert_eq!(script.count_members(), 4, "the only replica in its rack was dropped");
-    script.update_record(|record| record.racks = list_racks(["a", "b", "c", "a"]));
+    script.update_record(|record| record.membership.racks = list_racks(["a", "b", "c", "a"]));
     script.wait_until_in_sync(&[B, C, D]);
 }
 
@@ -128,12 +131,12 @@ fn interrupt_scrub() -> (Script, u64) {
     script.hold_messages(|channel, message| {
         matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Inspect { .. }))
     });
-    script.update_record(|record| record.scrub_request = 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
     script.run_for(SECOND * 3 / 20);
     script.release_messages();
-    script.wait_until("a checkpoint", |script| script.get_record().scrub_progress.is_some());
+    script.wait_until("a checkpoint", |script| script.get_record().status.scrub_progress.is_some());
     script.crash_writer();
-    let next_block = script.get_record().scrub_progress.as_ref().unwrap().next_block;
+    let next_block = script.get_record().status.scrub_progress.as_ref().unwrap().next_block;
     assert!((1..SCRUBBED_BLOCK_COUNT).contains(&next_block), "next_block={next_block}");
     (script, next_block)
 }
@@ -151,8 +154,8 @@ fn finish_scrub(script: &mut Script) -> u64 {
         false
     });
     script.attach_writer();
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request > 0);
-    assert_eq!(script.get_record().scrub_progress, None);
+    script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request > 0);
+    assert_eq!(script.get_record().status.scrub_progress, None);
     first_block.get()
 }
 
@@ -161,7 +164,7 @@ fn next_owner_resumes_a_scrub() {
     let (mut script, next_block) = interrupt_scrub();
     script.run_for(SECOND);
     assert_eq!(finish_scrub(&mut script), next_block, "the scrub has restarted");
-    assert_eq!(script.get_record().last_scrub.replica_count, 3);
+    assert_eq!(script.get_record().status.last_scrub.replica_count, 3);
 }
 
 #[test]
@@ -173,7 +176,7 @@ fn scrub_restarts_for_a_later_request_or_a_restarted_member() {
             script.cut_power(&[C]);
             script.start_nodes(&[C]);
         } else {
-            script.update_record(|record| record.scrub_request = 2);
+            script.update_record(|record| record.specification.scrub_request = 2);
         }
         assert_eq!(finish_scrub(&mut script), 0, "is_restarted={is_restarted}");
     }

@@ -47,8 +47,9 @@ fn restart_with_read_errors(script: &mut Script) {
 }
 
 fn wait_for_recovery(script: &mut Script) {
-    script
-        .wait_until("the recovery", |script| script.get_record().lost_blocks == Default::default());
+    script.wait_until("the recovery", |script| {
+        script.get_record().status.lost_blocks == Default::default()
+    });
 }
 
 #[test]
@@ -57,7 +58,7 @@ fn lost_block_is_recorded_with_the_generation_that_adds_an_incomplete_replica() 
     script.cut_power(&[A, B]);
     script.assign_node(D);
     script.wait_until("D is a member", |script| script.count_members() == 2);
-    let lost_blocks = script.get_record().lost_blocks.clone();
+    let lost_blocks = script.get_record().status.lost_blocks.clone();
     assert_eq!(
         (lost_blocks.block_count, lost_blocks.extents),
         (1, vec![Extent::from_block(BLOCK)])
@@ -67,7 +68,7 @@ fn lost_block_is_recorded_with_the_generation_that_adds_an_incomplete_replica() 
     script.crash_writer();
     script.attach_writer();
     script.wait_until_in_sync(&[C, D]);
-    assert_eq!(script.get_record().lost_blocks.block_count, 1);
+    assert_eq!(script.get_record().status.lost_blocks.block_count, 1);
     script.start_nodes(&[A]);
     wait_for_recovery(&mut script);
     assert_eq!([A, C, D].map(|node| script.get_stored_stamp(node, BLOCK)), [stamp; 3]);
@@ -81,7 +82,7 @@ fn retiring_replica_is_resynced_to_recover_a_lost_block() {
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B]);
     script.assign_node(D);
-    script.update_record(|record| record.assignments[A].is_retiring = true);
+    script.update_record(|record| record.membership.assignments[A].is_retiring = true);
     script.wait_until_in_sync(&[B, C, D]);
     script.start_nodes(&[A]);
     wait_for_recovery(&mut script);
@@ -112,7 +113,7 @@ fn build_view(script: &Script) -> View {
         };
         view.nodes.insert(get_node_name(node), node_view);
     }
-    let owner = script.get_record().owner.clone().unwrap();
+    let owner = script.get_record().membership.owner.clone().unwrap();
     let gateway = GatewayView { incarnation: owner.incarnation, ..GatewayView::default() };
     view.gateways.insert(owner.name, gateway);
     view.volumes.insert(script.get_record().name.clone(), cluster.read_record(0).into());
@@ -130,7 +131,7 @@ fn surplus_replica_supplies_a_block_that_is_corrupt_and_unread_on_all_members() 
         let corruption = Corruption::DataBit;
         script.inject_fault(Fault::CorruptBlock { node, volume: 0, block: BLOCK, corruption });
     }
-    script.update_record(|record| record.assignments[A].is_retiring = true);
+    script.update_record(|record| record.membership.assignments[A].is_retiring = true);
     let mut planner = Planner::new(Policy::default(), 1, script.simulation.get_time());
     for _ in 0..20 {
         let now = script.simulation.get_time();
@@ -263,7 +264,7 @@ fn write_does_not_wait_for_the_repair_of_another_block() {
     script.hold_messages(|_, message| {
         matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Read { .. }, .. }))
     });
-    script.update_record(|record| record.scrub_request = 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
     script.wait_until("the repair", |script| script.get_count("corruption: found") > 0);
     let sequence = script.get_summary(C).sequence;
     script.submit_write(BLOCKS[1]);
@@ -278,15 +279,17 @@ fn release_during_a_commit_leaves_the_check_of_the_new_members_pending() {
     script.write_block(BLOCK);
     script.release_writer();
     script.cut_power(&[C]);
-    script.update_record(|record| record.lost_blocks.extents = vec![Extent::from_block(BLOCK)]);
+    script.update_record(|record| {
+        record.status.lost_blocks.extents = vec![Extent::from_block(BLOCK)]
+    });
     script.attach_writer();
     script.wait_until_in_sync(&[A, B]);
     script.run_for(SECOND);
     // Two members cannot verify a suspect block.
-    let lost_blocks = &script.get_record().lost_blocks;
+    let lost_blocks = &script.get_record().status.lost_blocks;
     assert!(lost_blocks.contains_block(BLOCK) && !lost_blocks.is_check_pending);
     script.start_nodes(&[C]);
     script.wait_until("C is a member", |script| script.count_members() == 3);
     script.release_writer();
-    assert!(script.get_record().lost_blocks.is_check_pending);
+    assert!(script.get_record().status.lost_blocks.is_check_pending);
 }

@@ -143,14 +143,14 @@ fn member_that_lags_at_the_release_is_not_reported_in_sync() {
 fn owner_that_did_not_commit_the_head_needs_all_confirmations() {
     let mut script = start_with_majority();
     script.release_writer();
-    script.update_record(|record| record.min_write_replicas = 3);
+    script.update_record(|record| record.specification.min_write_replicas = 3);
     let reader = script.host + 1;
     script.cut_off_host(reader, &[Process::Node(C)]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
     script.cut_off_host(reader, &[Process::Metadata]);
 
-    script.update_record(|record| record.min_write_replicas = 2);
+    script.update_record(|record| record.specification.min_write_replicas = 2);
     script.assign_node(D);
     script.cut_off_host(reader + 1, &[Process::Node(A), Process::Node(B)]);
     script.attach_writer();
@@ -188,7 +188,7 @@ fn owner_does_not_spin_if_a_member_stalls_during_the_release() {
 fn member_without_an_acknowledged_write_is_not_in_sync_after_the_others_fail() {
     use mirrorvol_core::{counter::Sequence, lineage::WriteQuorum, record::ReplicaState};
     let mut script = Script::start(1);
-    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.update_record(|record| record.specification.write_quorum = WriteQuorum::Majority);
     script.wait_until("the majority head", |script| script.get_record().has_majority_head());
     script.wait_until_in_sync(&[A, B, C]);
     script.hold_writes([(C, Sequence::ZERO)]);
@@ -251,7 +251,7 @@ fn first_of_two_members_that_leave_a_majority_keeps_its_unchanged_blocks() {
             script.attach_writer();
             assert_eq!(script.read_block(BLOCKS[1]), None);
         }
-        script.update_record(|record| record.min_write_replicas = 2);
+        script.update_record(|record| record.specification.min_write_replicas = 2);
         script.run_for(SECOND);
         let unchanged = script.write_block(1);
         script.run_for(SECOND / 100);

@@ -45,7 +45,7 @@ fn takeover_from_an_old_record_is_refused() {
 
         script.attach_writer();
         assert_eq!(script.read_block(BLOCKS[0]), None);
-        let availability = &script.get_record().report.availability;
+        let availability = &script.get_record().status.report.availability;
         assert!(matches!(availability, Availability::MetadataOutdated { .. }), "{availability:?}");
 
         // The record now refuses even an owner that would reach only C.
@@ -92,9 +92,9 @@ fn takeover_that_conflicts_with_the_outdated_mark_does_not_report_contention() {
     script.run_for(SECOND);
     script.simulation.cluster.restore_record(0, backup);
 
-    let epoch = script.get_record().epoch.get_next();
+    let epoch = script.get_record().membership.epoch.get_next();
     script.attach_writer();
-    script.wait_until("the acquisition", |it| it.get_record().epoch == epoch);
+    script.wait_until("the acquisition", |it| it.get_record().membership.epoch == epoch);
     script.attach_writer();
     let host = script.host;
     script.hold_messages(
@@ -105,7 +105,7 @@ fn takeover_that_conflicts_with_the_outdated_mark_does_not_report_contention() {
     script.release_messages();
     script.wait_until("the close", |it| it.simulation.cluster.get_coordinator(host).is_none());
     assert_eq!(script.get_count("owner: contended"), 0);
-    assert_eq!(script.get_record().epoch, epoch);
+    assert_eq!(script.get_record().membership.epoch, epoch);
     assert!(is_marked_outdated(script.get_record()));
 }
 
@@ -248,7 +248,7 @@ fn restore_beside_a_displaced_owner(is_commit_sent: bool) -> Script {
     script.cut_off_host(old_host, &[Process::Node(C)]);
     if is_commit_sent {
         script.hold_messages(|_, message| {
-            matches!(message, Message::SwapRecord { expected, record } if expected.head != record.head)
+            matches!(message, Message::SwapRecord { expected, record } if expected.membership.head != record.membership.head)
         });
         script.submit_write(BLOCKS[1]);
         script.run_for(5 * SECOND);
@@ -270,14 +270,14 @@ fn restore_beside_a_displaced_owner(is_commit_sent: bool) -> Script {
 fn displaced_owner_neither_commits_nor_reads_after_a_restore() {
     for is_commit_sent in [true, false] {
         let mut script = restore_beside_a_displaced_owner(is_commit_sent);
-        let head = script.get_record().head.clone();
+        let head = script.get_record().membership.head.clone();
         assert_eq!(script.read_block(BLOCKS[0]), None);
         if script.simulation.cluster.get_coordinator(script.host).is_some() {
             let id = script.submit_write(BLOCKS[2]);
             assert!(!script.wait_for_acknowledgement(id));
         }
         script.run_for(20 * SECOND);
-        assert_eq!(script.get_record().owner, None, "is_commit_sent={is_commit_sent}");
+        assert_eq!(script.get_record().membership.owner, None, "is_commit_sent={is_commit_sent}");
 
         // The gateway's next takeover reaches the same nodes.
         script.host += 1;
@@ -285,7 +285,7 @@ fn displaced_owner_neither_commits_nor_reads_after_a_restore() {
         script.attach_writer();
         script.run_for(20 * SECOND);
         script.assert_unavailable();
-        assert_eq!(script.get_record().head, head);
+        assert_eq!(script.get_record().membership.head, head);
     }
 }
 
@@ -324,7 +324,8 @@ fn two_members_confirm_a_record_only_once_the_third_answers_or_is_removed() {
         } else {
             script.run_for(SECOND);
             script.reconnect_host(script.host, &[Process::Metadata]);
-            script.wait_until("the release", |script| script.get_record().owner.is_none());
+            script
+                .wait_until("the release", |script| script.get_record().membership.owner.is_none());
         }
         script.attach_writer();
         script.assert_awaited(&[C]);
@@ -342,7 +343,7 @@ fn two_members_confirm_a_record_only_once_the_third_answers_or_is_removed() {
 #[test]
 fn serving_owner_confirms_its_record_without_a_new_generation() {
     let mut script = Script::start(1);
-    let head = script.get_record().head.clone();
+    let head = script.get_record().membership.head.clone();
     script.simulation.cluster.restart_metadata();
     script.hold_messages(|channel, message| {
         let request = get_owner_request(channel, message, &[B, C]);
@@ -355,7 +356,7 @@ fn serving_owner_confirms_its_record_without_a_new_generation() {
     assert!(!is_confirmed(&script), "answers from before the etcd restart were used");
     script.release_messages();
     script.wait_until("the confirmation", is_confirmed);
-    assert_eq!(script.get_record().head, head);
+    assert_eq!(script.get_record().membership.head, head);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[0]);
 }
@@ -374,7 +375,7 @@ fn replica_with_a_lost_promotion_marks_the_record_although_its_epoch_is_reached(
     script.run_for(SECOND);
     script.crash_writer();
     // Failed takeovers raise the epoch like this.
-    backup.record.epoch += 2;
+    backup.record.membership.epoch += 2;
     script.simulation.cluster.restore_record(0, backup);
     script.start_nodes(&[A, B]);
     script.attach_writer();
@@ -511,14 +512,17 @@ fn promote_beside_an_erased_owner(is_activated: bool) -> Script {
 #[test]
 fn erased_owner_does_not_quarantine_a_promoted_replica() {
     let script = promote_beside_an_erased_owner(true);
-    assert_eq!(script.get_summary(C).lineage.get_last(), script.get_record().head.as_ref());
+    assert_eq!(
+        script.get_summary(C).lineage.get_last(),
+        script.get_record().membership.head.as_ref()
+    );
     assert!(!script.get_summary(C).is_quarantined);
 }
 
 #[test]
 fn erased_owner_does_not_resync_a_replica_with_a_prepared_promotion() {
     let script = promote_beside_an_erased_owner(false);
-    assert_eq!(script.get_summary(C).prepared, script.get_record().head);
+    assert_eq!(script.get_summary(C).prepared, script.get_record().membership.head);
     assert_eq!(script.get_summary(C).resync_epoch, None);
 }
 
@@ -541,7 +545,7 @@ fn resync_from_a_restored_head_discards_none_of_its_writes() {
     script.inject_fault(Fault::WipeDisk(C));
     // With B absent, no generation can be committed before the resync of D.
     script.start_nodes(&[A, C, D]);
-    backup.record.assignments.retain(|assignment| assignment.node != get_node_name(C));
+    backup.record.membership.assignments.retain(|assignment| assignment.node != get_node_name(C));
     script.simulation.cluster.restore_record(0, backup);
     script.attach_writer();
     script.assert_awaited(&[B]);

@@ -24,8 +24,8 @@ fn forge_reply(
     result: Result<IoReply, IoError>,
 ) -> Option<Check> {
     let mut oracle = script.simulation.cluster.get_oracle(0).clone();
-    let (tag, _) =
-        oracle.start_request(Operation::from_block(kind, block), script.get_record().epoch);
+    let (tag, _) = oracle
+        .start_request(Operation::from_block(kind, block), script.get_record().membership.epoch);
     let (knowledge, id) = (OwnerKnowledge::default(), RequestId { client: 0, tag });
     oracle.check_reply(&knowledge, id, &result).err().map(|violation| violation.check)
 }
@@ -168,7 +168,7 @@ fn deletion_request_in_an_outdated_record_explains_a_missing_snapshot() {
 fn confirmation_needs_the_histories_of_the_assigned_nodes() {
     let previous = Script::start(1).get_record().clone();
     let mut record = previous.clone();
-    record.confirmed_term = Term { rebuilt_at_ms: 0, raft_term: 3 };
+    record.membership.confirmed_term = Term { rebuilt_at_ms: 0, raft_term: 3 };
     let result = OwnerKnowledge::default().check_confirmation(&previous, &record);
     assert_eq!(result.err().map(|it| it.check), Some(Check::StaleReplicaUsed));
 }
@@ -209,7 +209,7 @@ fn rebuild_after_lost_prepare(write_count: usize) -> (Script, Stamp) {
     script.restart_from_backup(A);
     script.inject_fault(Fault::WipeDisk(B));
     script.start_nodes(&[B]);
-    let epoch = script.get_record().epoch.get_next();
+    let epoch = script.get_record().membership.epoch.get_next();
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.cluster.send_fences(0, epoch);
     script.run_for(SECOND);

@@ -35,7 +35,7 @@ fn find_failed_check(script: &mut Script) -> Option<Check> {
 /// Has the effect of `cluster recover --without GATEWAY`, which the oracle does not count as giving up any write.
 fn remove_gateway(script: &mut Script) {
     script.update_record(|record| {
-        record.final_acked_position_generation = Some(record.get_head_id())
+        record.membership.final_acked_position_generation = Some(record.get_head_id())
     });
 }
 
@@ -51,7 +51,7 @@ fn rebuild_without_promoted_member() -> (Script, Stamp) {
     script.release_writer();
     script.simulation.cluster.restore_record(0, backup);
     // A commit in a new epoch ends the effects of the restore.
-    script.update_record(|record| record.epoch += 2);
+    script.update_record(|record| record.membership.epoch += 2);
     script.start_nodes(&[A]);
     script.cut_power(&[B, C]);
     script.force_promote(A);
@@ -94,7 +94,7 @@ fn continue_from_parent(has_head_write: bool, is_parent_kept: bool) -> Option<Ch
     let parent_id = backup.record.get_head_id();
     script.simulation.cluster.restore_record(0, backup);
     // A commit in a new epoch ends the effects of the restore.
-    script.update_record(|record| record.epoch += 2);
+    script.update_record(|record| record.membership.epoch += 2);
     [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.attach_writer();
     script.wait_until("the next generation", |it| it.get_record().get_head_id() != parent_id);
@@ -106,7 +106,7 @@ fn continue_from_parent(has_head_write: bool, is_parent_kept: bool) -> Option<Ch
     script.start_nodes(&[A, B, C]);
     script.simulation.cluster.finish_rebuild();
     let mut rebuilt = script.simulation.cluster.derive_record_of_node(&[], A).unwrap();
-    rebuilt.final_acked_position_generation = Some(parent_id);
+    rebuilt.membership.final_acked_position_generation = Some(parent_id);
     if is_parent_kept {
         script.simulation.cluster.get_oracle_mut(0).record_kept_generations(&[parent_id]);
     }
@@ -133,7 +133,7 @@ fn continue_from_diverged_history(is_history_kept: bool) -> Option<Check> {
     let backup = script.simulation.cluster.read_record(0);
     for (node, epoch_step) in [(C, 2), (A, 4)] {
         script.simulation.cluster.restore_record(0, backup.clone());
-        script.update_record(|record| record.epoch += epoch_step);
+        script.update_record(|record| record.membership.epoch += epoch_step);
         script.cut_power(&[A, B, C]);
         script.start_nodes(&[node]);
         script.force_promote(node);
@@ -312,16 +312,17 @@ fn forge_read_after_answer(
 ) -> Option<Check> {
     let (mut oracle, mut record) =
         (script.simulation.cluster.get_oracle(0).clone(), script.get_record().clone());
-    record.acked_position = Default::default();
+    record.membership.acked_position = Default::default();
     let (mut knowledge, session) = (OwnerKnowledge::default(), SessionId::default());
-    let (volume, label, epoch) = (record.volume, script.get_replica(C).label.clone(), record.epoch);
+    let (volume, label, epoch) =
+        (record.volume, script.get_replica(C).label.clone(), record.membership.epoch);
     knowledge.record_request(
         C,
         session,
         &OwnerRequest::Open { volume, label, epoch, intact_snapshots: None },
     );
     let reply = OwnerReply::Opened {
-        member: record.head.as_ref().unwrap().members[C].clone(),
+        member: record.membership.head.as_ref().unwrap().members[C].clone(),
         summary: summary.into(),
         stream_sequence: Default::default(),
         is_full: false,
@@ -375,7 +376,7 @@ fn corrupt_directory(script: &mut Script) {
 #[test]
 fn copy_of_a_lost_directory_completes_an_interrupted_creation() {
     let mut script = interrupt_creation(2);
-    let epoch = script.get_record().epoch;
+    let epoch = script.get_record().membership.epoch;
     corrupt_directory(&mut script);
     script.attach_writer();
     script.wait_for_snapshot_count(1);

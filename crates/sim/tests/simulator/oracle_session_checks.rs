@@ -23,11 +23,11 @@ fn create_session(number: u64) -> SessionId {
 
 /// Returns the knowledge of an owner that has sent `Open` to A, B and C in session 2.
 fn open_sessions(record: &VolumeRecord) -> OwnerKnowledge {
-    let label = VolumeLabel::new(record.name.clone(), record.min_write_replicas);
+    let label = VolumeLabel::new(record.name.clone(), record.specification.min_write_replicas);
     let request = OwnerRequest::Open {
         volume: record.volume,
         label,
-        epoch: record.epoch,
+        epoch: record.membership.epoch,
         intact_snapshots: None,
     };
     let mut knowledge = OwnerKnowledge::default();
@@ -41,12 +41,14 @@ fn open_sessions(record: &VolumeRecord) -> OwnerKnowledge {
 fn answer_in_an_earlier_session_confirms_no_record() {
     let script = Script::start(1);
     let (oracle, previous) = (script.simulation.cluster.get_oracle(0), script.get_record());
-    let confirmed_term = Term { rebuilt_at_ms: u64::MAX, ..previous.confirmed_term };
-    let record = VolumeRecord { confirmed_term, ..previous.clone() };
+    let confirmed_term = Term { rebuilt_at_ms: u64::MAX, ..previous.membership.confirmed_term };
+    let mut record = previous.clone();
+    record.membership.confirmed_term = confirmed_term;
     for (number, expected) in [(1, Some(Check::StaleReplicaUsed)), (2, None)] {
         let mut knowledge = open_sessions(previous);
         for (node, number) in [(A, 2), (B, number)] {
-            let member = previous.head.as_ref().unwrap().find_member(&get_node_name(node));
+            let member =
+                previous.membership.head.as_ref().unwrap().find_member(&get_node_name(node));
             let summary = Box::new(script.get_summary(node).clone());
             let reply = OwnerReply::Opened {
                 member: member.unwrap().clone(),
@@ -68,7 +70,7 @@ fn member_whose_session_ended_during_the_commit_need_not_supply_a_block() {
     script.write_block(0);
     script.corrupt_copies(&[(A, 0), (B, 0)], Corruption::DataBit);
     let record = script.get_record();
-    let head = record.head.clone().unwrap();
+    let head = record.membership.head.clone().unwrap();
     for (is_closed, expected) in [(false, Some(Check::UnrecoveredBlock)), (true, None)] {
         let mut oracle = script.simulation.cluster.get_oracle(0).clone();
         let (mut knowledge, session) = (open_sessions(record), create_session(2));
@@ -80,7 +82,8 @@ fn member_whose_session_ended_during_the_commit_need_not_supply_a_block() {
         }
         oracle.record_event(&mut knowledge, &Event::GenerationCommitted(head.clone().into()));
         let read = Operation::from_block(OperationKind::Read, 0);
-        let id = RequestId { client: 0, tag: oracle.start_request(read, record.epoch).0 };
+        let id =
+            RequestId { client: 0, tag: oracle.start_request(read, record.membership.epoch).0 };
         let result = Err(IoError::Corrupt { block: 0 });
         let violation = oracle.check_reply(&knowledge, id, &result).err();
         assert_eq!(violation.map(|it| it.check), expected, "is_closed={is_closed}");
@@ -95,7 +98,8 @@ fn late_read_reply_belongs_to_the_owner_of_its_session() {
     script.corrupt_copies(&[(A, 0), (B, 0), (C, 0)], Corruption::DataBit);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
-    let (epoch, read_bytes) = (script.get_record().epoch, script.get_statistics(C).read_bytes);
+    let (epoch, read_bytes) =
+        (script.get_record().membership.epoch, script.get_statistics(C).read_bytes);
     script.submit_operation(script.host, Operation::from_block(OperationKind::Read, 0));
     script.wait_until("the read on C", |script| script.get_statistics(C).read_bytes > read_bytes);
     script.inject_fault(Fault::SetDiskHung(C, true));

@@ -269,7 +269,7 @@ fn replica_that_was_unassigned_serves_no_unproven_block() {
     script.write_block(UNCHANGED_BLOCK);
     script.cut_power(&[B]);
     script.write_block(MISSED_BLOCK);
-    script.update_record(|record| _ = record.assignments.remove(B));
+    script.update_record(|record| _ = record.membership.assignments.remove(B));
     script.wait_until("the advance", |script| script.are_bitmaps_clear(&[A, C]));
     script.assign_node(B);
     script.cut_power(&[A]);

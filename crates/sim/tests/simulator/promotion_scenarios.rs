@@ -83,7 +83,7 @@ fn acked_position_of_an_erased_promotion_does_not_apply_to_another_with_its_epoc
     let backup = script.simulation.cluster.read_record(0);
     script.cut_power(&[B, C]);
     script.force_promote(A);
-    let erased_epoch = script.get_record().last_forced_epoch;
+    let erased_epoch = script.get_record().membership.last_forced_epoch;
     script.wait_until_in_sync(&[A]);
     script.attach_writer();
     (0..3).for_each(|_| _ = script.write_block(BLOCKS[0]));
@@ -93,10 +93,17 @@ fn acked_position_of_an_erased_promotion_does_not_apply_to_another_with_its_epoc
     script.simulation.cluster.restore_record(0, backup);
     script.start_nodes(&[B]);
     script.force_promote(B);
-    assert_eq!(script.get_record().last_forced_epoch, erased_epoch);
+    assert_eq!(script.get_record().membership.last_forced_epoch, erased_epoch);
     let stamp = script.write_block(BLOCKS[0]);
     expect_no_violation(script.simulation.publish_saved_acked_positions(0));
-    assert!(script.get_record().saved_acked_positions.iter().any(|it| it.sequence == Sequence(4)));
+    assert!(
+        script
+            .get_record()
+            .membership
+            .saved_acked_positions
+            .iter()
+            .any(|it| it.sequence == Sequence(4))
+    );
     script.run_for(SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
@@ -115,8 +122,8 @@ fn acked_position_outlasts_a_rebuild_with_a_lost_node_until_a_promotion() {
     script.abandon_writer();
     // Stands for the owner's periodic update, which precedes the ejection of C.
     script.update_record(|record| {
-        record.acked_position.position.generation = record.get_head_id();
-        record.acked_position.position.sequence = Sequence(1);
+        record.membership.acked_position.position.generation = record.get_head_id();
+        record.membership.acked_position.position.sequence = Sequence(1);
     });
     script.restart_from_backup(A);
     script.inject_fault(Fault::WipeDisk(B));
@@ -157,7 +164,7 @@ fn rebuild_selects_no_promotion_beside_the_history_that_it_replaced() {
     script.simulation.cluster.restore_record(0, backup);
 
     let result = script.simulation.cluster.derive_record(&[]);
-    assert!(result.is_err(), "the rebuild has selected {:?}", result.unwrap().head);
+    assert!(result.is_err(), "the rebuild has selected {:?}", result.unwrap().membership.head);
     let rebuilt = script.simulation.cluster.derive_record_of_node(&[], C).unwrap();
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt);
@@ -192,7 +199,7 @@ fn rebuild_refuses_the_first_promotion_after_the_loss_of_a_second() {
         assert!(matches!(result, Err(RebuildRefusal::DivergentBranches(_))), "{result:?}");
     }
     let rebuilt = script.simulation.cluster.derive_record_of_node(&[], A).unwrap();
-    assert!(rebuilt.quarantined.iter().any(|it| it.node == get_node_name(C)));
+    assert!(rebuilt.membership.quarantined.iter().any(|it| it.node == get_node_name(C)));
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt);
     script.force_promote(C);

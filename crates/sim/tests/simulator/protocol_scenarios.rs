@@ -229,7 +229,7 @@ fn promotion_is_refused_if_the_replica_is_marked_damaged_in_its_epoch() {
     script.run_for(SECOND);
     script.release_writer();
     let (head_id, epoch) =
-        (script.get_record().get_head_id(), script.get_record().epoch.get_next());
+        (script.get_record().get_head_id(), script.get_record().membership.epoch.get_next());
     script.hold_messages(|channel, _| matches!(channel, Channel::Replies(_)));
     script.host += 1;
     expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
@@ -239,7 +239,7 @@ fn promotion_is_refused_if_the_replica_is_marked_damaged_in_its_epoch() {
     script.start_nodes(&[C]);
     assert_eq!(script.get_summary(C).resync_epoch, Some(epoch));
     script.hold_messages(|channel, _| matches!(channel, Channel::Replies(it) if it.node != C));
-    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    script.wait_until("the release", |script| script.get_record().membership.owner.is_none());
     script.release_messages();
     assert_eq!(script.get_record().get_head_id(), head_id);
     script.attach_writer();
@@ -253,7 +253,7 @@ fn published_acked_position_exposes_two_rolled_back_members() {
     [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
     script.write_block(BLOCKS[0]);
     script.wait_until("the acked position", |script| {
-        script.get_record().acked_position.position.sequence == Sequence(1)
+        script.get_record().membership.acked_position.position.sequence == Sequence(1)
     });
     let stamp = script.write_block(BLOCKS[0]);
     script.write_block(BLOCKS[1]);

@@ -69,7 +69,7 @@ fn assert_promotion_is_kept(script: &Script, other_nodes: &[NodeIndex]) {
     }
     let (cluster, record) = (&script.simulation.cluster, script.get_record());
     let rebuilt = cluster.derive_selected_record(&[], &[record.get_head_id()]);
-    assert_eq!(rebuilt.unwrap().head, record.head);
+    assert_eq!(rebuilt.unwrap().membership.head, record.membership.head);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn delayed_fence_of_a_refused_rebuild_does_not_displace_a_later_owner() {
     script.run_for(SECOND);
     script.abandon_writer();
     let mut backup = script.simulation.cluster.read_record(0);
-    backup.record.head = script.get_summary(A).lineage.get_last().cloned();
+    backup.record.membership.head = script.get_summary(A).lineage.get_last().cloned();
     script.simulation.cluster.restore_record(0, backup);
     let (controller, delayed_nodes) = (7, [B, C].map(Process::Node));
     script.cut_off_host(controller, &delayed_nodes);
@@ -163,9 +163,9 @@ fn delayed_fence_of_a_refused_rebuild_does_not_displace_a_later_owner() {
     let committed = script.simulation.cluster.get_oracle(0).get_record().clone();
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| {
-        (record.head, record.owner) = (committed.head, None);
-        record.epoch += 1;
-        record.report = OwnerReport::default();
+        (record.membership.head, record.membership.owner) = (committed.membership.head, None);
+        record.membership.epoch += 1;
+        record.status.report = OwnerReport::default();
     });
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
@@ -213,8 +213,8 @@ fn copy_with_a_higher_epoch_than_a_rebuilt_promotion_is_quarantined() {
     script.simulation.cluster.send_fences(7, epoch);
     script.run_for(SECOND);
     let rebuilt = script.simulation.cluster.derive_record_of_node(&[], C).unwrap();
-    assert_eq!(rebuilt.head, script.get_summary(C).prepared);
-    assert!(script.get_summary(B).resync_epoch > Some(rebuilt.last_forced_epoch));
+    assert_eq!(rebuilt.membership.head, script.get_summary(C).prepared);
+    assert!(script.get_summary(B).resync_epoch > Some(rebuilt.membership.last_forced_epoch));
     script.simulation.cluster.finish_rebuild();
     script.update_record(|record| *record = rebuilt);
     script.attach_writer();
@@ -259,9 +259,10 @@ fn hole_that_two_members_reported_is_checked_again_with_the_third() {
     script.wait_until_in_sync(&[A, B, C]);
     script.release_writer();
     script.update_record(|record| {
-        record.assignments.pop();
-        record.lost_blocks.extents = vec![Extent::from_range(1..record.volume.get_block_count())];
-        record.lost_blocks.is_check_pending = true;
+        record.membership.assignments.pop();
+        record.status.lost_blocks.extents =
+            vec![Extent::from_range(1..record.volume.get_block_count())];
+        record.status.lost_blocks.is_check_pending = true;
     });
     script.attach_writer();
     script.wait_until_in_sync(&[A, B]);
@@ -271,8 +272,9 @@ fn hole_that_two_members_reported_is_checked_again_with_the_third() {
     // The hole ends here on D, so one inspection of all three does not cover the rest.
     let (block, corruption) = (BLOCKS[1], Corruption::DataBit);
     script.inject_fault(Fault::CorruptBlock { node: D, volume: 0, block, corruption });
-    script.wait_until("the check", |script| !script.get_record().lost_blocks.is_check_pending);
-    assert_eq!(script.get_record().lost_blocks.extents, []);
+    script
+        .wait_until("the check", |script| !script.get_record().status.lost_blocks.is_check_pending);
+    assert_eq!(script.get_record().status.lost_blocks.extents, []);
 }
 
 /// A, B and D hold no trace of C's promotion, and an empty etcd does not know C.
@@ -518,7 +520,7 @@ fn disk_that_is_mounted_after_a_rebuild_keeps_its_unchanged_blocks() {
 #[test]
 fn return_of_a_temporary_disk_does_not_end_the_wait_for_the_unmounted_one() {
     let (mut script, _) = start_with_unmounted_disk();
-    let member = script.get_record().head.as_ref().unwrap().members[B].clone();
+    let member = script.get_record().membership.head.as_ref().unwrap().members[B].clone();
     script.cut_power(&[A]);
     script.wait_until_in_sync(&[B, C]);
     script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
@@ -529,6 +531,6 @@ fn return_of_a_temporary_disk_does_not_end_the_wait_for_the_unmounted_one() {
         script.run_for(SECOND);
     }
     let record = script.get_record();
-    assert!(!record.lost_blocks.extents.is_empty());
+    assert!(!record.status.lost_blocks.extents.is_empty());
     assert!(record.has_former_disk(&member.node, member.disk_id), "the former disk is forgotten");
 }

@@ -225,7 +225,7 @@ fn takeover_does_not_report_slow_nodes_as_unavailable() {
     });
     script.attach_writer();
     script.run_for(2 * SECOND);
-    assert_eq!(script.get_record().report.availability, Availability::Starting);
+    assert_eq!(script.get_record().status.report.availability, Availability::Starting);
     script.release_messages();
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
@@ -311,7 +311,7 @@ fn crash_owner_before_its_repair(
     script.hold_writes([(A, sequence), (C, sequence)]);
     script.start_nodes(&[C]);
     script.wait_until("C is a member", |script| {
-        let mut members = script.get_record().head.iter().flat_map(|head| &head.members);
+        let mut members = script.get_record().membership.head.iter().flat_map(|head| &head.members);
         members.any(|member| mirrorvol_sim::naming::get_node_index(&member.node) == C)
     });
     script.abandon_writer();
@@ -324,8 +324,8 @@ fn crash_owner_before_its_repair(
 fn assert_converged_after_scrub(mut script: Script, stamp: Stamp) {
     script.wait_until_in_sync(&[A, B, C]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the read before the scrub");
-    script.update_record(|record| record.scrub_request = 1);
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
+    script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 1);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
 
@@ -533,7 +533,7 @@ fn read_does_not_wait_for_an_unacknowledged_repair() {
     corrupt_image(&mut script, B, BLOCKS[0]);
     let sequence = script.get_summary(A).sequence;
     script.hold_writes([(A, sequence), (B, sequence)]);
-    script.update_record(|record| record.scrub_request = 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
     script.wait_until("the repair", |script| script.get_summary(C).sequence > sequence);
     script.cut_power(&[A, B]);
     script.run_for(SECOND);
@@ -582,7 +582,7 @@ fn urgent_resync_repeats_the_requests_of_a_silent_source() {
     script.cut_power(&[C]);
     let stamp = script.write_block(BLOCKS[0]);
     script.release_writer();
-    script.update_record(|record| record.min_write_replicas = 3);
+    script.update_record(|record| record.specification.min_write_replicas = 3);
     script.hold_messages(|channel, message| {
         matches!(channel, Channel::Requests(connection) if connection.node == A)
             && matches!(message, Message::Request(Request::Peer { .. }))

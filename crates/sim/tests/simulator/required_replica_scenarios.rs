@@ -70,14 +70,16 @@ fn takeover_needs_no_former_disk_after_an_etcd_restart_during_a_generation_chang
     script.abandon_writer();
     script.simulation.cluster.restart_metadata();
     script.attach_writer();
-    script.wait_until("the confirmation", |it| it.get_record().min_takeover_position.is_some());
+    script.wait_until("the confirmation", |it| {
+        it.get_record().membership.min_takeover_position.is_some()
+    });
     script.abandon_writer();
     script.cut_power(&[A]);
     script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
     script.attach_writer();
     script.run_for(20 * SECOND);
-    let availability = &script.get_record().report.availability;
+    let availability = &script.get_record().status.report.availability;
     assert!(script.are_in_sync(&[A, B, C]), "after the wipe of A, the volume is {availability:?}");
 }
 

@@ -19,7 +19,7 @@ fn start_with_unrecorded_quarantines() -> Script {
     script.wait_until_quarantined(&[B, C]);
     script.run_for(SECOND);
     script.release_writer();
-    script.update_record(|record| record.quarantined.clear());
+    script.update_record(|record| record.membership.quarantined.clear());
     script
 }
 
@@ -29,7 +29,11 @@ fn report_of_a_commit_does_not_end_the_wait_for_a_quarantine() {
     let branch = Branch::from_summary(get_node_name(C), script.get_summary(C));
     script.force_promote(B);
     script.wait_until("the finding", |script| is_finding_recorded(script.get_record(), &branch));
-    assert!(script.get_record().quarantined.contains(&branch), "{:?}", script.get_record().report);
+    assert!(
+        script.get_record().membership.quarantined.contains(&branch),
+        "{:?}",
+        script.get_record().status.report
+    );
 }
 
 #[test]
@@ -39,7 +43,7 @@ fn absent_replica_ends_the_wait_for_its_quarantine() {
     script.cut_power(&[C]);
     script.force_promote(B);
     script.wait_until("the finding", |script| is_finding_recorded(script.get_record(), &branch));
-    assert!(!script.get_record().quarantined.contains(&branch));
+    assert!(!script.get_record().membership.quarantined.contains(&branch));
 }
 
 /// The full disk keeps the checkpoint from replacing the table.
@@ -57,7 +61,8 @@ fn recovery_marks_a_damaged_replica_again_after_its_history_is_discarded() {
     script.force_promote(A);
     script.wait_until_quarantined(&[B, C]);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
-    script.update_record(|record| record.discards = record.quarantined.clone());
+    script
+        .update_record(|record| record.membership.discards = record.membership.quarantined.clone());
     script.wait_until("the discard", |script| script.get_summary(B).resync_epoch.is_none());
     script.run_for(SECOND / 10);
     script.cut_power(&[B]);
@@ -72,20 +77,23 @@ fn quarantine_of_an_unmounted_disk_ends_only_by_a_command() {
     for is_disk_removed in [false, true] {
         let mut script = start_with_unrecorded_quarantines();
         script.attach_writer();
-        script.wait_until("the quarantines", |it| it.get_record().quarantined.len() == 2);
-        let expected = script.get_record().quarantined.clone();
+        script
+            .wait_until("the quarantines", |it| it.get_record().membership.quarantined.len() == 2);
+        let expected = script.get_record().membership.quarantined.clone();
         script.inject_fault(Fault::WipeDisk(C));
         script.start_nodes(&[C]);
         script.run_for(10 * SECOND);
-        assert_eq!(script.get_record().quarantined, expected);
+        assert_eq!(script.get_record().membership.quarantined, expected);
 
         let disk_id = script.simulation.cluster.get_node(C).unwrap().get_store().get_disk_id();
         if is_disk_removed {
             script.update_record(|record| record.remove_former_disk(&get_node_name(C), disk_id));
             script.wait_until_in_sync(&[A, C]);
         }
-        script.update_record(|record| record.discards = record.quarantined.clone());
+        script.update_record(|record| {
+            record.membership.discards = record.membership.quarantined.clone()
+        });
         script.wait_until_in_sync(&[A, B, C]);
-        assert_eq!(script.get_record().quarantined, []);
+        assert_eq!(script.get_record().membership.quarantined, []);
     }
 }

@@ -33,7 +33,7 @@ fn hold_promotion(
 /// lower epoch. That owner then opens C, and must change nothing but its fence.
 fn assert_promotion_is_unchanged(mut script: Script, backup: StoredRecord, is_activated: bool) {
     let erased_host = script.host;
-    let erased_epoch = script.get_record().epoch;
+    let erased_epoch = script.get_record().membership.epoch;
     script.cut_off_host(erased_host, &[Process::Metadata, Process::Node(C)]);
     script.cut_off_host(erased_host + 1, &[Process::Node(A), Process::Node(B)]);
     hold_promotion(&mut script, erased_host, C, is_activated);
@@ -132,7 +132,7 @@ fn copy_with_the_epoch_of_a_promotion_needs_no_second_promotion() {
 
     script.simulation.cluster.restore_record(0, backup);
     script.force_promote(B);
-    assert_eq!(Some(script.get_record().last_forced_epoch), resync_epoch);
+    assert_eq!(Some(script.get_record().membership.last_forced_epoch), resync_epoch);
     script.run_for(SECOND);
     script.release_writer();
     script.start_nodes(&[C]);
@@ -184,7 +184,7 @@ fn restore_after_promotion(is_activated: bool) -> (Script, Stamp) {
     script.simulation.cluster.restore_record(0, backup);
     script.start_nodes(&[A, B]);
     // The first owner would repeat the epoch of C's fence.
-    script.update_record(|record| record.epoch += 1);
+    script.update_record(|record| record.membership.epoch += 1);
     script.attach_writer();
     (script, stamp)
 }
@@ -224,18 +224,18 @@ fn release_before_the_verification_reports_no_quarantine() {
     script.wait_until_in_sync(&[B, C]);
     script.run_for(SECOND);
 
-    let epoch = script.get_record().epoch;
+    let epoch = script.get_record().membership.epoch;
     script.cut_off_host(script.host, &[Process::Metadata]);
     script.start_nodes(&[A]);
     script.wait_until("the fence of A", |script| script.get_replica(A).fence.epoch == epoch);
     script.run_for(SECOND / 10);
     expect_no_violation(script.simulation.release_owner(script.host));
     script.reconnect_host(script.host, &[Process::Metadata]);
-    script.wait_until("the release", |script| script.get_record().owner.is_none());
+    script.wait_until("the release", |script| script.get_record().membership.owner.is_none());
     assert!(!script.get_summary(A).is_quarantined);
     assert_eq!(script.list_nodes(ReplicaState::Behind), [A]);
 
     script.attach_writer();
     script.wait_until_quarantined(&[A]);
-    assert_eq!(script.get_record().quarantined.len(), 1);
+    assert_eq!(script.get_record().membership.quarantined.len(), 1);
 }

@@ -48,7 +48,7 @@ fn serving_owner_waits_for_an_absent_member_after_an_etcd_restart() {
     script.write_block(BLOCKS[0]);
     script.run_for(20 * SECOND);
     let (old_host, backup) = (script.host, script.simulation.cluster.read_record(0));
-    let head = backup.record.head.clone();
+    let head = backup.record.membership.head.clone();
     script.cut_off_host(old_host, &[Process::Metadata, Process::Node(C), Process::Node(D)]);
     script.hold_messages(move |channel, _| channel == Channel::Watch(old_host));
     script.cut_off_host(old_host + 1, &[Process::Node(A), Process::Node(B)]);
@@ -65,7 +65,7 @@ fn serving_owner_waits_for_an_absent_member_after_an_etcd_restart() {
     script.run_for(3 * SECOND);
     script.reconnect_host(old_host, &[Process::Node(C)]);
     script.run_for(20 * SECOND);
-    assert_eq!(script.get_record().head, head);
+    assert_eq!(script.get_record().membership.head, head);
     assert!(is_marked_outdated(script.get_record()));
 }
 
@@ -101,7 +101,7 @@ fn promotion_with_a_repeated_epoch_discards_a_snapshot_deletion() {
     script.crash_writer();
     script.cut_power(&[B]);
     script.force_promote(A);
-    let first_epoch = script.get_record().last_forced_epoch;
+    let first_epoch = script.get_record().membership.last_forced_epoch;
     script.crash_writer();
     script.cut_power(&[A]);
 
@@ -109,7 +109,7 @@ fn promotion_with_a_repeated_epoch_discards_a_snapshot_deletion() {
     script.start_nodes(&[C]);
     script.force_promote(C);
     script.run_for(SECOND);
-    assert_eq!(script.get_record().last_forced_epoch, first_epoch);
+    assert_eq!(script.get_record().membership.last_forced_epoch, first_epoch);
     assert_eq!(script.get_record().snapshots.published.len(), 1);
     expect_no_violation(script.simulation.cluster.get_oracle(0).check_snapshot_list());
 }
@@ -138,7 +138,7 @@ fn unacknowledged_write_of_a_quarantined_member_is_not_required_after_a_restore(
     script.simulation.cluster.restore_record(0, backup);
     // The rebuild keeps the restored head, and takes an epoch above the fence of C.
     script.simulation.cluster.finish_rebuild();
-    script.update_record(|record| record.epoch += 2);
+    script.update_record(|record| record.membership.epoch += 2);
     script.attach_writer();
     script.run_for(SECOND);
     script.start_nodes(&[B]);
@@ -162,11 +162,12 @@ fn forge_repeated_report(script: &Script) -> Option<Check> {
 
     // The first report names the replica's next incarnation, so only its repetition is checked.
     let mut record = script.get_record().clone();
-    let report = record.report.replicas.iter_mut().find(|it| it.node == get_node_name(C)).unwrap();
+    let report =
+        record.status.report.replicas.iter_mut().find(|it| it.node == get_node_name(C)).unwrap();
     report.incarnation = Some(Incarnation(incarnation + 2));
     expect_no_violation(oracle.check_record(&record));
     expect_no_violation(oracle.check_recovery(C, incarnation + 2, Some(snapshot)));
-    record.report.replicas.reverse();
+    record.status.report.replicas.reverse();
     oracle.check_record(&record).err().map(|violation| violation.check)
 }
 
@@ -190,10 +191,13 @@ fn confirmation_after_one_restore_does_not_cover_a_second_with_the_same_term() {
     script.write_block(BLOCKS[0]);
     script.run_for(20 * SECOND);
     let (old_host, backup) = (script.host, script.simulation.cluster.read_record(0));
-    let (head, old_term) = (backup.record.head.clone(), backup.record.confirmed_term);
+    let (head, old_term) =
+        (backup.record.membership.head.clone(), backup.record.membership.confirmed_term);
     script.simulation.cluster.restore_record(0, backup.clone());
     let terms = script.simulation.cluster.continuity.terms;
-    script.wait_until("the confirmation", |script| script.get_record().confirmed_term != old_term);
+    script.wait_until("the confirmation", |script| {
+        script.get_record().membership.confirmed_term != old_term
+    });
     let others = [Process::Metadata, Process::Node(A), Process::Node(B)];
     script.cut_off_host(old_host, &others);
     script.run_for(10 * SECOND);
@@ -214,7 +218,7 @@ fn confirmation_after_one_restore_does_not_cover_a_second_with_the_same_term() {
     script.host = old_host;
     script.submit_write(BLOCKS[1]);
     script.run_for(20 * SECOND);
-    assert_eq!(script.get_record().head, head);
+    assert_eq!(script.get_record().membership.head, head);
 }
 
 /// Only D, which the restored record does not name, has a trace of the later generation.
@@ -257,7 +261,7 @@ fn saved_acked_position_shows_a_restore_that_hides_the_only_node_with_its_genera
     script.inject_fault(Fault::WipeDisk(D));
     script.force_promote(A);
     script.wait_until_in_sync(&[A, B, C]);
-    assert_eq!(script.get_record().saved_acked_positions, []);
+    assert_eq!(script.get_record().membership.saved_acked_positions, []);
 }
 
 /// Both members of the newest head are wiped and given up. The partial copy on C has their last write
@@ -279,9 +283,11 @@ fn partial_copy_of_a_lost_head_is_no_intact_replica() {
 
     script.simulation.cluster.restore_record(0, backup);
     script.simulation.cluster.finish_rebuild();
-    script.update_record(|record| record.epoch += 2);
+    script.update_record(|record| record.membership.epoch += 2);
     [A, B, C].into_iter().for_each(|node| {
-        script.update_record(|record| _ = record.removed_members.insert(get_node_name(node)));
+        script.update_record(|record| {
+            _ = record.membership.removed_members.insert(get_node_name(node))
+        });
     });
     script.attach_writer();
     script.wait_until_quarantined(&[C]);

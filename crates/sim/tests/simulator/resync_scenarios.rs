@@ -128,7 +128,8 @@ fn check_flapping_link(fail_link: fn(&mut Script)) {
         script.run_for(Duration::from_millis(300));
     }
     // Without a backoff, each failure would cost an ejection and a rejoin.
-    let generation_count = script.get_record().head.as_ref().map_or(0, |head| head.number);
+    let generation_count =
+        script.get_record().membership.head.as_ref().map_or(0, |head| head.number);
     assert!((3..40).contains(&generation_count), "{generation_count} generations");
     let stamp = script.write_block(BLOCKS[0]);
     script.run_for(10 * SECOND);
@@ -171,19 +172,19 @@ fn owner_that_ends_before_it_records_a_lost_block_leaves_a_scrub_required() {
 fn abandoned_resync_requires_one_scrub_however_many_owners_follow() {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCKS[0]);
-    script.update_record(|record| record.scrub_request += 1);
+    script.update_record(|record| record.specification.scrub_request += 1);
     script.run_for(SECOND);
     script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
     script.assign_node(D);
     script.run_for(SECOND);
-    assert_eq!(script.get_summary(D).resync_epoch, Some(script.get_record().epoch));
-    script.update_record(|record| record.assignments[D].is_retiring = true);
+    assert_eq!(script.get_summary(D).resync_epoch, Some(script.get_record().membership.epoch));
+    script.update_record(|record| record.membership.assignments[D].is_retiring = true);
     for is_scrub_required in [true, false, false] {
         script.release_writer();
         script.attach_writer();
         script.run_for(SECOND);
         assert_eq!(script.get_record().has_unknown_lost_blocks(), is_scrub_required);
-        script.update_record(|record| record.scrub_request += 1);
+        script.update_record(|record| record.specification.scrub_request += 1);
         script.run_for(SECOND);
         assert!(!script.get_record().has_unknown_lost_blocks());
     }
@@ -282,7 +283,7 @@ fn source_whose_disk_fails_every_operation_reports_no_lost_block() {
     script.release_messages();
     script.run_for(5 * SECOND);
     assert!([B, C].iter().all(|&node| !script.get_summary(node).is_intact()), "a copy has ended");
-    assert!(script.get_record().lost_blocks.extents.is_empty());
+    assert!(script.get_record().status.lost_blocks.extents.is_empty());
     script.inject_fault(Fault::SetReadErrorPercent(A, 0));
     script.start_nodes(&[A]);
     script.assert_converged(&expected);

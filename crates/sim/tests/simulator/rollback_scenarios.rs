@@ -181,7 +181,7 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
     let first_host = script.host;
     script.hold_messages(move |channel, message| match (channel, message) {
         (Channel::MetadataRequest(call), Message::SwapRecord { record, .. }) => {
-            call.host == first_host && !record.discarded_writes.is_empty()
+            call.host == first_host && !record.status.discarded_writes.is_empty()
         }
         _ => false,
     });
@@ -194,10 +194,10 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
     script.crash_writer();
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
-    assert_eq!(script.get_record().discarded_writes.get_files().len(), 1);
-    script.update_record(|record| record.discarded_writes = Default::default());
+    assert_eq!(script.get_record().status.discarded_writes.get_files().len(), 1);
+    script.update_record(|record| record.status.discarded_writes = Default::default());
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
-    assert!(script.get_record().discarded_writes.is_empty());
+    assert!(script.get_record().status.discarded_writes.is_empty());
 }
 
 #[test]
@@ -579,7 +579,7 @@ fn gateway_refuses_the_rollback_after_another_owner_has_written() {
     script.assert_awaited(&[]);
     script.force_promote(A);
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO), (BLOCKS[1], later_stamp)]);
-    assert_eq!(script.get_record().saved_acked_positions, []);
+    assert_eq!(script.get_record().membership.saved_acked_positions, []);
 }
 
 #[test]
@@ -637,7 +637,7 @@ fn published_acked_position_that_the_history_includes_is_removed_and_stops_no_ow
     }
     publish_saved_acked_position(&mut script, gateway);
     script.wait_until("the acked position's removal", |it| {
-        it.get_record().saved_acked_positions.is_empty()
+        it.get_record().membership.saved_acked_positions.is_empty()
     });
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
@@ -710,11 +710,13 @@ fn removal_of_a_gateway_ends_when_its_owner_reaches_the_record_again() {
 fn acked_position_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_etcd() {
     let (mut script, _) = start_with_rollback(&[A, B, C], Duration::ZERO);
     let gateway = script.host;
-    script.update_record(|record| record.min_acked_position_epoch = Some(record.epoch.get_next()));
+    script.update_record(|record| {
+        record.membership.min_acked_position_epoch = Some(record.membership.epoch.get_next())
+    });
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
     script.release_writer();
-    script.update_record(|record| record.min_acked_position_epoch = None);
+    script.update_record(|record| record.membership.min_acked_position_epoch = None);
     publish_saved_acked_position(&mut script, gateway);
     script.attach_writer();
     assert!(
@@ -727,9 +729,10 @@ fn acked_position_that_a_rebuild_gave_up_stays_obsolete_after_a_second_loss_of_e
 fn failure_of_the_rack_with_the_gateway_and_one_member_needs_no_saved_acked_position() {
     for quorum in [WriteQuorum::All, WriteQuorum::Majority] {
         let mut script = Script::start(1);
-        script.update_record(|record| record.write_quorum = quorum);
-        script
-            .wait_until("the quorum", |it| it.get_record().head.as_ref().unwrap().quorum == quorum);
+        script.update_record(|record| record.specification.write_quorum = quorum);
+        script.wait_until("the quorum", |it| {
+            it.get_record().membership.head.as_ref().unwrap().quorum == quorum
+        });
         let stamp = script.write_block(BLOCKS[0]);
         script.crash_writer();
         script.cut_power(&[A]);

@@ -211,7 +211,7 @@ impl Script {
 
     pub fn assign_node(&mut self, node: NodeIndex) {
         let assignment = Assignment::new(get_node_name(node));
-        self.update_record(|record| record.assignments.push(assignment));
+        self.update_record(|record| record.membership.assignments.push(assignment));
     }
 
     /// Has the effect of `node remove`: the operator gives up what `node` has stored.
@@ -220,9 +220,9 @@ impl Script {
         self.simulation.witnesses.remove_node(node);
         let name = get_node_name(node);
         self.update_record(|record| {
-            record.assignments.retain(|assignment| assignment.node != name);
-            let member = record.head.as_ref().and_then(|head| head.find_member(&name));
-            record.removed_members.extend(member.map(|member| member.node.clone()));
+            record.membership.assignments.retain(|assignment| assignment.node != name);
+            let member = record.membership.head.as_ref().and_then(|head| head.find_member(&name));
+            record.membership.removed_members.extend(member.map(|member| member.node.clone()));
         });
     }
 
@@ -238,7 +238,7 @@ impl Script {
         self.assert_unavailable();
         let waiting_for = nodes.iter().copied().map(get_node_name).collect();
         assert_eq!(
-            self.get_record().report.availability,
+            self.get_record().status.report.availability,
             Availability::Unavailable { waiting_for }
         );
     }
@@ -246,7 +246,9 @@ impl Script {
     pub fn discard_quarantined(&mut self, nodes: &[NodeIndex]) {
         self.wait_until_quarantined(nodes);
         self.run_for(SECOND);
-        self.update_record(|record| record.discards = record.quarantined.clone());
+        self.update_record(|record| {
+            record.membership.discards = record.membership.quarantined.clone()
+        });
     }
 
     pub fn hold_messages(&mut self, filter: impl Fn(Channel, &Message) -> bool + 'static) {
@@ -269,14 +271,16 @@ impl Script {
 
     pub fn release_writer(&mut self) {
         expect_no_violation(self.simulation.release_owner(self.host));
-        self.wait_until("the release", |script| script.get_record().owner.is_none());
+        self.wait_until("the release", |script| script.get_record().membership.owner.is_none());
     }
 
     pub fn force_promote(&mut self, node: NodeIndex) {
         self.host += 1;
         expect_no_violation(self.simulation.start_owner(self.host, Some(node)));
-        let epoch = self.get_record().epoch.get_next();
-        self.wait_until("the promotion", |script| script.get_record().last_forced_epoch == epoch);
+        let epoch = self.get_record().membership.epoch.get_next();
+        self.wait_until("the promotion", |script| {
+            script.get_record().membership.last_forced_epoch == epoch
+        });
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -307,14 +311,14 @@ impl Script {
 
     pub fn are_in_sync(&self, nodes: &[NodeIndex]) -> bool {
         let (cluster, record) = (&self.simulation.cluster, self.get_record());
-        let mut members = record.head.iter().flat_map(|head| &head.members);
+        let mut members = record.membership.head.iter().flat_map(|head| &head.members);
         self.list_nodes(ReplicaState::InSync) == nodes
             && self.count_members() == nodes.len()
             && members.all(|member| cluster.is_member_running(member))
             && cluster.get_coordinator(self.host).is_some_and(|owner| {
-                owner.get_record().epoch == record.epoch
+                owner.get_record().membership.epoch == record.membership.epoch
                     && owner.get_availability() == Availability::Writable
-                    && owner.get_record().head == record.head
+                    && owner.get_record().membership.head == record.membership.head
             })
     }
 
@@ -333,13 +337,13 @@ impl Script {
     }
 
     pub fn count_members(&self) -> usize {
-        self.get_record().head.as_ref().map_or(0, |head| head.members.len())
+        self.get_record().membership.head.as_ref().map_or(0, |head| head.members.len())
     }
 
     /// Returns the nodes that the record reports in `state`.
     pub fn list_nodes(&self, state: ReplicaState) -> Vec<NodeIndex> {
         let reports =
-            self.get_record().report.replicas.iter().filter(|report| report.state == state);
+            self.get_record().status.report.replicas.iter().filter(|report| report.state == state);
         let mut nodes: Vec<_> = reports.map(|report| get_node_index(&report.node)).collect();
         nodes.sort_unstable();
         nodes
@@ -406,7 +410,7 @@ impl Script {
 
     pub fn assert_unavailable(&mut self) {
         assert_eq!(self.read_block(BLOCKS[0]), None);
-        let availability = &self.get_record().report.availability;
+        let availability = &self.get_record().status.report.availability;
         assert!(matches!(availability, Availability::Unavailable { .. }), "{availability:?}");
         assert_eq!(self.list_nodes(ReplicaState::InSync), Vec::<NodeIndex>::new());
     }

@@ -69,10 +69,13 @@ fn scrub_does_not_outvote_the_only_current_copy() {
     let current = script.write_block(BLOCK);
     script.run_for(3 * SECOND);
     [A, B].into_iter().for_each(|node| install_verified_block(&mut script, node, old));
-    script.update_record(|record| record.scrub_request = 1);
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
+    script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 1);
     let record = script.get_record();
-    assert_eq!((record.last_scrub.repaired_block_count, record.lost_blocks.block_count), (0, 1));
+    assert_eq!(
+        (record.status.last_scrub.repaired_block_count, record.status.lost_blocks.block_count),
+        (0, 1)
+    );
     assert_eq!(script.list_marked_stamps()[C], Some(current));
 
     // No process can know that C has the current copy, so the oracle must accept a failed read.
@@ -89,7 +92,9 @@ fn scrub_does_not_outvote_the_only_current_copy() {
     script.release_messages();
 
     let rewritten = script.write_block(BLOCK);
-    script.wait_until("the recovery", |script| script.get_record().lost_blocks.block_count == 0);
+    script.wait_until("the recovery", |script| {
+        script.get_record().status.lost_blocks.block_count == 0
+    });
     assert_eq!(script.read_block(BLOCK), Some(rewritten));
 }
 
@@ -106,12 +111,12 @@ fn scrub_names_each_replica_that_it_could_not_read() {
                 Some(OwnerRequest::Inspect { .. })
             )
         });
-        script.update_record(|record| record.scrub_request = 1);
+        script.update_record(|record| record.specification.scrub_request = 1);
         script.run_for(61 * SECOND);
         script.release_messages();
-        script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+        script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 1);
         let expected = Vec::from_iter(silent_nodes.iter().copied().map(get_node_name));
-        assert_eq!(script.get_record().last_scrub.unread_nodes, expected);
+        assert_eq!(script.get_record().status.last_scrub.unread_nodes, expected);
     }
 }
 
@@ -124,23 +129,28 @@ fn scrub_fails_after_three_timeouts_on_one_node() {
         matches!(get_owner_request(channel, message, &[C]), Some(OwnerRequest::Inspect { .. }))
     };
     script.hold_messages(is_inspection);
-    script.update_record(|record| (record.scrub_request, record.required_scrub_request) = (1, 1));
+    script.update_record(|record| {
+        (record.specification.scrub_request, record.specification.required_scrub_request) = (1, 1)
+    });
     for _ in 0..3 {
-        assert_eq!(script.get_record().last_scrub.request, 0);
+        assert_eq!(script.get_record().status.last_scrub.request, 0);
         script.run_for(62 * SECOND);
         script.break_connection(script.host, C);
     }
-    script.wait_until("the failure", |script| script.get_record().last_scrub.request == 1);
+    script.wait_until("the failure", |script| script.get_record().status.last_scrub.request == 1);
     let record = script.get_record();
-    assert_eq!(record.last_scrub.unread_nodes, [A, B, C].map(get_node_name));
-    assert_eq!((record.last_scrub.replica_count, record.last_scrub.epoch), (0, Epoch::ZERO));
+    assert_eq!(record.status.last_scrub.unread_nodes, [A, B, C].map(get_node_name));
+    assert_eq!(
+        (record.status.last_scrub.replica_count, record.status.last_scrub.epoch),
+        (0, Epoch::ZERO)
+    );
     assert!(record.has_unknown_lost_blocks());
 
     script.release_messages();
     script.wait_until_in_sync(&[A, B, C]);
-    script.update_record(|record| record.scrub_request = 2);
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 2);
-    assert_eq!(script.get_record().last_scrub.replica_count, 3);
+    script.update_record(|record| record.specification.scrub_request = 2);
+    script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 2);
+    assert_eq!(script.get_record().status.last_scrub.replica_count, 3);
     assert!(!script.get_record().has_unknown_lost_blocks());
 }
 
@@ -150,14 +160,14 @@ fn move_of_a_detached_volume_requires_one_scrub() {
     let mut script = Script::start_with(1, 2, 4);
     script.write_block(BLOCK);
     script.assign_node(D);
-    script.update_record(|record| record.assignments[C].is_retiring = true);
+    script.update_record(|record| record.membership.assignments[C].is_retiring = true);
     script.wait_until_in_sync(&[A, B, D]);
     script.run_for(SECOND);
     script.release_writer();
-    script.update_record(|record| record.scrub_request = 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
     script.attach_writer();
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
-    assert_eq!(script.get_record().required_scrub_request, 1);
+    script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 1);
+    assert_eq!(script.get_record().specification.required_scrub_request, 1);
 }
 
 #[test]
@@ -167,8 +177,10 @@ fn scrub_repairs_a_table_page_that_is_cached() {
         node.get_store().inner.get_statistics().invalid_page_count
     };
     let scrub_volume = |script: &mut Script, request| {
-        script.update_record(|record| record.scrub_request = request);
-        script.wait_until("the scrub", |script| script.get_record().last_scrub.request == request);
+        script.update_record(|record| record.specification.scrub_request = request);
+        script.wait_until("the scrub", |script| {
+            script.get_record().status.last_scrub.request == request
+        });
     };
     let mut script = Script::start(1);
     script.write_block(BLOCK);
@@ -214,7 +226,7 @@ pub fn start_with_migrated_volume(node: NodeIndex) -> (Script, Stamp) {
     script.release_writer();
     install_verified_block(&mut script, node, old);
     record_conflict(&mut script);
-    script.update_record(|record| record.are_members_compared = false);
+    script.update_record(|record| record.membership.are_members_compared = false);
     (script, far)
 }
 
@@ -232,8 +244,10 @@ fn no_read_precedes_the_comparison_of_migrated_members() {
         script.attach_writer();
         assert_eq!(script.read_block(BLOCK), None, "node={node}");
         assert_eq!(script.read_block(FAR_BLOCKS[1]), Some(far));
-        script.wait_until("the comparison", |script| script.get_record().are_members_compared);
-        assert_eq!(script.get_record().lost_blocks.block_count, 1);
+        script.wait_until("the comparison", |script| {
+            script.get_record().membership.are_members_compared
+        });
+        assert_eq!(script.get_record().status.lost_blocks.block_count, 1);
     }
 }
 
@@ -242,23 +256,25 @@ fn member_that_does_not_answer_the_comparison_stops_no_read() {
     let (mut script, far) = start_with_migrated_volume(A);
     hold_comparisons(&mut script, C);
     script.attach_writer();
-    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    script
+        .wait_until("the comparison", |script| script.get_record().membership.are_members_compared);
     assert_eq!((script.read_block(BLOCK), script.read_block(FAR_BLOCKS[1])), (None, Some(far)));
 }
 
 #[test]
 fn ejected_member_is_compared_when_it_rejoins_by_replay() {
     let (mut script, _) = start_with_migrated_volume(C);
-    script.update_record(|record| record.are_members_compared = true);
+    script.update_record(|record| record.membership.are_members_compared = true);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
     script.hold_writes([(C, Sequence::ZERO)]);
     script.write_block(BLOCKS[1]);
-    script.update_record(|record| record.are_members_compared = false);
+    script.update_record(|record| record.membership.are_members_compared = false);
     script.run_for(SECOND / 10);
     script.release_messages();
     script.wait_until_in_sync(&[A, B, C]);
-    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    script
+        .wait_until("the comparison", |script| script.get_record().membership.are_members_compared);
     assert_eq!((script.get_count("resync: started"), script.read_block(BLOCK)), (0, None));
 }
 
@@ -267,11 +283,11 @@ fn no_snapshot_precedes_the_comparison_of_migrated_members() {
     let mut script = Script::start(1);
     script.write_block(BLOCK);
     hold_comparisons(&mut script, C);
-    script.update_record(|record| record.are_members_compared = false);
+    script.update_record(|record| record.membership.are_members_compared = false);
     script.run_for(SECOND / 10);
     script.request_snapshot("first");
     script.wait_for_snapshot_count(1);
-    assert!(script.get_record().are_members_compared);
+    assert!(script.get_record().membership.are_members_compared);
 }
 
 #[test]
@@ -280,8 +296,9 @@ fn ejected_member_that_stays_silent_does_not_stop_the_comparison() {
     script.write_block(BLOCK);
     script.hold_writes([(C, Sequence(1))]);
     script.write_block(BLOCKS[1]);
-    script.update_record(|record| record.are_members_compared = false);
-    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    script.update_record(|record| record.membership.are_members_compared = false);
+    script
+        .wait_until("the comparison", |script| script.get_record().membership.are_members_compared);
 }
 
 #[test]
@@ -295,7 +312,10 @@ fn comparison_keeps_its_progress_when_an_ejected_member_rejoins_by_replay() {
     script.attach_writer();
     script.run_for(SECOND / 10);
     script.write_block(BLOCKS[1]);
-    assert_eq!((script.count_members(), script.get_record().are_members_compared), (2, false));
+    assert_eq!(
+        (script.count_members(), script.get_record().membership.are_members_compared),
+        (2, false)
+    );
     script.hold_messages(|channel, message| {
         let request = get_owner_request(channel, message, &[A, B, C]);
         let is_repeated = matches!(request, Some(OwnerRequest::Inspect { extent, verify: None, .. })
@@ -303,7 +323,8 @@ fn comparison_keeps_its_progress_when_an_ejected_member_rejoins_by_replay() {
         assert!(!is_repeated, "the scan has restarted at block 0");
         false
     });
-    script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+    script
+        .wait_until("the comparison", |script| script.get_record().membership.are_members_compared);
     assert_eq!((script.count_members(), script.get_count("resync: started")), (3, 0));
 }
 
@@ -331,14 +352,16 @@ fn scrub_repairs_its_blocks_while_client_reads_fill_the_repair_queue() {
         matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Read { .. }))
     });
     (0..2).for_each(|_| submit_operations(&mut script, OperationKind::Read, 128));
-    script.update_record(|record| record.scrub_request = 1);
+    script.update_record(|record| record.specification.scrub_request = 1);
     script.run_for(SECOND / 100);
     script.release_messages();
-    script.wait_until("the scrub", |script| script.get_record().last_scrub.request == 1);
+    script.wait_until("the scrub", |script| script.get_record().status.last_scrub.request == 1);
 
-    script.update_record(|record| record.scrub_request = 2);
-    script.wait_until("the second scrub", |script| script.get_record().last_scrub.request == 2);
-    assert_eq!(script.get_record().last_scrub.repaired_block_count, 0);
+    script.update_record(|record| record.specification.scrub_request = 2);
+    script.wait_until("the second scrub", |script| {
+        script.get_record().status.last_scrub.request == 2
+    });
+    assert_eq!(script.get_record().status.last_scrub.repaired_block_count, 0);
 }
 
 #[test]
@@ -350,7 +373,7 @@ fn single_migrated_member_serves_nothing_until_another_answers_or_all_are_remove
         script.run_for(20 * SECOND);
         assert_eq!(script.read_block(FAR_BLOCKS[1]), None);
         let waiting_for = [B, C].map(get_node_name).into();
-        let availability = &script.get_record().report.availability;
+        let availability = &script.get_record().status.report.availability;
         assert_eq!(*availability, Availability::Unavailable { waiting_for });
         if is_removed {
             [B, C].into_iter().for_each(|node| script.remove_node(node));
@@ -379,7 +402,9 @@ fn last_migrated_member_serves_and_copies_no_block_that_was_not_compared() {
     assert_eq!((script.read_block(BLOCK), script.get_count("resync: started")), (None, 0));
     script.cut_power(&[C]);
     script.start_nodes(&[B]);
-    script.wait_until("the conflict", |script| script.get_record().lost_blocks.block_count == 1);
+    script.wait_until("the conflict", |script| {
+        script.get_record().status.lost_blocks.block_count == 1
+    });
 }
 
 #[test]
@@ -431,10 +456,11 @@ fn paced_scrub_is_not_charged_for_the_holes_between_the_maps_of_snapshots() {
     script.corrupt_copies(&[], Corruption::DataBit);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
-    script.update_record(|record| record.scrub_request += 1);
+    script.update_record(|record| record.specification.scrub_request += 1);
     let elapsed_seconds = (1..120).find(|_| {
         script.run_for(SECOND);
-        script.get_record().last_scrub.request == script.get_record().scrub_request
+        script.get_record().status.last_scrub.request
+            == script.get_record().specification.scrub_request
     });
     // An inspection with data costs 256 KiB, so the maps need 4 s.
     assert!(matches!(elapsed_seconds, Some(4..=10)), "the scrub took {elapsed_seconds:?} s");

@@ -46,8 +46,12 @@ fn partial_write_that_needs_a_paused_member_does_not_block_later_writes() {
         let (mut script, stamp, _) = start_partial_write(is_majority);
         let later_stamp = script.write_block(BLOCKS[1]);
         script.inject_fault(Fault::SetPaused(Process::Node(C), false));
-        script.wait_until("the loss", |script| script.get_record().lost_blocks.block_count == 1);
-        script.wait_until("the repair", |script| script.get_record().lost_blocks.block_count == 0);
+        script.wait_until("the loss", |script| {
+            script.get_record().status.lost_blocks.block_count == 1
+        });
+        script.wait_until("the repair", |script| {
+            script.get_record().status.lost_blocks.block_count == 0
+        });
         script.assert_converged(&[(0, stamp), (BLOCKS[1], later_stamp)]);
     }
 }
@@ -67,7 +71,7 @@ fn partial_write_succeeds_after_a_short_pause_of_the_only_valid_copy() {
 /// write on it.
 fn release_after_refusal(script: &mut Script) {
     script.wait_until("the refusal", |script| {
-        matches!(script.get_record().report.availability, Availability::Unavailable { .. })
+        matches!(script.get_record().status.report.availability, Availability::Unavailable { .. })
     });
     script.release_writer();
 }
@@ -112,7 +116,7 @@ fn member_that_lags_at_a_release_for_a_missing_write_is_not_reported_in_sync() {
     result.unwrap();
     // The oracle ends the run at the closure, since no restore explains the forged position.
     let limit = script.simulation.get_time() + SECOND;
-    while script.get_record().owner.is_some() {
+    while script.get_record().membership.owner.is_some() {
         assert!(script.simulation.run_step(limit).unwrap(), "the owner has not released");
     }
     assert_eq!(script.list_nodes(ReplicaState::Behind), [C]);

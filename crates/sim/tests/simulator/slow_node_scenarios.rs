@@ -87,7 +87,7 @@ fn ejected_follower_that_never_rejoins_supplies_the_only_readable_copy() {
     script.run_for(20 * SECOND);
     script.inject_fault(Fault::SetPaused(Process::Node(C), true));
     script.write_block(BLOCKS[1]);
-    script.update_record(|record| record.assignments[C].is_retiring = true);
+    script.update_record(|record| record.membership.assignments[C].is_retiring = true);
     script.run_for(100 * MILLISECOND);
     script.inject_fault(Fault::SetPaused(Process::Node(C), false));
     for node in [A, B, D] {

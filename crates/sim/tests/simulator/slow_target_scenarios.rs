@@ -57,7 +57,7 @@ fn slow_target_delays_no_write_and_joins_once_it_keeps_up() {
         let longest = run_bulk_writer(&mut script, 4 * SECOND);
         assert!(longest < max_latency, "longest={longest:?}, interval_millis={interval_millis}");
         assert!(script.are_in_sync(&[A, B]));
-        let reason = script.get_record().report.replicas[C].reason.clone().unwrap();
+        let reason = script.get_record().status.report.replicas[C].reason.clone().unwrap();
         assert!(reason.contains("it did not keep up with the writes"), "{reason}");
 
         script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::default()));
@@ -122,7 +122,7 @@ fn resync_from_the_last_current_replica_is_unpaced_although_writes_continue() {
 #[test]
 fn lagging_target_joins_a_majority_because_no_write_waits_for_it() {
     let mut script = Script::start(1);
-    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.update_record(|record| record.specification.write_quorum = WriteQuorum::Majority);
     script.cut_power(&[C]);
     script.write_block(BLOCKS[1]);
     script.wait_until("the removal of C", |script| script.count_members() == 2);

@@ -36,9 +36,10 @@ impl Script {
     }
 
     pub fn scrub_volume(&mut self) {
-        self.update_record(|record| record.scrub_request += 1);
+        self.update_record(|record| record.specification.scrub_request += 1);
         self.wait_until("the scrub", |script| {
-            script.get_record().last_scrub.request == script.get_record().scrub_request
+            script.get_record().status.last_scrub.request
+                == script.get_record().specification.scrub_request
         });
     }
 
@@ -84,7 +85,7 @@ impl Script {
         self.scrub_volume();
         assert_eq!(self.list_lost_extents(), [[]]);
         assert_eq!(self.list_readable_blocks(0), [true; 3]);
-        assert_eq!(self.get_record().lost_blocks.extents, []);
+        assert_eq!(self.get_record().status.lost_blocks.extents, []);
     }
 
     /// Crashes the writer, and replaces the record with one that only the replicas determine.
@@ -166,7 +167,7 @@ fn damage_is_recorded_although_etcd_and_the_node_restart_during_the_promotion() 
         script.run_for(5 * SECOND);
         script.start_nodes(&[C]);
         script.run_for(5 * SECOND);
-        assert_eq!(script.get_record().last_forced_epoch > Epoch::ZERO, !restarts_etcd);
+        assert_eq!(script.get_record().membership.last_forced_epoch > Epoch::ZERO, !restarts_etcd);
         script.crash_writer();
         script.force_promote(C);
         assert_eq!(script.list_damage(), [true]);
@@ -179,7 +180,9 @@ fn commit_that_promotes_a_partial_replica_lists_its_snapshots_as_damaged() {
     let mut script = Script::start_with_partial_replica();
     script.host += 1;
     script.simulation.start_owner(script.host, Some(C)).unwrap();
-    script.wait_until("the commit", |script| script.get_record().last_forced_epoch > Epoch::ZERO);
+    script.wait_until("the commit", |script| {
+        script.get_record().membership.last_forced_epoch > Epoch::ZERO
+    });
     script.cut_power(&[C]);
     script.run_for(10 * SECOND);
     let list = &script.get_record().snapshots;
@@ -280,7 +283,7 @@ fn damage_in_a_record_of_format_2_moves_to_the_directory() {
         let list = &script.get_record().snapshots;
         Vec::from_iter(list.published.iter().map(|snapshot| list.is_damaged(snapshot)))
     };
-    script.update_record(|record| record.snapshots.format_2_damage_epoch = record.epoch);
+    script.update_record(|record| record.snapshots.format_2_damage_epoch = record.membership.epoch);
     assert_eq!(list_damage(&script), [true, false]);
 
     script.attach_writer();
@@ -303,7 +306,7 @@ fn damage_in_a_record_of_format_2_leaves_with_the_discarded_history() {
     script.start_nodes(&[A, B]);
     script.wait_until_quarantined(&[A, B]);
     script.crash_writer();
-    script.update_record(|it| it.snapshots.format_2_damage_epoch = it.last_forced_epoch);
+    script.update_record(|it| it.snapshots.format_2_damage_epoch = it.membership.last_forced_epoch);
     script.force_promote(A);
     assert_eq!(script.list_damage(), [false]);
 }
@@ -388,7 +391,9 @@ fn rebuild_follows_the_lost_record_about_a_promotion_of_format_2() {
         script.cut_power(&[A, B]);
         assert_eq!(script.get_summary(C).intact_snapshot_epoch, None);
         if is_damaged {
-            script.update_record(|it| it.snapshots.format_2_damage_epoch = it.epoch.get_next());
+            script.update_record(|it| {
+                it.snapshots.format_2_damage_epoch = it.membership.epoch.get_next()
+            });
         }
         script.attach_writer();
         script.run_for(10 * SECOND);
@@ -404,7 +409,7 @@ fn read_only_volume_lists_its_snapshots_after_a_rebuild() {
     script.cut_power(&[B, C]);
     script.rebuild_lost_record();
     assert_eq!(script.list_damage(), [false]);
-    assert_eq!(script.get_record().report.availability, Availability::ReadOnly);
+    assert_eq!(script.get_record().status.report.availability, Availability::ReadOnly);
     assert_eq!(script.list_readable_blocks(0), [true; 3]);
 }
 
@@ -617,7 +622,7 @@ fn load_catalog_during_late_deletion(script: &mut Script) {
         get_owner_request(channel, message, &[C]).is_some()
     });
     script.update_record(|record| {
-        (record.snapshots.is_unconfirmed, record.min_write_replicas) = (true, 3)
+        (record.snapshots.is_unconfirmed, record.specification.min_write_replicas) = (true, 3)
     });
     script.attach_writer();
     script.wait_until("the read of the directory", |_| is_read_sent.get());
@@ -674,7 +679,7 @@ fn write_waits_if_no_block_of_the_pool_is_known_to_be_free() {
     // No member's copy of these blocks is trusted, and only three members can verify them.
     script.cut_power(&[C]);
     script.update_record(|record| {
-        record.lost_blocks.format_3_conflicts = vec![Extent::from_range(pool)];
+        record.status.lost_blocks.format_3_conflicts = vec![Extent::from_range(pool)];
     });
     script.attach_writer();
     let id = script.submit_write(0);
@@ -719,7 +724,7 @@ fn start_with_lost_pool(is_page_lost: bool) -> Script {
     }
     script.attach_writer();
     script.scrub_volume();
-    assert!(area.get_pool().all(|it| script.get_record().lost_blocks.contains_block(it)));
+    assert!(area.get_pool().all(|it| script.get_record().status.lost_blocks.contains_block(it)));
     script
 }
 

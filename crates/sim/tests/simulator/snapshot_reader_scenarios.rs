@@ -141,7 +141,7 @@ fn partly_resynced_replica_serves_no_snapshot_before_or_after_its_history_is_dis
 #[test]
 fn lagging_member_reports_no_hole_from_before_the_snapshot() {
     let mut script = Script::start_with_snapshot();
-    script.update_record(|record| record.write_quorum = WriteQuorum::Majority);
+    script.update_record(|record| record.specification.write_quorum = WriteQuorum::Majority);
     script.wait_until("a majority suffices", |script| script.get_record().has_majority_head());
     script.write_block(0);
     script.hold_writes([(C, script.get_summary(C).sequence)]);
@@ -182,7 +182,8 @@ fn read_assembles_blocks_that_no_replica_has_together_and_requests_their_repair(
         }
         script.attach_writer();
         script.wait_until("the scrub", |script| {
-            script.get_record().last_scrub.request == script.get_record().scrub_request
+            script.get_record().status.last_scrub.request
+                == script.get_record().specification.scrub_request
         });
         for node in [A, B, C] {
             assert_eq!(script.read_first_snapshot(Some(node)), Ok(()));
@@ -235,7 +236,7 @@ impl Script {
 
     fn wait_until_read_only(&mut self) {
         self.wait_until("the volume is read-only", |script| {
-            script.get_record().report.availability == Availability::ReadOnly
+            script.get_record().status.report.availability == Availability::ReadOnly
         });
     }
 }
@@ -321,7 +322,7 @@ fn rebuild_cancels_a_deletion_that_no_owner_has_executed() {
     script.abandon_writer();
     script.update_record(|record| record.snapshots.requests.push(SnapshotRequest::Delete(id)));
     script.update_record(|record| {
-        record.owner = None;
+        record.membership.owner = None;
         record.snapshots.published.clear();
         record.snapshots.note_rebuild();
     });

@@ -101,7 +101,7 @@ fn start_with_migrated_snapshot(node: NodeIndex, write_count: usize) -> Script {
     for node in [A, B, C] {
         script.simulation.cluster.get_oracle_mut(0).record_corruption(node, BLOCK);
     }
-    script.update_record(|record| record.are_members_compared = false);
+    script.update_record(|record| record.membership.are_members_compared = false);
     script
 }
 
@@ -117,7 +117,10 @@ fn snapshot_read_fails_on_a_block_that_differs_between_uncompared_members() {
         let expected = Err(SnapshotReadError::Corrupt { block: BLOCK });
         assert_eq!(read_snapshot_block(&mut script, BLOCK), expected, "node={node}");
         assert_eq!(read_snapshot_block(&mut script, BLOCK + 1), Ok(()));
-        assert!(script.get_record().scrub_request > script.get_record().last_scrub.request);
+        assert!(
+            script.get_record().specification.scrub_request
+                > script.get_record().status.last_scrub.request
+        );
 
         script.cut_power(&[(node + 1) % 3]);
         assert_eq!(read_snapshot_block(&mut script, BLOCK), expected, "node={node}");
@@ -125,7 +128,9 @@ fn snapshot_read_fails_on_a_block_that_differs_between_uncompared_members() {
 
         script.start_nodes(&[A, B, C]);
         script.attach_writer();
-        script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+        script.wait_until("the comparison", |script| {
+            script.get_record().membership.are_members_compared
+        });
         assert_eq!(read_snapshot_block(&mut script, BLOCK), expected, "node={node}");
     }
 }
@@ -157,14 +162,16 @@ fn snapshot_keeps_an_old_block_that_format_2_has_saved() {
     let violations = [A, B, C].into_iter().filter_map(|node| {
         let mut script = start_with_migrated_snapshot(node, 2);
         // An owner of format 2 compares no members before it saves a block.
-        script.update_record(|record| record.are_members_compared = true);
+        script.update_record(|record| record.membership.are_members_compared = true);
         script.attach_writer();
         script.write_block(BLOCK);
         script.release_writer();
 
-        script.update_record(|record| record.are_members_compared = false);
+        script.update_record(|record| record.membership.are_members_compared = false);
         script.attach_writer();
-        script.wait_until("the comparison", |script| script.get_record().are_members_compared);
+        script.wait_until("the comparison", |script| {
+            script.get_record().membership.are_members_compared
+        });
         script.scrub_volume();
         let query = Query::Read(script.get_snapshot(0), Extent::from_block(BLOCK));
         script.start_query(query, None).wait_for_outcome(&mut script.simulation).err()
@@ -239,7 +246,7 @@ fn replica_that_has_missed_a_fill_contradicts_no_snapshot_of_an_uncompared_clone
     script.release_writer();
     script.start_nodes(&[C]);
     script.update_record(|record| {
-        record.are_members_compared = false;
+        record.membership.are_members_compared = false;
         record.clone_state.iter_mut().for_each(|state| state.progress = Default::default());
     });
     assert_eq!(read_snapshot_block(&mut script, 1), Ok(()));

@@ -33,7 +33,9 @@ impl Script {
     }
 
     fn unassign_c(&mut self) {
-        self.update_record(|record| record.assignments.retain(|it| it.node != get_node_name(C)));
+        self.update_record(|record| {
+            record.membership.assignments.retain(|it| it.node != get_node_name(C))
+        });
     }
 
     /// The overwrite of a lost block waits for every assigned replica. C is assigned again afterwards.
@@ -45,7 +47,7 @@ impl Script {
 
     /// Returns whether C's resync has begun, or waits only for the writes of an absent member.
     fn has_checked_c(&self) -> bool {
-        let mut reasons = self.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+        let mut reasons = self.get_record().status.report.replicas.iter().flat_map(|it| &it.reason);
         !self.get_summary(C).is_intact() || reasons.any(|it| it.contains("about to overwrite"))
     }
 
@@ -68,7 +70,7 @@ impl Script {
         self.wait_until_in_sync(&[A, B, C]);
         self.wait_until("no block is lost", |script| {
             let record = script.get_record();
-            record.lost_blocks.extents.is_empty()
+            record.status.lost_blocks.extents.is_empty()
                 && record.snapshots.lost_ranges.is_empty()
                 && !record.snapshots.has_work()
         });
@@ -83,7 +85,8 @@ impl Script {
     /// C holds the first snapshot, and the other replicas have lost their directory.
     pub fn assert_resync_waits_for_deletion(&mut self) {
         self.wait_until("the reason", |script| {
-            let mut reasons = script.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+            let mut reasons =
+                script.get_record().status.report.replicas.iter().flat_map(|it| &it.reason);
             reasons.any(|reason| reason.contains("lost the snapshot directory"))
         });
         self.run_for(20 * SECOND);
@@ -102,7 +105,8 @@ impl Script {
     /// Requires that C is reported as the only copy of the first snapshot, and stays intact.
     pub fn assert_only_copy_is_kept(&mut self) {
         self.wait_until("the reason", |script| {
-            let mut reasons = script.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+            let mut reasons =
+                script.get_record().status.report.replicas.iter().flat_map(|it| &it.reason);
             reasons.any(|it| it.contains("the only copy of a snapshot") && it.contains("@first)"))
         });
         self.run_for(20 * SECOND);
@@ -149,7 +153,7 @@ impl Script {
         script.wait_until_in_sync(&[A]);
         (0..3).for_each(|block| _ = script.write_block(block));
         script.release_writer();
-        script.update_record(|record| record.min_write_replicas = 2);
+        script.update_record(|record| record.specification.min_write_replicas = 2);
         script.run_for(60 * SECOND);
         let page = script.list_dependencies()[1];
         for (node, block) in corrupt_node.map(|node| (node, 1)).into_iter().chain([(A, page)]) {
@@ -228,7 +232,7 @@ fn start_with_lost_entry_on_absent_member(is_page_changed: bool) -> Script {
     script.lose_blocks_without_c(&[1]);
     script.start_nodes(&[A, B]);
     script.attach_writer();
-    script.wait_until("the takeover", |it| it.get_record().owner.is_some());
+    script.wait_until("the takeover", |it| it.get_record().membership.owner.is_some());
     script.run_for(SECOND);
     let sequence = script.get_summary(A).sequence;
     // The first two writes put the loss intent into the directory and its copy.
@@ -337,7 +341,9 @@ fn removal_or_deletion_ends_the_wait_for_an_unsettled_loss() {
         script.run_for(20 * SECOND);
         assert!(!script.are_in_sync(&[A, C]));
         if is_removal {
-            script.update_record(|it| it.assignments.retain(|it| it.node != get_node_name(B)));
+            script.update_record(|it| {
+                it.membership.assignments.retain(|it| it.node != get_node_name(B))
+            });
         } else {
             script.request_snapshot_deletion("first");
         }
@@ -372,7 +378,8 @@ fn only_copy_is_kept_while_another_replica_is_about_to_make_the_volume_writable(
     script.start_nodes(&[A, B, C]);
     script.attach_writer();
     script.wait_until("the reason", |script| {
-        let mut reasons = script.get_record().report.replicas.iter().flat_map(|it| &it.reason);
+        let mut reasons =
+            script.get_record().status.report.replicas.iter().flat_map(|it| &it.reason);
         reasons.any(|reason| reason.contains("the only copy of a snapshot"))
     });
     assert!(script.get_summary(C).is_intact());
@@ -509,7 +516,7 @@ fn corrupt_page_of_one_source_delays_no_resync() {
         let (mut script, saved_block) = Script::start_with_unchanged_page();
         let page = script.get_area().get_map_block(1, 0);
         script.release_writer();
-        script.update_record(|record| record.min_write_replicas = min_write_replicas);
+        script.update_record(|record| record.specification.min_write_replicas = min_write_replicas);
         script.run_for(60 * SECOND);
         for block in [page, saved_block] {
             let corruption = Corruption::DataBit;
@@ -553,7 +560,7 @@ fn only_copy_is_kept_while_the_pool_has_conflicts() {
     let mut script = Script::start_with_lost_entry();
     script.release_writer();
     let pool = Extent::from_range(script.get_area().get_pool());
-    script.update_record(|record| record.lost_blocks.format_3_conflicts = vec![pool]);
+    script.update_record(|record| record.status.lost_blocks.format_3_conflicts = vec![pool]);
     script.attach_writer();
     script.start_nodes(&[C]);
     script.assert_only_copy_is_kept();
@@ -725,7 +732,7 @@ fn lost_entry_that_a_crashed_owner_did_not_publish_is_reported_and_restored() {
         script.update_record(|record| {
             record.snapshots.lost_ranges.clear();
             record.snapshots.is_loss_scan_pending = false;
-            record.lost_blocks = Default::default();
+            record.status.lost_blocks = Default::default();
         });
         script.attach_writer();
         if is_reported_first {
@@ -978,7 +985,7 @@ fn status_names_all_snapshots_for_whose_lost_page_a_resync_waits() {
     script.start_nodes(&[A, C]);
     script.attach_writer();
     script.assert_only_copy_is_kept();
-    let replicas = &script.get_record().report.replicas;
+    let replicas = &script.get_record().status.report.replicas;
     let reasons = String::from_iter(replicas.iter().flat_map(|it| it.reason.clone()));
     assert!(reasons.contains("@second)"), "{reasons}");
     ["first", "second"].into_iter().for_each(|name| script.request_snapshot_deletion(name));
@@ -999,7 +1006,7 @@ fn status_names_all_snapshots_for_whose_lost_directory_a_resync_waits() {
     script.start_nodes(&[A, B, C]);
     script.attach_writer();
     script.assert_resync_waits_for_deletion();
-    let replicas = &script.get_record().report.replicas;
+    let replicas = &script.get_record().status.report.replicas;
     let reasons = String::from_iter(replicas.iter().flat_map(|it| it.reason.clone()));
     let has_all_names = reasons.contains("@first") && reasons.contains("@second");
     assert!(has_all_names, "the reason omits a snapshot: {reasons}");
@@ -1125,7 +1132,7 @@ fn lose_page_and_checksum(script: &mut Script) {
     script.attach_writer();
     script.wait_until_in_sync(&[A, B]);
     script.scrub_volume();
-    assert!(script.get_record().lost_blocks.extents.contains(&Extent::from_block(block)));
+    assert!(script.get_record().status.lost_blocks.extents.contains(&Extent::from_block(block)));
 }
 
 /// C cannot read block 2, so only its page shows that the snapshot has the volume's block.
@@ -1204,7 +1211,7 @@ fn read_only_owner_lists_the_snapshots_while_a_repair_of_the_directory_is_queued
     for node in [A, B] {
         script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
     }
-    script.update_record(|record| record.min_write_replicas = 3);
+    script.update_record(|record| record.specification.min_write_replicas = 3);
     script.rebuild_lost_record();
     script.wait_until("the snapshots are listed", |it| !it.get_record().snapshots.is_unconfirmed);
     let list = &script.get_record().snapshots;

@@ -398,7 +398,8 @@ fn overwrite_of_a_lost_block_is_refused_until_an_unmounted_disk_returns_or_is_re
         let expected = [script.get_snapshot(0).id];
         assert_eq!(script.get_record().snapshots.blocking_snapshots, expected);
         if is_removed {
-            let (node, head) = (get_node_name(C), script.get_record().head.clone().unwrap());
+            let (node, head) =
+                (get_node_name(C), script.get_record().membership.head.clone().unwrap());
             let disk_id = head.find_member(&node).unwrap().disk_id;
             script.update_record(|record| record.remove_former_disk(&node, disk_id));
         } else {

@@ -70,7 +70,7 @@ impl Script {
         let submit_write = |chunk| self.submit_chunks(OperationKind::Write, chunk..chunk + 1);
         let ids: Vec<_> = (2..CHUNK_COUNT).map(submit_write).collect();
         assert!(self.wait_for_outcome(ids[0]) && !self.wait_for_outcome(ids[ids.len() - 1]));
-        assert_eq!(self.get_record().report.availability, Availability::ReadOnly);
+        assert_eq!(self.get_record().status.report.availability, Availability::ReadOnly);
     }
 
     fn write_chunks(&mut self, chunks: Range<u64>) {

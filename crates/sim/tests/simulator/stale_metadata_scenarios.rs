@@ -49,7 +49,7 @@ fn idle_owner_finds_an_assignment_whose_event_was_dropped() {
     script.inject_fault(Fault::SetMemberFault(script.host, None));
     script.wait_until("the owner has the assignment", |script| {
         let owner = script.simulation.cluster.get_coordinator(script.host).unwrap();
-        owner.get_record().assignments.len() == 4
+        owner.get_record().membership.assignments.len() == 4
     });
 }
 

@@ -20,7 +20,7 @@ const MAX_OUTAGE: Duration = Duration::from_secs(13);
 impl Script {
     fn assert_writable_after_outage(&mut self) {
         self.run_for(MAX_OUTAGE);
-        assert_eq!(self.get_record().report.availability, Availability::Writable);
+        assert_eq!(self.get_record().status.report.availability, Availability::Writable);
         self.write_block(3);
     }
 }
@@ -75,7 +75,7 @@ fn stalled_urgent_resync_restarts_with_a_returned_source() {
     script.write_block(0);
     script.release_writer();
     script.cut_power(&[B]);
-    script.update_record(|record| record.min_write_replicas = 3);
+    script.update_record(|record| record.specification.min_write_replicas = 3);
     script.hold_messages(|channel, message| {
         matches!(channel, Channel::Requests(connection) if connection.node == A)
             && matches!(message, Message::Request(Request::Peer { .. }))

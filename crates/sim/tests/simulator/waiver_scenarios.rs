@@ -36,7 +36,7 @@ fn volume_proceeds_without_a_dead_node_which_is_resynced_on_its_return() {
     script.assert_awaited(&[C]);
     waive_node(&mut script, C);
     script.wait_until_in_sync(&[A, B]);
-    assert_eq!(script.get_record().waiver, None);
+    assert_eq!(script.get_record().membership.waiver, None);
     let second_stamp = script.write_block(BLOCKS[1]);
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], first_stamp), (BLOCKS[1], second_stamp)]);
@@ -95,16 +95,16 @@ fn evidence_of_a_rollback_stays_in_the_record_throughout_the_next_takeover() {
     script.attach_writer();
     script.assert_awaited(&[C]);
     let (epoch, evidence) =
-        (script.get_record().epoch, script.get_record().report.evidence.clone());
+        (script.get_record().membership.epoch, script.get_record().status.report.evidence.clone());
     assert!(evidence.is_some());
 
     script.crash_writer();
     script.attach_writer();
-    script.wait_until("the takeover", |script| script.get_record().epoch > epoch);
-    assert_eq!(script.get_record().report.evidence, evidence);
+    script.wait_until("the takeover", |script| script.get_record().membership.epoch > epoch);
+    assert_eq!(script.get_record().status.report.evidence, evidence);
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
-    assert_eq!(script.get_record().report.evidence, None);
+    assert_eq!(script.get_record().status.report.evidence, None);
 }
 
 #[test]

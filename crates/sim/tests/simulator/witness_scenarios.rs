@@ -32,7 +32,7 @@ fn restore_metadata(script: &mut Script, (record, witnesses): (StoredRecord, Wit
 fn assign_replacement(script: &mut Script, node: NodeIndex) {
     script.update_record(|record| {
         let previous = record.clone();
-        record.assignments.push(Assignment::new(get_node_name(node)));
+        record.membership.assignments.push(Assignment::new(get_node_name(node)));
         record.require_witnesses(&previous);
     });
 }
@@ -109,7 +109,7 @@ fn first_generation_waits_for_the_round_of_a_replacement() {
     assign_replacement(&mut script, D);
     script.attach_writer();
     script.run_for(20 * SECOND);
-    assert_eq!(script.get_record().head, None);
+    assert_eq!(script.get_record().membership.head, None);
     script.start_nodes(&[F]);
     script.wait_until_in_sync(&[A, D]);
 }
@@ -222,7 +222,7 @@ fn blank_nodes_do_not_confirm_a_record_that_lacks_its_replacements() {
     script.attach_writer();
     script.run_for(20 * SECOND);
     script.assert_unavailable();
-    assert_eq!(script.get_record().head, None);
+    assert_eq!(script.get_record().membership.head, None);
 }
 
 #[test]
@@ -269,9 +269,9 @@ fn restore_beside_a_former_owner(has_quorum: bool) -> Script {
 #[test]
 fn former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion() {
     let mut script = restore_beside_a_former_owner(true);
-    let head = script.get_record().head.clone();
+    let head = script.get_record().membership.head.clone();
     script.run_for(20 * SECOND);
-    assert_eq!(script.get_record().head, head);
+    assert_eq!(script.get_record().membership.head, head);
     assert!(!is_confirmed(&script));
     assert_eq!(script.get_count("witnesses: promotion forced without a quorum"), 0);
 }
@@ -292,7 +292,9 @@ fn promotion_is_prepared_only_after_its_round() {
     script.crash_writer();
     script.host += 1;
     script.simulation.start_owner(script.host, Some(A)).unwrap();
-    script.wait_until("the acquisition", |it| it.get_record().unwitnessed_promotion.is_some());
+    script.wait_until("the acquisition", |it| {
+        it.get_record().membership.unwitnessed_promotion.is_some()
+    });
     // No round runs on a full store.
     script.simulation.cluster.is_metadata_full = true;
     let limit = script.simulation.get_time() + 5 * SECOND;
@@ -302,7 +304,7 @@ fn promotion_is_prepared_only_after_its_round() {
     });
     script.simulation.cluster.is_metadata_full = false;
     script.wait_until("the promotion", |it| {
-        it.get_record().last_forced_epoch == it.get_record().epoch
+        it.get_record().membership.last_forced_epoch == it.get_record().membership.epoch
     });
     assert_eq!(script.get_count("witnesses: round finished"), 1);
 }

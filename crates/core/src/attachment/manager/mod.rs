@@ -178,7 +178,12 @@ impl AttachmentManager {
     /// Handles a watch event, which may be late or repeated.
     pub fn handle_record_change(&mut self, record: Option<&VolumeRecord>, now: Duration) {
         fn select_fields(record: &VolumeRecord) -> impl PartialEq {
-            (record.epoch, &record.owner, &record.attachments, &record.handover_request)
+            (
+                record.membership.epoch,
+                &record.membership.owner,
+                &record.attachments,
+                &record.membership.handover_request,
+            )
         }
         if record.map(select_fields) != self.record.as_deref().map(select_fields) {
             self.schedule_read(now);
@@ -198,7 +203,7 @@ impl AttachmentManager {
             let lacks_socket = |entry: &Attachment| entry.is_explicit() && entry.socket.is_none();
             if record.attachments.iter_on_gateway(&self.gateway).any(lacks_socket)
                 || record.attachments.unconfirmed_gateways.contains(&self.gateway)
-                || record.confirmed_term != known.confirmed_term
+                || record.membership.confirmed_term != known.membership.confirmed_term
             {
                 self.schedule_read(now);
             }

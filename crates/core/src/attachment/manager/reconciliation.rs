@@ -49,8 +49,10 @@ impl AttachmentManager {
             Ok((None, _)) => return self.handle_missing_volume(now),
             Err(failure) => return self.handle_failure(failure, now),
         };
-        let is_marked =
-            matches!(stored.record.report.availability, Availability::MetadataOutdated { .. });
+        let is_marked = matches!(
+            stored.record.status.report.availability,
+            Availability::MetadataOutdated { .. }
+        );
         let is_restored = known.is_some_and(|known| is_record_rolled_back(&known, &stored.record));
         // Such a record closes no connection, since its rebuild may list their attachments again.
         if is_marked || (is_restored && !matches!(self.ownership, Ownership::None)) {
@@ -110,7 +112,7 @@ impl AttachmentManager {
         if known.is_some_and(|known| is_record_rolled_back(known, &stored.record)) {
             return self.schedule_read(now);
         }
-        let get_epoch = |record: &VolumeRecord| (record.volume.id, record.epoch);
+        let get_epoch = |record: &VolumeRecord| (record.volume.id, record.membership.epoch);
         let is_same_epoch = known.map(get_epoch) == Some(get_epoch(&stored.record));
         self.handover_deadline.take_if(|_| !is_same_epoch);
         self.adopt_record(Some(Arc::new(stored.record.clone())));
@@ -228,7 +230,7 @@ impl AttachmentManager {
             self.schedule_read(now + POLL_INTERVAL);
         }
         if is_blocked && is_needed && plan == (Plan::Follow { can_request_handover: true }) {
-            record.handover_request = Some(self.gateway.clone());
+            record.membership.handover_request = Some(self.gateway.clone());
         }
 
         if plan == Plan::Acquire && is_needed {

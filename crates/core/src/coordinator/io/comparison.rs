@@ -170,7 +170,7 @@ impl Comparison {
         losses: &mut LossTracker,
         waiting_reads: impl Iterator<Item = Extent>,
     ) {
-        if self.is_finished || volume.get_record().are_members_compared {
+        if self.is_finished || volume.get_record().membership.are_members_compared {
             self.running.clear();
             self.gate = Gate::Open;
             return;
@@ -183,7 +183,8 @@ impl Comparison {
                 self.start_chunk(volume, chunk);
             }
         }
-        let member_count = volume.get_record().head.as_ref().map(|head| head.members.len());
+        let member_count =
+            volume.get_record().membership.head.as_ref().map(|head| head.members.len());
         if member_count == Some(self.readers.len()) && self.poll_followers(volume) {
             self.continue_scan(volume, losses);
         }

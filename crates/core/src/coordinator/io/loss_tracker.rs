@@ -64,7 +64,7 @@ impl LossTracker {
         if std::mem::replace(&mut self.is_loaded, true) {
             return;
         }
-        let losses = &record.lost_blocks;
+        let losses = &record.status.lost_blocks;
         losses.extents.iter().for_each(|&extent| self.mark_suspect(extent));
         self.conflicts = losses.collect_unmigrated_conflicts();
         self.unmigrated_conflicts = self.conflicts.clone();

@@ -123,8 +123,8 @@ impl Batch {
         let followers = || volume.list_replicas().filter(ReplicaView::is_writable_follower);
         let spare_count =
             followers().filter(|it| !it.is_space_low() && !has_refused_any(it)).count();
-        let can_eject =
-            spare_count >= volume.get_record().min_write_replicas && !volume.is_metadata_failing();
+        let can_eject = spare_count >= volume.get_record().specification.min_write_replicas
+            && !volume.is_metadata_failing();
         let is_refused = |&index: &usize| followers().any(|it| self.has_refused(&it, index));
         let refused_indexes = part_indexes.clone().filter(|index| !can_eject && is_refused(index));
         let refused: Vec<_> = refused_indexes.map(|index| self.parts[index].0).collect();
@@ -288,7 +288,7 @@ impl Reservations {
 
     /// Returns whether writes must fail, because replicas that take none are required for them.
     pub fn poll_exhaustion(&mut self, volume: &VolumeAccess) -> bool {
-        let min_count = volume.get_record().min_write_replicas;
+        let min_count = volume.get_record().specification.min_write_replicas;
         let is_full = !volume.has_enough_followers()
             && volume.list_replicas().filter(ReplicaView::is_follower).count() >= min_count;
         let now = volume.get_time();

@@ -41,7 +41,7 @@ impl Scrub {
     /// Resumes the record's unfinished scrub if its findings still apply.
     fn new(io: &InspectionIo) -> Self {
         let record = io.volume.get_record();
-        let (request, epoch) = (record.scrub_request, record.epoch);
+        let (request, epoch) = (record.specification.scrub_request, record.membership.epoch);
         let scrub = Self {
             result: ScrubResult {
                 request,
@@ -50,16 +50,21 @@ impl Scrub {
                 ..ScrubResult::default()
             },
             next_block: 0,
-            read_nodes: record.assignments.iter().map(|entry| entry.node.clone()).collect(),
+            read_nodes: record
+                .membership
+                .assignments
+                .iter()
+                .map(|entry| entry.node.clone())
+                .collect(),
             checkpoint_time: io.volume.get_time(),
             checkpoint_interval: MIN_CHECKPOINT_INTERVAL,
         };
-        let progress = record.scrub_progress.clone().filter(|progress| {
+        let progress = record.status.scrub_progress.clone().filter(|progress| {
             progress.result.request == request
                 && progress.result.epoch
-                    >= io.volume.get_min_scrub_epoch().max(record.last_forced_epoch)
+                    >= io.volume.get_min_scrub_epoch().max(record.membership.last_forced_epoch)
                 && progress.members == list_members(record)
-                && progress.confirmed_term == record.confirmed_term
+                && progress.confirmed_term == record.membership.confirmed_term
         });
         match progress {
             Some(ScrubProgress { result, next_block, read_nodes, .. }) => {
@@ -83,13 +88,14 @@ impl Scrub {
             next_block: self.next_block,
             read_nodes: self.read_nodes.clone(),
             members: list_members(record),
-            confirmed_term: record.confirmed_term,
+            confirmed_term: record.membership.confirmed_term,
         }
     }
 
     fn list_unread_nodes(&self, record: &VolumeRecord) -> Vec<Name> {
         let has_read_enough = self.read_nodes.len() >= REPLICA_COUNT;
-        let required = record.assignments.iter().filter(|it| !(it.is_retiring && has_read_enough));
+        let required =
+            record.membership.assignments.iter().filter(|it| !(it.is_retiring && has_read_enough));
         required
             .map(|entry| &entry.node)
             .filter(|it| !self.read_nodes.contains(it))
@@ -99,7 +105,7 @@ impl Scrub {
 }
 
 fn list_members(record: &VolumeRecord) -> Vec<Member> {
-    record.head.as_ref().map(|head| head.members.clone()).unwrap_or_default()
+    record.membership.head.as_ref().map(|head| head.members.clone()).unwrap_or_default()
 }
 
 #[derive(Clone, Default, Hash)]
@@ -150,7 +156,8 @@ impl Scrubber {
             compare_copies(io, inspection, block);
         }
         // A member that has joined since the inspection began has restarted the check.
-        let mut members = io.volume.get_record().head.iter().flat_map(|head| &head.members);
+        let mut members =
+            io.volume.get_record().membership.head.iter().flat_map(|head| &head.members);
         let answer_count = inspection.count_answers();
         if answer_count >= REPLICA_COUNT || members.all(|it| inspection.has_answer_from(&it.node)) {
             io.losses.note_hole(extent.get_end()..inspection.get_hole_end(), answer_count);
@@ -175,8 +182,8 @@ impl Scrubber {
             return;
         }
         let record = io.volume.get_record();
-        let last_result = self.last_result.as_ref().unwrap_or(&record.last_scrub);
-        let is_scrub_due = record.scrub_request > last_result.request;
+        let last_result = self.last_result.as_ref().unwrap_or(&record.status.last_scrub);
+        let is_scrub_due = record.specification.scrub_request > last_result.request;
         io.losses.retry_lost_blocks(io.volume.get_time());
         if io.state.is_changing() || io.volume.list_replicas().any(|it| it.is_joining()) {
             return;

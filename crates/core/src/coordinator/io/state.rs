@@ -46,6 +46,6 @@ impl IoState {
             Self::Changing { entry, is_commit_sent: true, .. } => Some(&**entry),
             _ => None,
         };
-        record.head.iter().chain(unsettled_entry)
+        record.membership.head.iter().chain(unsettled_entry)
     }
 }

@@ -421,7 +421,7 @@ impl Writes {
 
     /// Returns whether `write` has its blocks, and the window has room for it.
     fn is_ready(&self, write: &WaitingWrite, volume: &VolumeAccess) -> bool {
-        let conflicts = &volume.get_record().lost_blocks.format_4_conflicts;
+        let conflicts = &volume.get_record().status.lost_blocks.format_4_conflicts;
         write.list_partial_blocks().all(|block| self.get_pinned_block(block).is_some())
             && !volume.get_window().is_full()
             // A successor would mark these blocks again.

@@ -16,10 +16,12 @@ use crate::{
 fn create_record(head_indexes: &[usize], write_quorum: WriteQuorum) -> VolumeRecord {
     let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
     let nodes = [0, 1, 2].map(|index| create_member(index).node);
-    let record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
-    let record = VolumeRecord { epoch: OWNER_EPOCH, write_quorum, ..record };
+    let mut record = VolumeRecord::new("volume".parse().unwrap(), volume, 2, nodes);
+    record.membership.epoch = OWNER_EPOCH;
+    record.specification.write_quorum = write_quorum;
     let head = create_generation(head_indexes, record.select_quorum(head_indexes.len()));
-    VolumeRecord { head: Some(head.with_comparison_state(true)), ..record }
+    record.membership.head = Some(head.with_comparison_state(true));
+    record
 }
 
 /// Replica `index` is a candidate if `latency_states` has that index.
@@ -66,8 +68,10 @@ fn plan_follows_the_health_of_the_candidates() {
 #[test]
 fn new_owner_or_new_quorum_needs_a_generation() {
     let record = create_record(&[0, 1, 2], All);
-    let new_owner = VolumeRecord { epoch: OWNER_EPOCH.get_next(), ..record.clone() };
-    for record in [new_owner, VolumeRecord { write_quorum: Majority, ..record }] {
+    let (mut new_owner, mut new_quorum) = (record.clone(), record);
+    new_owner.membership.epoch = OWNER_EPOCH.get_next();
+    new_quorum.specification.write_quorum = Majority;
+    for record in [new_owner, new_quorum] {
         let expected = Plan::Change(create_change(&[0, 1, 2], OwnerChanged));
         assert_eq!(plan_with_paces(&record, &[Normal; 3]), expected);
     }

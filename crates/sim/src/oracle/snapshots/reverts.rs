@@ -229,8 +229,8 @@ impl Oracle {
     pub(in crate::oracle) fn check_revert_stage(&mut self, previous: &VolumeRecord) -> CheckResult {
         let (old, new) =
             (previous.snapshots.revert.as_deref(), self.record.snapshots.revert.as_deref());
-        let is_published = self.record.owner.is_some()
-            && previous.epoch == self.record.epoch
+        let is_published = self.record.membership.owner.is_some()
+            && previous.membership.epoch == self.record.membership.epoch
             && previous.version < self.record.version;
         let Some(revert) = new.filter(|_| old != new && is_published).cloned() else {
             return Ok(());

@@ -283,7 +283,8 @@ impl Catalog {
         let mut blocks = area.get_directory_blocks().to_vec();
         match change {
             Change::Create { name, created_millis, slot, import, group_id } => {
-                let (id, size_bytes, epoch) = (new_id, record.volume.size_bytes, record.epoch);
+                let (id, size_bytes, epoch) =
+                    (new_id, record.volume.size_bytes, record.membership.epoch);
                 let is_unconfirmed =
                     group_id.is_some() || record.snapshots.open_creations.contains_key(&name);
                 entries.push(DirectoryEntry {

@@ -46,7 +46,7 @@ fn precedes_promotion(volume: &VolumeAccess, index: usize) -> bool {
     volume
         .get_replica(index)
         .get_last_epoch()
-        .is_none_or(|epoch| epoch < volume.get_record().last_forced_epoch)
+        .is_none_or(|epoch| epoch < volume.get_record().membership.last_forced_epoch)
 }
 
 /// Returns whether a copy of `source_directory` may damage a snapshot that `is_selected` selects.

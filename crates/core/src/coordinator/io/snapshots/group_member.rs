@@ -85,7 +85,7 @@ impl GroupMember {
             return snapshot_id
                 .map(|id| if is_stored { Change::Delete(id) } else { Change::RewriteDirectory });
         }
-        let creation = (may_start && record.are_members_compared)
+        let creation = (may_start && record.membership.are_members_compared)
             .then(|| catalog.plan_group_creation(&record.snapshots, reached_goal))
             .flatten();
         let (phase, now) = (request.phase.clone(), volume.get_time());

@@ -332,7 +332,7 @@ impl Snapshots {
         });
         if let Some(change) = change
             // A snapshot is read from one replica, so every conflict must have its mark first.
-            && (record.are_members_compared || !matches!(change, Change::Create { .. }))
+            && (record.membership.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && (!is_stored || matches!(change, Change::SetLossIntent(_)))))
             && io.volume.get_context().poll_deadline(self.next_change_time)
         {
@@ -369,8 +369,8 @@ impl Snapshots {
             self.lost_blocks.clone_from(lost_blocks);
             catalog.note_lost_blocks(lost_blocks);
         }
-        let is_due = match self.scrub_request.replace(record.last_scrub.request) {
-            Some(request) => request != record.last_scrub.request,
+        let is_due = match self.scrub_request.replace(record.status.last_scrub.request) {
+            Some(request) => request != record.status.last_scrub.request,
             None => {
                 record.snapshots.is_loss_scan_pending || !record.snapshots.lost_ranges.is_empty()
             }

@@ -130,14 +130,18 @@ impl SnapshotIo<'_, '_> {
             let has_former_disk =
                 replica.get_member().is_some_and(|it| record.has_former_disk(&it.node, it.disk_id));
             (has_former_disk || !(replica.is_reader() || replica.is_fallback_reader() || is_blank))
-                && record.quarantined.iter().all(|branch| branch.node != *replica.get_node())
+                && record
+                    .membership
+                    .quarantined
+                    .iter()
+                    .all(|branch| branch.node != *replica.get_node())
         })
     }
 
     /// Returns a node that has a former disk, if reads reach all assigned replicas. Only an operator
     /// can then end `has_unread_replica`.
     pub fn find_former_disk_node(&self) -> Option<Name> {
-        let mut assignments = self.volume.get_record().assignments.iter();
+        let mut assignments = self.volume.get_record().membership.assignments.iter();
         let node = &assignments.find(|assignment| assignment.has_replaced_disk)?.node;
         self.are_all_replicas_readable().then(|| node.clone())
     }
@@ -150,16 +154,21 @@ impl SnapshotIo<'_, '_> {
     /// Returns whether a replica may still supply writes of an earlier owner.
     pub fn may_inherit_writes(&self) -> bool {
         let record = self.volume.get_record();
-        record.head.as_ref().is_some_and(|head| head.epoch != record.epoch)
+        record.membership.head.as_ref().is_some_and(|head| head.epoch != record.membership.epoch)
             && self.volume.list_replicas().any(|replica| {
                 !(replica.is_follower() || replica.is_waiting_for_resync())
-                    && record.quarantined.iter().all(|branch| branch.node != *replica.get_node())
+                    && record
+                        .membership
+                        .quarantined
+                        .iter()
+                        .all(|branch| branch.node != *replica.get_node())
             })
     }
 
     /// Returns a number that no other call returns, in this owner or another. It is never 0.
     pub fn generate_number(&mut self) -> u64 {
-        let (epoch, context) = (self.volume.get_record().epoch, self.volume.get_context());
+        let (epoch, context) =
+            (self.volume.get_record().membership.epoch, self.volume.get_context());
         let inputs = [context.owner.id.0, epoch.0, context.allocate_attempt_number()];
         (self.volume.get_hasher().compute_digest(inputs.map(u64::to_le_bytes).as_flattened())
             as u64)

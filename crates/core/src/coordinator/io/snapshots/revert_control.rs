@@ -70,7 +70,7 @@ pub struct RevertControl {
 }
 
 fn find_own_request(record: &VolumeRecord) -> Option<&Revert> {
-    record.snapshots.find_active_revert().filter(|revert| revert.epoch == record.epoch)
+    record.snapshots.find_active_revert().filter(|revert| revert.epoch == record.membership.epoch)
 }
 
 fn choose_import_step(request: &Revert, import: &ImportedSnapshot) -> Step {
@@ -251,7 +251,7 @@ impl RevertControl {
         };
         catalog.directory.0.iter().any(is_damaged)
             && catalog.revert_intent.is_none_or(|intent| intent.revert_id != revert.id)
-            && !self.is_unstarted(record.epoch, revert)
+            && !self.is_unstarted(record.membership.epoch, revert)
     }
 
     /// Returns whether `revert` is the request of this owner, of `epoch`, and no block can have changed.
@@ -338,7 +338,7 @@ impl RevertControl {
     /// writable successor could tell that, and clients would wait for one.
     pub fn withdraw_request(&self, record: &mut VolumeRecord) {
         if let Some(revert) = record.snapshots.revert.as_deref_mut()
-            && self.is_unstarted(record.epoch, revert)
+            && self.is_unstarted(record.membership.epoch, revert)
         {
             revert.stage = RevertStage::Ended(RevertOutcome::Cancelled);
         }
