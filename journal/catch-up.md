@@ -3,7 +3,7 @@
 ## Problem
 
 0.1.0 repaired a 240 s outage in 431 s. It found changed blocks by reading checksum tables on both sides, let waiting replicas fall further behind, and held its rate at the minimum
-because of latency that it did not cause. `docs/resync.md` has the final figures. **Figures here are single runs on shared virtual machines, unless noted.**
+because of latency that it did not cause. `docs/internals/resync.md` has the final figures. **Figures here are single runs on shared virtual machines, unless noted.**
 
 ## Rooflines
 

@@ -19,7 +19,7 @@ Not checked on real processes: latency targets, the pacer's rates, two different
 
 ## Runs
 
-No history has a lost write or a wrong read. `docs/promises.md` explains the two outages. Their histories were checked up to the outage, and their images were not compared.
+No history has a lost write or a wrong read. `docs/internals/fault-model.md` explains the two outages. Their histories were checked up to the outage, and their images were not compared.
 
 | client | faults or profile | seed | commit | faults | acknowledged writes | checked reads | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -52,7 +52,7 @@ Another model that wrote none of the changes read those from 685e48f to **5a47d6
 
 | change | verdict | state |
 | --- | --- | --- |
-| 4e88637, `is_preemptible`: after one hangup without a write, any read-only export was excused | Hid a product fault | It needs that hangup on the guest's last writable export of that gateway, and then another guest's writable export or the end of a permit. Of 100,000 seeds, [44242 fails](reader-preempts-suspended-process.md). The rest of the exemption is the documented preemption |
+| 4e88637, `is_preemptible`: after one hangup without a write, any read-only export was excused | Hid a product fault | It needs that hangup on the guest's last writable export of that gateway, and then another guest's writable export or the end of a permit. Of 100,000 seeds, [44242 fails](bugs/reader-preempts-suspended-process.md). The rest of the exemption is the documented preemption |
 | 4e88637, `is_unrecorded` included every suspended or preempted writer, for two refusals | Weaker | It is as before. One case remains: a `Fenced` closure of a preempted writer that returned while the volume was shared, after the sharing has ended. None of 100,000 seeds fails |
 | 1e6730f deleted the planted bug `socket-writer-not-preempted`, which no seed caught | Weaker | Restored. `suspended_process_loses_write_access_only_to_a_successor_that_wrote` fails with its patch |
 | 34ebe37: the operator promotes if no replica reaches a gateway's saved floor. f6b04f0 expects no service then | Weaker | The refusal is right and needs that command. Any reset of the oracle sufficed, and now it must be below that floor. Five seeds that need the promotion pass |
@@ -103,7 +103,7 @@ which is in `oracle_exemption_checks.rs`.
 | A rollback of every copy | No running owner that has acknowledged the write. The product [cannot detect](rollback-of-every-copy.md) that loss either, so such a seed fails | `rollback_is_not_excused_while_the_owner_that_acknowledged_the_write_runs` |
 | An inactive promotion | An intact member. A wiped one had counted too | `reset_adopts_no_older_request_than_an_intact_replica_holds` |
 
-**`remove_blocking_disks` still acts after a timeout of the final write.** Without it, seed 1077 of the test suite fails on a [documented wait](overwrite-of-lost-blocks.md). Seeds whose `io_timeout` is 30 s fail on that wait anyway.
+**`remove_blocking_disks` still acts after a timeout of the final write.** Without it, seed 1077 of the test suite fails on a [documented wait](bugs/overwrite-of-lost-blocks.md). Seeds whose `io_timeout` is 30 s fail on that wait anyway.
 An operator who removes the disk while the write waits, and never repeats the write, was built, and passed 12,000 seeds of `disk-faults` with snapshots. A second model rejected it as the former exemption in a new form.
 
 **Seed 90672157: the verdict "simulator" is right.** The last acknowledged write is 14, and both members hold it. Writes 15 and 16 were never acknowledged or read.
@@ -133,7 +133,7 @@ It also read the lines removed since 6563faf from `oracle/{register,limits,reque
 | `classification/tests.rs` lost its case of a promotion beyond the retained history | Restored as `replica_older_than_the_retained_history_is_quarantined_after_a_promotion`, which catches `promotion-keeps-forks` |
 | `snapshot_restoration_scenarios.rs` lost two faults: a corrupt page of the only source, and a lost saved block beside a wiped replica | Both run again. The first now expects the documented wait |
 | 6d0c239: after any reset, every higher floor excused `SavedFloorMissing` and the operator's promotion | Narrowed to the sequences that existed at the reset: `reset_explains_no_missing_floor_above_the_lost_writes` |
-| db64403: `suspended_writer_stays_fenced_after_a_write_or_a_detach` no longer reuses its tool's name | Accepted. That name is now fenced, which is the [fix's cost](sibling-disconnect-ended-attachment.md). The assertions are unchanged |
+| db64403: `suspended_writer_stays_fenced_after_a_write_or_a_detach` no longer reuses its tool's name | Accepted. That name is now fenced, which is the [fix's cost](bugs/sibling-disconnect-ended-attachment.md). The assertions are unchanged |
 | 764ec4b published saved floors in every seeded run, which masks errors of the proofs | 7b92b6b limits that to about a quarter of the runs |
 | 2ac6424 replaced `rebuild_refuses_endpoints_of_separate_etcd_clusters` by a test whose daemons keep running | Accepted. Its assertions are stricter, but no test starts a controller on a split etcd. Such a controller logs the refusal and cannot register, and the former test did not end within 90 s |
 | `remove_blocking_disks` | **Remains.** It excuses a documented wait, and was added after 6563faf. Two requests to extend it, for seed 90456119, were rejected |
@@ -146,9 +146,9 @@ The verdicts "simulator" on seeds 90672157, 90941126 and 200005483 are right, an
 | argument that no fix exists | verdict |
 | --- | --- |
 | [A rollback of every copy](rollback-of-every-copy.md) | Right if the gateway's saved floor is lost too. **Not if that gateway is only down:** an inexact proof could wait for its floor, or for an operator |
-| [A restore that an absent node hides](restore-hidden-by-absent-node.md) | Right if the writing gateway is absent too. Otherwise an epoch in its saved floor could show the restore |
-| [An old block that format 2 saved](format-2-saved-old-block.md), [a gap during a generation change](gap-during-generation-change.md), [a forking forwarder](forking-forwarder-not-fenced.md), [an unproven returning block](limits-of-resyncs.md) | Right |
-| [A mixed last copy](limits-of-resyncs.md), [conflicts beyond their bound](restored-conflict.md) | These show a cost, and no impossibility |
+| [A restore that an absent node hides](bugs/restore-hidden-by-absent-node.md) | Right if the writing gateway is absent too. Otherwise an epoch in its saved floor could show the restore |
+| [An old block that format 2 saved](bugs/format-2-saved-old-block.md), [a gap during a generation change](bugs/gap-during-generation-change.md), [a forking forwarder](bugs/forking-forwarder-not-fenced.md), [an unproven returning block](limits-of-resyncs.md) | Right |
+| [A mixed last copy](limits-of-resyncs.md), [conflicts beyond their bound](bugs/restored-conflict.md) | These show a cost, and no impossibility |
 
 ## Fifth check
 
@@ -172,8 +172,8 @@ The scrubs of `many_scrubs_do_not_fail_a_resync` are charged the same bytes as b
 
 | argument that no fix exists | verdict |
 | --- | --- |
-| [A writer that leaves without a write](sibling-disconnect-ended-attachment.md), [a paused guest of 0.1.0](paused-guest-of-0-1-0.md) | Right. The gateway receives the same bytes from a client that needs the opposite result |
-| [A reverted `snapshot unfence`](rebuild-reverted-snapshot-unfence.md) | No impossibility. The command could also store the unfence on the nodes, or fail while that gateway is stopped. The result is a refusal, and no wrong data |
+| [A writer that leaves without a write](bugs/sibling-disconnect-ended-attachment.md), [a paused guest of 0.1.0](bugs/paused-guest-of-0-1-0.md) | Right. The gateway receives the same bytes from a client that needs the opposite result |
+| [A reverted `snapshot unfence`](bugs/rebuild-reverted-snapshot-unfence.md) | No impossibility. The command could also store the unfence on the nodes, or fail while that gateway is stopped. The result is a refusal, and no wrong data |
 
 ## Sixth check
 
@@ -290,7 +290,7 @@ The rebuild gave that node up and returned to the parent generation, of whose me
 ### `bitmap-power-loss`
 
 The scenario timed out when a volume's last client disconnected while both members had no power. The owner could not record a clean release, and every member had restarted.
-Nothing then excludes that the absent node has writes which both members have lost, so the refusal is the [documented limit](../docs/promises.md#limits).
+Nothing then excludes that the absent node has writes which both members have lost, so the refusal is the [documented limit](../docs/internals/fault-model.md#limits).
 
 The scenario now pins one client to each volume. It still requires a write after each power loss while the rack is down, which is how it catches a log that is not synced.
 The other option was to start the rack when a volume waits for it. That would have hidden those planted bugs. Pinning gives up takeovers during this scenario; `power-loss` still overlaps with them.

@@ -1,7 +1,7 @@
 # Conflicts are marks on the replicas
 
 **Problem.** A conflict is a block whose valid copies disagree, so no checksum can reject the old one. The record in etcd listed them, and three fixes had grown around that list:
-a bitmap of 100 kB ([resyncs](resync-of-conflicts.md)), an acknowledgement that waited for etcd ([overwrites](overwritten-conflict.md)), and 2,048 fingerprints ([restores](restored-conflict.md)).
+a bitmap of 100 kB ([resyncs](bugs/resync-of-conflicts.md)), an acknowledgement that waited for etcd ([overwrites](bugs/overwritten-conflict.md)), and 2,048 fingerprints ([restores](bugs/restored-conflict.md)).
 Two expected-failure tests remained. Above about 45,000 scattered conflicts the list covered intact blocks, and above 2,048 a restore of etcd could make an overwritten block unreadable.
 The cause of all five is that a fact about a block was stored apart from the writes that change it.
 

@@ -1,7 +1,7 @@
 # The end of a migration needs evidence, or the operator's choice
 
-**Problem.** Three fixes of `migration --revoke` each caused new bugs. The command selected the survivor from [stored flags](revoke-ignores-last-writer.md), which a
-[move](moved-source-survives-revoke.md) dropped and a [reset or restart](wrong-later-writer-flag.md) made wrong. Even correct flags do not show [which guest runs](revoke-keeps-dead-destination.md).
+**Problem.** Three fixes of `migration --revoke` each caused new bugs. The command selected the survivor from [stored flags](bugs/revoke-ignores-last-writer.md), which a
+[move](bugs/moved-source-survives-revoke.md) dropped and a [reset or restart](bugs/wrong-later-writer-flag.md) made wrong. Even correct flags do not show [which guest runs](bugs/revoke-keeps-dead-destination.md).
 
 **Rule.** If the permit has had competing writers, one outlasts it only if `--keep` names it, or if its gateway answers a probe with evidence from an open connection: it has written during
 the present ownership. No other gateway may have an active writer, and a change of the writers repeats the probe, so no rival can have written after the answer. Otherwise the command fails. A lost connection, ownership or process loses the evidence, which can only cause a refusal.
@@ -12,8 +12,8 @@ The record stores one bit, that a client which may have written has left. Writes
 | Always require `--keep` | It breaks the released procedure for guests that open the volume by name |
 | Refuse only while both gateways have a writer | A disconnected source would survive a destination that wrote and left |
 | Keep the flags, and only refuse on them | The first write would still need etcd, and each move would have to carry them |
-| Keep a sole writer that has neither written nor been interrupted | It was the rule at first, and lost data twice: [a lost first write](half-open-writer-without-writes-is-kept.md), and [the answer of another client](stale-probe-answer-keeps-source.md) |
-| Keep the last writer beside an active rival | It was the rule at first. The rival can write after the answer, and [the last writer may be dead](revoke-keeps-dead-source.md) |
+| Keep a sole writer that has neither written nor been interrupted | It was the rule at first, and lost data twice: [a lost first write](bugs/half-open-writer-without-writes-is-kept.md), and [the answer of another client](bugs/stale-probe-answer-keeps-source.md) |
+| Keep the last writer beside an active rival | It was the rule at first. The rival can write after the answer, and [the last writer may be dead](bugs/revoke-keeps-dead-source.md) |
 | `--keep GATEWAY` | A source that has moved is on the destination's gateway. A move changes the attachment's id |
 
 **Cost.** `--revoke` and `takeover` fail in states that they used to decide: the last writer is suspended, its gateway has restarted, or the other gateway has read since. Under a permit each takes up to three more swaps,

@@ -103,8 +103,8 @@ Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed wit
 | `4c1065f`, with `e553ccf`'s oracle for half of the seeds | 2,000,000 | 4, 2,097 | 21, 1,208,813 |
 | `a93c739` | 1,000,000 | 4, 2,240 | 21, 1,321,858 |
 | `dfdf4b1` | 1,000,000 | 4, 2,088 | 21, 1,207,023 |
-| `c81ba69` | 1,000,000 | see `docs/promises.md` | stopped after 12 minutes for the next commit, unchecked |
-| `f25388b` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
-| `9ac600c` | 1,000,000 | see `docs/promises.md` | see `docs/promises.md` |
+| `c81ba69` | 1,000,000 | see `docs/internals/fault-model.md` | stopped after 12 minutes for the next commit, unchecked |
+| `f25388b` | 1,000,000 | see `docs/internals/fault-model.md` | see `docs/internals/fault-model.md` |
+| `9ac600c` | 1,000,000 | see `docs/internals/fault-model.md` | see `docs/internals/fault-model.md` |
 
 On separate machines the audit counter restarts with its node, and was read only at the end, so it says little there.

@@ -24,7 +24,7 @@ A second review, by another model, built no fix either. It examined two designs 
 | Stage the pulls and the stream, and apply them only once they are complete | It needs the space and the recovery of an undo file. The target could also take no overwrite on a full disk |
 | After the promotion, serve each block whose directory, pages and data the resync has not overwritten | It needs a durable set of the overwritten blocks, in the same commit as each. It saves no snapshot whole: a guest's write destroys the old block before its saved copy is pulled |
 
-The loss gives no wrong data. The target serves no snapshot, status calls its image mixed, the promotion's preview names the snapshots, and [its commit](damaged-snapshot-listed-as-ready.md) lists them as damaged.
+The loss gives no wrong data. The target serves no snapshot, status calls its image mixed, the promotion's preview names the snapshots, and [its commit](bugs/damaged-snapshot-listed-as-ready.md) lists them as damaged.
 Until that commit they stay `ready`, since nothing distinguishes a destroyed source from an absent one.
 
 ## A returning block that may be current stays unreadable

@@ -24,4 +24,4 @@ and it served old data. Reads now skip it. The planted bug `full-member-serves-o
 
 ## Result
 
-It stays, off by default. The figures and what it gives up are in [slow nodes](../docs/slow-nodes.md#acknowledgement-on-a-majority).
+It stays, off by default. The figures and what it gives up are in [slow nodes](../docs/internals/slow-nodes.md#acknowledgement-on-a-majority).

@@ -96,7 +96,7 @@ named as lost. A rule that counts absent nodes against `min_write_replicas` miss
 
 Node c is damaged and resyncing when it logs the streamed write 37, which the members a and d acknowledge. The owner crashes, and both members roll back
 to sequence 36. The next owner resyncs c, which overwrites the last copy of write 37. No `Advance` had told c of the acknowledgement.
-This was the unfinished resync in the first limit of [promises.md](../docs/promises.md#limits), but that limit stated 20 ms, and c and the owner both ran for about 100 ms after the write.
+This was the unfinished resync in the first limit of [promises.md](../docs/internals/fault-model.md#limits), but that limit stated 20 ms, and c and the owner both ran for about 100 ms after the write.
 
 **Fix.** A target retains every streamed write past `stream_acked_sequence`, and now saves those past an unproven fork, as a member does. So it needs no `Advance`.
 A quarantine was rejected, because every full power loss during a resync would cause one. `check_discarded_writes` no longer excuses an unfinished resync.
@@ -177,7 +177,7 @@ All of those, and the table at cfe7cc3 above, have fixes or corrected checks. At
 ### The failures at 058cbd2
 
 Both reproduce at 4ff214f. After a restart of etcd during a generation change, the confirmation stored `min_takeover_position`, and the only replica that had reached it then failed.
-That refusal is a [documented limit](../docs/promises.md#limits), which the liveness checks do not model. They were left strict, so such a seed still fails.
+That refusal is a [documented limit](../docs/internals/fault-model.md#limits), which the liveness checks do not model. They were left strict, so such a seed still fails.
 
 | arguments of `trace` | check | the only replica at that position |
 | --- | --- | --- |
@@ -188,9 +188,9 @@ That refusal is a [documented limit](../docs/promises.md#limits), which the live
 
 | fault | state |
 | --- | --- |
-| Old data after two restores | Reproduced and [fixed](old-data-after-two-restores.md) |
-| `snapshot delete` reports success while the snapshot remains | [Fixed](deletion-after-rebuild.md) |
-| A snapshot loses a block that only an outdated replica holds | The guest's overwrite [now waits](overwrite-of-lost-blocks.md). If the replica was unassigned during that write, [its resync waits](lost-entry-during-resync.md) |
+| Old data after two restores | Reproduced and [fixed](bugs/old-data-after-two-restores.md) |
+| `snapshot delete` reports success while the snapshot remains | [Fixed](bugs/deletion-after-rebuild.md) |
+| A snapshot loses a block that only an outdated replica holds | The guest's overwrite [now waits](bugs/overwrite-of-lost-blocks.md). If the replica was unassigned during that write, [its resync waits](bugs/lost-entry-during-resync.md) |
 | The dependency check's common sequence is not limited to the stream's start | Not reproduced. By reading it is harmless: the stream repeats every write after its start |
 | Under `majority`, a departure may not reach back to its replica | Open: `replica_that_left_under_a_majority_keeps_its_unchanged_blocks` |
 | A prepared entry two generations before the head, a rollback and an uncommitted promotion cause a needless quarantine | Open: `uncommitted_promotion_keeps_an_older_prepared_ancestor_of_the_head` |
@@ -224,9 +224,9 @@ The first three causes were also confirmed at 6563faf: with only that rule chang
 | 82002953 restores | simulator | It took a partial copy of a lost head for an intact replica | `partial_copy_of_a_lost_head_is_no_intact_replica` |
 | 82005034 S | simulator | It compared two snapshot lists across a restore, and inferred a deletion | `restore_of_a_list_without_a_snapshot_confirms_no_deletion` |
 | 82009183 `--attachments` | simulator | A gateway that was cut off closes a writer that was fenced and unfenced meanwhile. The check knew only the newest record | `writer_that_was_fenced_and_unfenced_during_an_outage_is_disconnected` |
-| 83005231 space | product | With `min_write_replicas` 1, a replacement became the only member. After a restore it was down, and the others confirmed the old record before a witness counter arrived | [Fixed](restore-hidden-by-absent-node.md) |
-| 561 restores S | product | A promoted replica had the snapshot directory without its copy. After a loss of etcd, that counted as [possible damage from format 2](format-2-damage-after-rebuild.md). Fixed | |
-| 502005 restores S | product | An intact snapshot was listed as damaged, after the promotion of a lagging replica and a fault in its directory | [Fixed](snapshot-of-replaced-history-listed.md) |
+| 83005231 space | product | With `min_write_replicas` 1, a replacement became the only member. After a restore it was down, and the others confirmed the old record before a witness counter arrived | [Fixed](bugs/restore-hidden-by-absent-node.md) |
+| 561 restores S | product | A promoted replica had the snapshot directory without its copy. After a loss of etcd, that counted as [possible damage from format 2](bugs/format-2-damage-after-rebuild.md). Fixed | |
+| 502005 restores S | product | An intact snapshot was listed as damaged, after the promotion of a lagging replica and a fault in its directory | [Fixed](bugs/snapshot-of-replaced-history-listed.md) |
 | 83004245 S, and with S 83002347 restores, 83003456 space, 83004896 disk-faults | product | A write waited for each blocking snapshot in turn, because the status named one at a time | Fixed, and the deadline is no longer extended |
 | 84001900 | simulator | A hung disk delayed the former owner's probe read, and the check attributed its answer to the owner of the new fence | `late_read_reply_belongs_to_the_owner_of_its_session` |
 
@@ -268,47 +268,47 @@ The causes are model-labelled. Each seed reproduces at the commit that its row n
 | seeds | commit | fault | cause | scenario or fix |
 | --- | --- | --- | --- | --- |
 | 94934527 restores, 94934662 restores | 95b1625 | simulator | `UnexpectedError`. By one unchecked trace each, a restored record names a former owner, which closes because it lacks the saved floor of an erased generation. That is correct, and the oracle accepted it only after a reset. It now also does if the owner is below a floor of a descendant that a restore has erased | `oracle_explains_a_missing_saved_floor_after_a_restore` |
-| 94867576 majority | d0870a3 | product, [fixed](lost-node-hid-rollback.md) | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
-| 94824404 disk-faults S | b9f46fc | [fixed](repair-missed-joining-member.md) | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | `snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds` |
+| 94867576 majority | d0870a3 | product, [fixed](bugs/lost-node-hid-rollback.md) | `LostWrite`. Of the two members with the last writes, one is rolled back and one wiped, and etcd is lost. No copy survives. By one unchecked trace, `--lost-node` gives up the gateway's saved floor, which the oracle still requires | `generation_starts_at_the_saved_floor_after_a_rebuild_with_a_lost_node` |
+| 94824404 disk-faults S | b9f46fc | [fixed](bugs/repair-missed-joining-member.md) | `WrongSnapshot`, also at 0473c5f. By one unchecked trace, the only member's block is corrupt while the commit of a second member is in transit. That member repairs it, but the record lists it as lost for the snapshot | `snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds` |
 | 94824112 | b9f46fc | open | `ContentMismatch`, also at 0473c5f. By one unchecked trace, the final check cuts the power before a member of a majority has synced `FinishResync`. That replica is still marked as resyncing | `open_seeds.rs` |
 | 94972848 disk-faults | c3b4e07 | open | `ContentMismatch`. After the final power loss, a node whose checkpoint writes were misdirected recovers from its older checkpoint, and one block is unreadable there. The other members hold it. The cause is not traced further | `open_seeds.rs` |
 | 94786029 space S | ec0c13e | open | Read-only with one faulty node, after every replica's snapshot directory was corrupted. The third replica is not resynced within 15 s, in which the operator deletes two snapshots in turn. Not traced further | None. The seed passes at 2e5c876, without a known fix |
-| 94582619; 94705703; 94800794; 94882592; 313000485 S | 794e389; 88c10b4; b9f46fc; d0870a3; 389c2b0 | open | Unavailable. By one unchecked trace each, etcd restarts while an entry is prepared, and then each replica with the last write fails | [The refusal](gap-during-generation-change.md) |
-| 94675053 `--attachments`, and others | 5ef724c | open | A writer gets a read-only export. In three of four seeds that were read, `volume attach` directly precedes that | [The preemption](reader-preempts-suspended-process.md) |
-| 94745806; 94797151; 94899536 | 71b547a; b9f46fc; d0870a3 | product | A new volume was reported as unavailable while its replicas awaited verification | [Fixed](new-volume-reported-unavailable.md) |
-| 94594031 restores S | 794e389 | product | `--lost-node` selected a quarantined history | [Fixed](kept-history-was-quarantined.md) |
+| 94582619; 94705703; 94800794; 94882592; 313000485 S | 794e389; 88c10b4; b9f46fc; d0870a3; 389c2b0 | open | Unavailable. By one unchecked trace each, etcd restarts while an entry is prepared, and then each replica with the last write fails | [The refusal](bugs/gap-during-generation-change.md) |
+| 94675053 `--attachments`, and others | 5ef724c | open | A writer gets a read-only export. In three of four seeds that were read, `volume attach` directly precedes that | [The preemption](bugs/reader-preempts-suspended-process.md) |
+| 94745806; 94797151; 94899536 | 71b547a; b9f46fc; d0870a3 | product | A new volume was reported as unavailable while its replicas awaited verification | [Fixed](bugs/new-volume-reported-unavailable.md) |
+| 94594031 restores S | 794e389 | product | `--lost-node` selected a quarantined history | [Fixed](bugs/kept-history-was-quarantined.md) |
 | 94416446 disk-faults S | d9b1db7 | simulator | `LostWrite`. The promoting owner's answers predate its generation, so the oracle reset to sequence 0. It now takes at least the head's `start_sequence`, which narrows the exemption. Two models read the trace independently | `rollback_of_a_promoted_replica_excuses_no_write_before_the_promotion` |
 | 94536083 restores S | 0473c5f | open | `LostWrite`. A restore erases a promotion that has acknowledged no write, and the former owner commits before etcd is marked as outdated. Two models read the trace independently | `former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion` |
 | 94536094 restores S | 0473c5f | open | `LostWrite`, also at addd751. By one unchecked trace, a promoted replica is rolled back and etcd lost, and the oracle counts a copy that an earlier promotion gave up | `generation_starts_with_every_acknowledged_write_after_the_loss_of_a_second_promotion` |
-| 94512606 disk-faults | 0473c5f | open | Unavailable. The only holder of `min_takeover_position` was wiped, as in [this limit](gap-during-generation-change.md). Two models read the trace independently | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
-| 94401344 | d9b1db7 | product, [fixed](generation-omitted-unverified-member.md) | A generation omitted a member that awaited verification | `generation_does_not_omit_a_member_that_awaits_verification` |
-| 90589572 | 9a7fa2a | product, [fixed](erased-owner-replaced-entry.md) | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
-| 90566608 restores | 9a7fa2a | product, [fixed](rebuild-could-not-select-promotion.md) | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
-| 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](member-lag-not-adopted.md) |
-| 90700971 disk-faults S | afc57a4 | product | A read failed on two corrupt members without waiting for the third, which lagged | [Fixed](read-skipped-joining-member.md) |
+| 94512606 disk-faults | 0473c5f | open | Unavailable. The only holder of `min_takeover_position` was wiped, as in [this limit](bugs/gap-during-generation-change.md). Two models read the trace independently | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
+| 94401344 | d9b1db7 | product, [fixed](bugs/generation-omitted-unverified-member.md) | A generation omitted a member that awaited verification | `generation_does_not_omit_a_member_that_awaits_verification` |
+| 90589572 | 9a7fa2a | product, [fixed](bugs/erased-owner-replaced-entry.md) | An owner that a restore had erased had the higher epoch. It replaced a prepared entry on every member while that entry's commit was in transit, so no replica holds the head. That head acknowledged no write | `owner_that_a_restore_has_erased_replaces_no_entry_whose_commit_is_in_transit` |
+| 90566608 restores | 9a7fa2a | product, [fixed](bugs/rebuild-could-not-select-promotion.md) | Two promotions diverge, and the restored record names a third head that no replica holds. Giving that up needs `--lost-node` for the last promoted replica, so the rebuild can only select the other history | `rebuild_can_select_a_promotion_of_a_member_of_the_erased_head` |
+| 90686697 disk-faults S | afc57a4 | product | Two members of a majority left in turn, and a resynced source had no departure for the first | [Fixed](bugs/member-lag-not-adopted.md) |
+| 90700971 disk-faults S | afc57a4 | product | A read failed on two corrupt members without waiting for the third, which lagged | [Fixed](bugs/read-skipped-joining-member.md) |
 | 90672157 restores | afc57a4 | simulator | The only member of a promotion was wiped. The reset acknowledged two writes that only non-members had stored | [Corrected](checked-test-changes.md#third-check) |
 | 90657933 space S | afc57a4 | open: its [exemption was undone](checked-test-changes.md#undone) | The operator did not remove the former disk that `min_takeover_position` awaits. A new `Space` reply changed the run, so a scenario replaces the seed | `takeover_needs_no_former_disk_after_a_gap_during_a_generation_change` |
-| 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](restore-hidden-by-absent-node.md) |
+| 90211462 restores, 90298037 | 84cf177 | product | As 83005231, with a rolled-back second member | [Fixed](bugs/restore-hidden-by-absent-node.md) |
 | 90360180 space S | 91afc3e | product | A third replica's request for the bitmap overtook an activation, so it adopted no departure | Fixed in `get_source_bitmap` |
-| 90182712 restores S | b1826d2 | product | A directory without its copy counted as format 2 | [Fixed](creation-in-empty-directory.md) |
-| 90285162 | 84cf177 | product | A partial write failed for a read error that had ended | [Fixed](partial-write-after-read-error.md) |
-| 90288094 restores, and others | 84cf177 | product | The controller lost its backoff | [Fixed](resync-origin-reset-backoff.md) |
-| 90556714, and others | 9a7fa2a | product | A report outlasted its quarantine | [Fixed](resolve-during-release.md) |
+| 90182712 restores S | b1826d2 | product | A directory without its copy counted as format 2 | [Fixed](bugs/creation-in-empty-directory.md) |
+| 90285162 | 84cf177 | product | A partial write failed for a read error that had ended | [Fixed](bugs/partial-write-after-read-error.md) |
+| 90288094 restores, and others | 84cf177 | product | The controller lost its backoff | [Fixed](bugs/resync-origin-reset-backoff.md) |
+| 90556714, and others | 9a7fa2a | product | A report outlasted its quarantine | [Fixed](bugs/resolve-during-release.md) |
 | 90057953 S, and six others | d84a2d7 | product | As 83004245 | Fixed |
 | 73280 and 164513 `--attachments` | d84a2d7 | simulator | A fence closes a process's read-only connection too | `fence_of_an_unrecorded_writer_closes_its_read_only_connection` |
 | 90003044 | d84a2d7 | simulator | The operator did not promote although the last member was below the floor | `rebuilt_head_whose_last_member_is_below_the_floor_needs_a_promotion` |
 | 90283550 majority | 84cf177 | simulator | A lagging member counted as a copy | `lagging_member_is_no_copy_of_a_block_that_the_others_have_lost` |
-| 90539128, 90540388 | 9a7fa2a | product | A read did not wait for an added member whose commit was in transit | [Fixed](read-skipped-joining-member.md) |
+| 90539128, 90540388 | 9a7fa2a | product | A read did not wait for an added member whose commit was in transit | [Fixed](bugs/read-skipped-joining-member.md) |
 | 90355227 restores; 90485015 restores | 91afc3e; 9a7fa2a | simulator | Two checks used the head and the epoch that the operator had given up | `rebuilt_head_may_replace_a_promotion_whose_member_was_given_up` |
 | 90397216 | 91afc3e | simulator | A restart made a removed node count as intact | `removed_node_that_restarts_holds_no_intact_copy` |
 | 90570706, 90475605 S | 9a7fa2a | simulator | An old image returned an earlier write of a discarded history | `old_image_may_return_an_overwritten_write_of_a_discarded_history` |
 | 90503917, as 20217707 | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | The service check did not model `min_takeover_position` | `one_faulty_node_stops_no_volume_after_a_gap_during_a_generation_change` |
 | 90427617 majority S, and others | 9a7fa2a | simulator | A gateway rightly refused a loss that the oracle had excused, and the operator did not promote | [The refusal](rollback-of-every-copy.md) |
 | 90456119 space S, and others | 9a7fa2a | open: its [exemption was undone](checked-test-changes.md#undone) | A write rightly waited for a former disk, which the operator removed only after a timeout that the check does not await | `final_write_needs_no_former_disk` |
-| 90907385 disk-faults | afc57a4 | product | The fifth departure evicted the first | [Fixed](departure-evicted-by-count.md) |
-| 90855785 | afc57a4 | product | The probe of a corrupt block kept a node `slow` | [Fixed](probe-of-corrupt-block.md) |
-| 90951657 | afc57a4 | open | As 90503917, after an uncommitted promotion | [The refusal](gap-during-generation-change.md) |
-| 94076998 disk-faults S | addd751 | product | A reply that waited for a commit followed the start of a resync | [Fixed](read-reply-after-resync-start.md) |
+| 90907385 disk-faults | afc57a4 | product | The fifth departure evicted the first | [Fixed](bugs/departure-evicted-by-count.md) |
+| 90855785 | afc57a4 | product | The probe of a corrupt block kept a node `slow` | [Fixed](bugs/probe-of-corrupt-block.md) |
+| 90951657 | afc57a4 | open | As 90503917, after an uncommitted promotion | [The refusal](bugs/gap-during-generation-change.md) |
+| 94076998 disk-faults S | addd751 | product | A reply that waited for a commit followed the start of a resync | [Fixed](bugs/read-reply-after-resync-start.md) |
 | 90941126 disk-faults S; 200005483 restores S | addd751 | simulator | A creation that the directory's copy completed; a reset beside a lagging replica | [Corrected](checked-test-changes.md#third-check) |
 
 ### Narrowed checks

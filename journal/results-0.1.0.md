@@ -6,7 +6,7 @@ The manual keeps only current figures. These are the runs behind 0.1.0, with the
 
 A model ran these on AMD EPYC virtual machines, and the results are model-labelled. Every run below passed.
 `9ac600c` is the last change of the protocol, and lets a member with an interrupted resync be a witness. The runs of more than 12 minutes, the 90-node run and the heavy load precede it.
-`f25388b` differs from `c81ba69` in that reads do not wait for repairs. [testing](../docs/testing.md#seeded-runs) has the simulator's results.
+`f25388b` differs from `c81ba69` in that reads do not wait for repairs. [testing](../docs/internals/testing.md#seeded-runs) has the simulator's results.
 
 Seeds 9001 to 9004 shared 32 cores. Each other run had 8 cores, which most shared with a second run. They used release builds and `--volume-mib 16` unless noted, and "short faults" is `--max-fault-duration 3s`.
 Faults include operator commands. Requests fail when their connection closes, and after the 1 s `io_timeout`.
@@ -130,11 +130,11 @@ guest whose host has other tenants, and its speed varies. The first column has t
 From 900 to 2,700 nodes, etcd's connections, its idle requests and the controller's memory grow with the fleet or more slowly. Connections to nodes grow 3.7 times, and are bounded by three per
 attached volume. From 90 to 270 nodes, the requests of a mass creation grow 2.6 to 3.4 times. **Those of a mass attachment grow faster than the fleet**, 4.5 times.
 
-Each process renews its lease 0.4 times a second, and each node advances its [witness](../docs/metadata.md#detecting-lost-writes) once a minute, and twice for a series of new replicas.
+Each process renews its lease 0.4 times a second, and each node advances its [witness](../docs/internals/metadata.md#detecting-lost-writes) once a minute, and twice for a series of new replicas.
 On one machine a larger fleet's operation lasts longer, so these requests grow with both the fleet and the duration.
 
 When etcd lost its quorum for some seconds, no node's lease expired at either size. These sizes need free cores: a starved etcd slows a mass
-creation, which [fails only after 60 s without progress](../docs/placement.md#placement).
+creation, which [fails only after 60 s without progress](../docs/internals/placement.md#placement).
 
 `bench rack-outage` ran once at 900 nodes on the one disk, at `f02d7c7`, with 500 requests/s, a 10 s outage and no final image comparison. The healthy write p99 was 7.3 ms, and the longest write after the kill
 95 ms. The 600 replicas were in sync 1.2 s after the return. That time held about 60 writes to their volumes, of which the slowest took 47 ms.

@@ -9,7 +9,7 @@ during the resync (a loaded machine). With only the pacer rewritten, a quiet mac
 
 `mirrorvol bench rack-outage --nodes-per-rack 10 --volumes 600 --gateways 3 --rate 2000`, cloud mix, on an otherwise idle 32-core virtual machine with one disk,
 beside a 200 ms trace of disk requests, flushes and CPU. **Each figure here is one run**, most with 128 MiB logs so that checkpoints start early, and without the final
-image comparison. The disk's flush time varies with its host, so differences under a factor of two mean little. `docs/resync.md` has the repeated figures.
+image comparison. The disk's flush time varies with its host, so differences under a factor of two mean little. `docs/internals/resync.md` has the repeated figures.
 
 ## Feedback, a fixed rate, or none
 

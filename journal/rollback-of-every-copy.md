@@ -20,15 +20,15 @@ Only a changed premise escapes this:
 | Store each acknowledged position in etcd first | Detects it, unless etcd reverts too. I/O then stops without etcd's quorum, which breaks another promise |
 | Store it on the gateway's host | Built; see below |
 | Sync that file before each acknowledgement | It would also cover the last second before a power loss of the host, if that disk is honest. But a slow or hung system disk would stop every volume of the host. Not kept |
-| Make a proof wait for the former gateway | [Built](proof-ignored-absent-gateway.md) |
+| Make a proof wait for the former gateway | [Built](bugs/proof-ignored-absent-gateway.md) |
 | Under `majority`, make flushes wait for every member | Three disks have to revert instead of two. A guest that flushes then has the quorum `all`, which it can already choose, and nothing changes for `all`. Not built |
 | Refuse I/O after every power loss | The operator has no evidence either, and would confirm both runs |
 
 **Fix, for the same gateway:** Before each reply, a gateway writes the acknowledged position to a table beside its socket, without a sync. It copies the table to its `state_dir` once a second. Its next takeover uses that position as a floor, if the head descends from that generation without a promotion or a rebuild, and publishes it. The first version kept it across a rebuild, and a seed then refused a volume whose writes `--lost-node` had given up. This also works after the controller has committed a generation on the rolled-back members, since sequences continue across generations. Only `volume force-promote` ends the refusal.
 
-Two later fixes cover [another owner's writes](masked-saved-floor.md) and [a client that moves](saved-floor-unknown-to-other-gateways.md).
+Two later fixes cover [another owner's writes](bugs/masked-saved-floor.md) and [a client that moves](bugs/saved-floor-unknown-to-other-gateways.md).
 
-**What remains:** An operator removes the former gateway; or its `state_dir` is rolled back too ([a lost one is detected](missing-floor-file-counted-as-final.md)); or its host restarts, or has no `nbd_socket`, and the write is from about the last second. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
+**What remains:** An operator removes the former gateway; or its `state_dir` is rolled back too ([a lost one is detected](bugs/missing-floor-file-counted-as-final.md)); or its host restarts, or has no `nbd_socket`, and the write is from about the last second. A rollback below the floor in etcd, which owners publish every 10 s, is refused in those cases too.
 
 **Test:** `gateway_that_acknowledged_a_write_refuses_the_rollback_of_every_disk` in the simulator, and `restarted_gateway_refuses_the_rollback_of_every_disk` on real processes. `rollback_of_every_disk_and_the_saved_floor_serves_the_state_before_the_write` is run 2. The tests' `crash_cluster` now deletes the gateways' floors, so that its callers still depend on the replicas' evidence alone.
 

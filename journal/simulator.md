@@ -119,7 +119,7 @@ with the kernel's behaviour.
 
 ## Large runs
 
-`docs/testing.md` has the counts of rare states for the last one.
+`docs/internals/testing.md` has the counts of rare states for the last one.
 
 | Commit | Seeds | Failed | Cause |
 | --- | --- | --- | --- |

@@ -8,7 +8,7 @@ certain to have evidence, and all had to be asked. A serving owner skipped that 
 
 ## Decision
 
-Half of the nodes record a decision before it takes effect. A check after a gap then needs two nodes of every such half. `docs/metadata.md` has the rules.
+Half of the nodes record a decision before it takes effect. A check after a gap then needs two nodes of every such half. `docs/internals/metadata.md` has the rules.
 
 | question | option | result |
 | --- | --- | --- |

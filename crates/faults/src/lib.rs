@@ -1,5 +1,5 @@
 //! The fault runner: injects seeded faults into a cluster of real processes under load, records
-//! every request and reply, and checks the promises of `docs/promises.md`.
+//! every request and reply, and checks the promises of `docs/internals/fault-model.md`.
 
 pub mod checker;
 mod cluster;

@@ -19,7 +19,7 @@ use mirrorvol_faults::{
     workload::{Clients, Progress, Volume},
 };
 
-/// Checks mirrorvol's promises under faults. See docs/promises.md.
+/// Checks mirrorvol's promises under faults. See docs/internals/fault-model.md.
 #[derive(Parser)]
 enum Command {
     /// Start a local cluster, inject faults under load, and check the result

@@ -66,7 +66,7 @@ pub struct Config {
     pub nbd_tls: TlsMode,
     /// Advertise NBD_FLAG_CAN_MULTI_CONN for read-only TCP exports.
     // It gives copy tools parallel connections. It is off because that gain was not measured. See
-    // `journal/multi-conn-old-write.md`.
+    // `journal/bugs/multi-conn-old-write.md`.
     #[serde(default)]
     pub tcp_multi_conn: bool,
     /// A TCP client whose host answers nothing for this long is disconnected.

@@ -1,4 +1,4 @@
-//! The stored types of etcd values. `docs/formats.md` has the rules for a change.
+//! The stored types of etcd values. `docs/internals/formats.md` has the rules for a change.
 //!
 //! A value holds fields by name. These types also decode every released format, so each field that
 //! a later format has added has a default.

@@ -2,7 +2,7 @@
 //!
 //! [`Engine`] implements `mirrorvol_core::store::Store`. It is deterministic and does its I/O
 //! through the [`Disk`] trait, so the daemon ([`FileDisk`]) and the simulator run the same code.
-//! `docs/disk-format.md` describes the files and the order in which they change.
+//! `docs/internals/disk-format.md` describes the files and the order in which they change.
 
 mod arena;
 mod backend;

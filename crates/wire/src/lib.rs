@@ -1,4 +1,4 @@
-//! Credentials, framing and the mutual-TLS transport to nodes. See `docs/wire-format.md`.
+//! Credentials, framing and the mutual-TLS transport to nodes. See `docs/internals/wire-format.md`.
 
 mod connection;
 mod connection_table;

@@ -1,4 +1,4 @@
-//! The stored types of this crate's parts of etcd values. `docs/formats.md` has the rules for a change.
+//! The stored types of this crate's parts of etcd values. `docs/internals/formats.md` has the rules for a change.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Format versions, and the features that need each. `docs/formats.md` describes how to add one.
+//! Format versions, and the features that need each. `docs/internals/formats.md` describes how to add one.
 //!
 //! Invariant: a daemon reads every format up to `Format::NEWEST`, and writes none above its
 //! `ActiveFormat`. A format only adds to its predecessor, so a value that uses no addition has the

@@ -1,4 +1,4 @@
-//! The stored types that the disk, the wire and etcd share. `docs/formats.md` has the rules for a change.
+//! The stored types that the disk, the wire and etcd share. `docs/internals/formats.md` has the rules for a change.
 //!
 //! They also decode every released disk format. The log and the wire store fields by position, and
 //! checkpoints by name.

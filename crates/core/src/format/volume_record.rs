@@ -1,4 +1,4 @@
-//! The stored type of a volume's record in etcd. `docs/formats.md` has the rules for a change.
+//! The stored type of a volume's record in etcd. `docs/internals/formats.md` has the rules for a change.
 //!
 //! These types also decode every released format, so each field that a later format has added has a
 //! default. Those that repeat a type of the disk differ from it in names or omitted fields.

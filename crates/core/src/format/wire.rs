@@ -1,4 +1,4 @@
-//! The stored types of the wire's messages. `docs/formats.md` has the rules for a change.
+//! The stored types of the wire's messages. `docs/internals/formats.md` has the rules for a change.
 //!
 //! A frame holds fields by position, and variants by name. A reader refuses a variant or a further
 //! field that it does not know.

@@ -117,7 +117,7 @@ fn etcd_requires_a_certificate_of_a_daemon_or_an_operator() {
 fn node_refuses_other_roles_and_clusters() {
     let cluster = start_cluster(&[]);
     let load_subject = |subject| load_tls_config(&cluster.get_credentials_dir(subject));
-    // The `Owner` request of docs/wire-format.md, which only gateways and controllers may send.
+    // The `Owner` request of docs/internals/wire-format.md, which only gateways and controllers may send.
     let request = b"\x17\0\0\0\x81\xa5Owner\x93\x07\x92\0\0\x81\xa7Confirm\x91\x03";
     let cases = [
         (load_subject("operator/admin"), "operator admin"),

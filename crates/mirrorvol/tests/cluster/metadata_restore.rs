@@ -548,7 +548,7 @@ fn election_during_a_network_outage_is_an_etcd_restart_only_if_etcd_has_restarte
     assert!(read_terms().first > term, "the restart of all members is no etcd restart");
 }
 
-/// Known issue: journal/network-outage-counted-as-etcd restart.md.
+/// Known issue: journal/bugs/network-outage-counted-as-gap.md.
 #[test]
 #[should_panic(expected = "an election without a restart is an etcd restart")]
 fn election_that_no_controller_and_no_connection_outlasts_is_no_etcd_restart() {

@@ -501,7 +501,7 @@ fn refused_deletion_of_a_live_successor_advises_no_force() {
     assert!(!error.contains("--force"), "the advice deletes a live volume: {error}");
 }
 
-/// Known issue: journal/reservation-lost-with-etcd.md.
+/// Known issue: journal/bugs/reservation-lost-with-etcd.md.
 #[test]
 #[should_panic(expected = "the rebuild lost reserved_gateway")]
 fn unused_reservation_survives_a_loss_of_etcd() {

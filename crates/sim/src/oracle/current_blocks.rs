@@ -97,7 +97,7 @@ impl Oracle {
     }
 
     /// Returns whether the target's copy of `block` is current, and every source can know that. The
-    /// exceptions are those of the limit in `docs/promises.md`.
+    /// exceptions are those of the limit in `docs/internals/fault-model.md`.
     fn is_provably_current(&self, node: NodeIndex, target: &ReplicaSnapshot, block: u64) -> bool {
         let (log, summary) = (&self.write_log, &target.replica.summary);
         let Some(generation) = summary.lineage.get_last() else { return false };

@@ -1,4 +1,4 @@
-//! The smallest bounds. `docs/testing.md` lists larger ones.
+//! The smallest bounds. `docs/internals/testing.md` lists larger ones.
 
 use mirrorvol_sim::search::{Bounds, Start, run_search};
 

@@ -475,7 +475,7 @@ fn is_last_copy_kept(is_written: bool, is_region_dirty: bool, corruption: Corrup
     script.read_block(block).inspect(|&actual| assert_eq!(actual, stamp)).is_some()
 }
 
-/// The other cases are a limit in docs/promises.md: the read may fail, but returns no wrong data.
+/// The other cases are a limit in docs/internals/fault-model.md: the read may fail, but returns no wrong data.
 #[test]
 fn last_valid_copy_is_kept_if_the_bitmaps_or_the_checksums_prove_it_current() {
     use Corruption::{ChecksumBit, ChecksumValue, DataBit};

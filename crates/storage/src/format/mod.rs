@@ -1,4 +1,4 @@
-//! The encodings of everything but blocks and checksums. `docs/disk-format.md` has the layouts.
+//! The encodings of everything but blocks and checksums. `docs/internals/disk-format.md` has the layouts.
 //!
 //! Every structure is a frame: a magic number, the format version, a length and a digest, then a
 //! MessagePack value. Decoders accept arbitrary bytes.

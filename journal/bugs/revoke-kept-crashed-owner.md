@@ -7,4 +7,4 @@
 - **Test:** `end_of_a_migration_does_not_fence_the_source_in_favor_of_a_crashed_owner`.
 - **Cost:** Two more swaps when both gateways still have clients.
 
-[A later rule](end-of-a-migration.md) replaced this fix.
+[A later rule](../end-of-a-migration.md) replaced this fix.

@@ -7,6 +7,6 @@
 - **Cause:**
   1. `note_writing_gateway` clears the flag only for active entries, and only when `last_writing_gateway` changes.
   2. `is_next_writing_gateway` lets the destination be recorded without a write, so the source's write sets its flag.
-- **Fix:** The flags are deleted. [The command needs evidence or `--keep`](end-of-a-migration.md), and both writers have evidence.
+- **Fix:** The flags are deleted. [The command needs evidence or `--keep`](../end-of-a-migration.md), and both writers have evidence.
 - **Tests:** `shared_writer_that_resumed_and_wrote_last_outlasts_the_permit`, `destination_without_writes_outlasts_a_restarted_source`.
 - **Cost:** None in these cases.

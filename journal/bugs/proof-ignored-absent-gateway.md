@@ -9,4 +9,4 @@
 - **Tests:** `rollback_of_every_disk_that_stored_a_write_is_detected` and the four scenarios after it. On real processes, `rollback_of_every_disk_is_refused_while_the_gateway_is_down_and_after_a_rebuild` and `gateway_that_has_forgotten_a_volume_ends_the_wait_for_its_floor`.
   In the seeds that publish floors, the oracle no longer excuses a loss that a saved floor shows. In the others, gateways answer without a floor.
 - **Cost:** After a power loss of the whole cluster, a host that stays down stops its volumes until one command is run. Each generation stores one more name, and each gateway has one more watch.
-- **Not fixed:** A gateway that has [lost its floor](rollback-of-every-copy.md) answers without it.
+- **Not fixed:** A gateway that has [lost its floor](../rollback-of-every-copy.md) answers without it.

@@ -9,4 +9,4 @@
 - **Tests:** `rollback_of_every_disk_is_refused_while_the_state_dir_is_not_mounted` and `removal_of_a_running_gateway_ends_the_wait_for_its_truncated_floor_file` on real processes, and `durable_file_keeps_its_id_only_with_every_entry`.
   The tests that deleted the floors, so as to depend on the nodes alone, now remove the entries and keep the id.
 - **Cost:** If a gateway crashes and loses its `state_dir`, and a volume's members all restart, that volume waits for `gateway remove`. Each generation stores 8 more bytes.
-- **Not fixed:** An old copy of the file has the right id. It [equals a power loss](rollback-of-every-copy.md) before the next copy.
+- **Not fixed:** An old copy of the file has the right id. It [equals a power loss](../rollback-of-every-copy.md) before the next copy.

@@ -2,7 +2,7 @@
 
 - **Found by:** A model that compared `scripts/demo` with 6563faf.
 - **Symptom:** The p99 during the resync missed the promised 10 ms in most runs, and some had about ten additional ejections. One stall of a node ejects it from all its busy volumes.
-- **Cause:** Since the [single pacer](one-pacer.md), a source applied no rate to the resync of a volume with recent writes.
+- **Cause:** Since the [single pacer](../one-pacer.md), a source applied no rate to the resync of a volume with recent writes.
 - **Fix:** A source paces again, unless the target is within 20% of its minimum rate. That alone brought back the bug that the single pacer had fixed: requests that waited at a slow source
   held the target's permits, and the test below reached 74% of the minimum. So such a target may have three times as much in flight.
 - **Test:** `slow_source_limits_a_resync_to_no_less_than_its_minimum_rate` fails without either part.

@@ -1,6 +1,6 @@
 # A restored record was confirmed without a node that its members' prepared entry named
 
-**Found by** a model that read the code while tracing seed 83005231. That seed has [another cause](open-seeds.md), and still fails.
+**Found by** a model that read the code while tracing seed 83005231. That seed has [another cause](../open-seeds.md), and still fails.
 
 **Symptom.** With `min_write_replicas` 1, a replacement was added and then acknowledged writes alone. The other members had only prepared the entry that added it.
 After a restore of etcd, while the replacement was down, they confirmed the old record and served old data.

@@ -10,7 +10,7 @@
 
 Making the resync wait for etcd was rejected. The target would then never hold the evidence, and the same old data would be served.
 
-**What remains:** A disk that no record has ever named protects nothing while it is absent and the node runs on the disk that the record does name. The cluster then equals one in which that disk never existed, which is the [rollback of every copy](rollback-of-every-copy.md). The same holds for a replica that has been absent since before the upgrade, until an owner that reaches etcd has seen it.
+**What remains:** A disk that no record has ever named protects nothing while it is absent and the node runs on the disk that the record does name. The cluster then equals one in which that disk never existed, which is the [rollback of every copy](../rollback-of-every-copy.md). The same holds for a replica that has been absent since before the upgrade, until an owner that reaches etcd has seen it.
 
 **Test:** `rolled_back_members_are_refused_while_an_unrecorded_target_disk_is_not_mounted`, `removal_of_a_former_target_disk_does_not_give_up_the_present_one` and `replacement_is_assigned_with_the_disk_of_its_node`.
 

@@ -11,7 +11,7 @@ with 0 and keeps the source, whose resent write overwrites the flushed one.
 for the job. The job's exit suspends the source again and empties `list_displaced_ids()`, so
 `check_kept_writers` applies the job's answer to the source.
 
-**Fix.** [`NoWrites` is no evidence any more](end-of-a-migration.md). `LastWriter` had the same defect: a rival could write and
+**Fix.** [`NoWrites` is no evidence any more](../end-of-a-migration.md). `LastWriter` had the same defect: a rival could write and
 leave between the answer and the command's swap. So each change of the writers or their states repeats that probe, and an active
 writer on another gateway refuses the command.
 

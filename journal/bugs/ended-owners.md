@@ -24,6 +24,6 @@ The gateway keeps those volumes' names until it exits. The simulator polls inste
 | seed | cause | change |
 | --- | --- | --- |
 | general 7368584 | An owner released a sealed volume before any node had answered, and its report stayed `Unavailable` | The controller acquires a volume whose report waits for a live node |
-| restores 6441936, 6394897 | A copy of a lost history raised the floor, the open case of [the restore rules](restore-rules.md). The modelled operator took a quarantined replica's position for one in the head | The model promotes |
+| restores 6441936, 6394897 | A copy of a lost history raised the floor, the open case of [the restore rules](../restore-rules.md). The modelled operator took a quarantined replica's position for one in the head | The model promotes |
 | disk-faults 6075393, with snapshots | A damaged member was ahead of the two others, which had restarted, and a resync had dropped its retained writes. A rollback of both gives the same answers, so the refusal is right | The model promotes |
 | restores 6107636, with snapshots | The modelled operator chose a replaced history, because the newest one's only member had a corrupt file | It prefers the members of the last commit |

@@ -12,4 +12,4 @@
 - **Cost:** A gateway that acquired the volume for a read needs one read and one swap in etcd before its first write, so that write waits during an outage of etcd.
   A source that is to continue after its destination has written must write before `--revoke`, or be unfenced.
 
-[A later rule](end-of-a-migration.md) replaced this fix.
+[A later rule](../end-of-a-migration.md) replaced this fix.

@@ -10,7 +10,7 @@ It reconnects, and its unacknowledged write overwrites the flushed one.
 **Cause.** `merge_evidence` answers `NoWrites` without checking the connection's liveness, and
 `check_kept_writers` accepts that answer.
 
-**Fix.** [`NoWrites` is no evidence any more](end-of-a-migration.md), on any transport. A TCP probe of the client's host would not
+**Fix.** [`NoWrites` is no evidence any more](../end-of-a-migration.md), on any transport. A TCP probe of the client's host would not
 suffice, nor would an exception for Unix sockets: a proxy keeps its side of the connection open in both cases.
 
 **Cost.** A destination that opened the volume by name needs `--keep` until its first write.

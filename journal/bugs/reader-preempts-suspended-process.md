@@ -1,6 +1,6 @@
 # A process with only read-only exports preempted a suspended one
 
-- **Found by:** A model that [checked the changed tests](checked-test-changes.md), in seed 44242 of `--attachments`. It was not reproduced on real processes.
+- **Found by:** A model that [checked the changed tests](../checked-test-changes.md), in seed 44242 of `--attachments`. It was not reproduced on real processes.
 - **Symptom:** A Unix process that has sent no write loses its connection while a reader reconnects. Both then get read-only exports. No data is lost.
 - **Cause:** Inferred from the trace. The gateway's swap makes the reader the writer and preempts the first process, but the gateway accepts the reader as read-only without awaiting that swap.
 - **Fix:** An attached reader stays one while any writer is suspended. That rule had excluded the writers that have sent no write.

@@ -7,4 +7,4 @@
 - **Test:** `end_of_a_failed_migration_is_refused_until_the_resumed_source_has_written`.
 - **Cost:** The permit stays until the guest writes or is detached.
 
-[A later rule](end-of-a-migration.md) replaced this fix.
+[A later rule](../end-of-a-migration.md) replaced this fix.
