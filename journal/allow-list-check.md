@@ -45,7 +45,7 @@ forced deletion with a reused name, resize and snapshot. Three further runs stop
 
 ## Converted tests
 
-The merge removed 195 test names. The authors' tables were compared with that list, and the changes of the socket writers', explicit attachments' and migration tests were read. The other successors were not compared line by line.
+The merge removed 195 test names. The implementing models' tables were compared with that list, and the changes of the socket writers', explicit attachments' and migration tests were read. The other successors were not compared line by line.
 
 - Four tests of a socket's writer had been weakened to match the second finding. Their former assertions are back, except that the writer is not kept when the host table is deleted.
 - The `ForeignAccess` checks are unchanged, and have lost the waiver for `unfence`. The simulator's workload is weaker: no second long-lived writer joins a socket. Three scripted scenarios and two planted bugs cover that.

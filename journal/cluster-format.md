@@ -17,7 +17,7 @@ Wrong guess: converting the cluster record stops every older daemon from registe
 revocation list first, and such a controller would win the election as the oldest. So the raise converts that key too, or creates it empty. A daemon that has passed
 that read still registers, because its write depends on its own key alone. The election therefore skips older formats, and status warns.
 
-By hand, with the binaries of 417a29b and a8a0650: a new node beside running old daemons named them, and its directory kept its hash. The old binary then reopened it.
+In a run outside the test suite, with the binaries of 417a29b and a8a0650: a new node beside running old daemons named them, and its directory kept its hash. The old binary then reopened it.
 After the raise, an old node, gateway and controller logged the format error, did not register, and left the volume records unchanged.
 
 ## A lost write from before the digests

@@ -22,7 +22,7 @@ That `fdatasync` makes a punched hole durable was not checked.
 
 | difference | found by | now |
 | --- | --- | --- |
-| `ftruncate` undoes a concurrent `SetLength`, or a write that extends a table | the issue; reading | the lock |
+| `ftruncate` undoes a concurrent `SetLength`, or a write that extends a table | a bug report; reading | the lock |
 | An `open` beside `Remove` caches the removed file, and a later creation writes to it | reading; the test failed at once | a lock on names. The engine does not issue that pair today |
 | The reserve file's growth was not synced, while the model's is durable | reading | `fdatasync` after growth |
 | Without `fallocate`, zeroing extended a table, ignored `keep_allocated`, and failed on an unreadable sector | reading | fixed |

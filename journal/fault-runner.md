@@ -108,3 +108,25 @@ Wrong guess: that seed 12077642 was caused by the stricter oracle. It failed wit
 | `9ac600c` | 1,000,000 | see `docs/internals/fault-model.md` | see `docs/internals/fault-model.md` |
 
 On separate machines the audit counter restarts with its node, and was read only at the end, so it says little there.
+
+## The planted bugs that it catches
+
+Each was built into a scratch copy: those with a name into a version before 0.1.0, and the others into 298d52d1. The named ones, except `no-fsync` and `bitmap-not-checkpointed`, are patches of `crates/sim/planted-bugs/bugs.toml`.
+
+| bug | fault | the run fails with |
+| --- | --- | --- |
+| `log-not-synced` | `bitmap-power-loss` | a volume that accepts no write again |
+| `no-fsync`: `fdatasync` does nothing | `bitmap-power-loss` | the same |
+| `acknowledge-before-durable` | `bitmap-power-loss` | the same |
+| `acknowledge-on-one-member` | `two-racks-wiped` | `LostWrite` |
+| `no-read-confirmation` | `split-brain` | `StaleRead` |
+| `no-fencing` | `split-brain` | a volume that accepts no write again |
+| `no-witness` | `old-rack-alone` | `MissingRefusal` |
+| `corrupt-block-is-served` | `damaged-file` | `UnwrittenData` |
+| `copy-replaces-streamed-block` | `empty-disk` | an image that differs |
+| `bitmap-not-checkpointed`: checkpoints omit the newest bits | `bitmap-power-loss` | an audit counter above zero |
+| `bit-cleared-early` | 30 faults of all kinds | nothing. Only the simulator catches it |
+| A reload drops one connection | `rolling-restart` | `InterruptedService` |
+| An install ends without a sync of the image | `interrupted-resync` | a report of an old image |
+| Recovery accepts every unfinished install | `interrupted-resync` | an export that fails its checksums |
+| A punch starts one block early | `bulk-load` | an unreadable volume |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Stall timers in each volume and a `NodeMonitor` in each gateway both ejected (issue 25). On 90 machines without a fault, 2.3% of the volumes were on two replicas.
+Stall timers in each volume and a `NodeMonitor` in each gateway both ejected. On 90 machines without a fault, 2.3% of the volumes were on two replicas.
 In eight minutes there were 212 slow verdicts, which by estimate explain 470 of the 624 ejections, at 14 s each. So slow verdicts cost the redundancy, and stalls cost the generations:
 pauses of 120 ms that rotated among three nodes gave 300 in 30 s. Every busy volume also woke up every 5 ms.
 

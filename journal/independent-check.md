@@ -68,7 +68,7 @@ Three connections send reads, writes, trims and zero writes of 512 bytes to 350 
 | control plane | No request fails while etcd or the controller is killed or paused, or a reader is detached |
 | space, growth, migration, upgrade from a8a0650 | The same checks, with snapshots and crashes |
 
-The scenarios vary cases 1 to 6 of issue 13, and cases 1 to 3, 5, 7, 8 and 10 to 16 of issue 24. Not checked: TCP clients, `--bump-revision`, a full etcd,
+The scenarios vary 18 of the failures that two earlier checks had reported. Not checked: TCP clients, `--bump-revision`, a full etcd,
 a 0.1.0 cluster, and snapshots under power loss or partitions. The checker rejected all of 204 histories with one altered read.
 
 ## Results

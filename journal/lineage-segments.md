@@ -1,6 +1,6 @@
 # The cost of a long lineage
 
-**Problem (issue 25).** A generation change must cost the same with 4,096 generations as with two. Its messages already did. But a checkpoint shares the lineage,
+**Problem.** A generation change must cost the same with 4,096 generations as with two. Its messages already did. But a checkpoint shares the lineage,
 so the next append copied all 4,096 pointers, and each checkpoint slot then rewrote the whole lineage.
 
 **Decision.** A lineage is a list of shared segments of 64 generations. A slot holds one frame for each segment, and later checkpoints only append the changed ones.

@@ -15,7 +15,7 @@ The common cause: "this block is lost" was a set in the owner's memory, which ne
 **A resync never replaces data with anything but a verified block.** If no source can read a block, the target changes only its checksum entry. With the source's checksum, its own data is valid
 exactly if it is current, so recovery needs no decision at all. Without one, the changed-block sets decide between keeping the entry and marking it lost.
 
-The first design read the target's block and installed the same bytes under the new checksum, which needed no new log record. The simulator's author pointed out that a read error on the target
+The first design read the target's block and installed the same bytes under the new checksum, which needed no new log record. The model that wrote the simulator pointed out that a read error on the target
 returns zeros, and that those would then overwrite the last copy. `SetChecksums` leaves the image alone.
 
 **The record holds the suspect extents, written no later than the generation that adds the target.** The controller's compare-and-swap is on the same record, so it cannot act on three replicas in sync without

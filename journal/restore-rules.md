@@ -2,7 +2,7 @@
 
 ## Problem
 
-Four ways to confirm a record, and a ranking in the rebuild, left four wrong answers (issue 24, cases 2 and 3):
+Four ways to confirm a record, and a ranking in the rebuild, left four wrong answers:
 
 | case | cause |
 | --- | --- |

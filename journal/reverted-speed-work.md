@@ -1,6 +1,6 @@
 # The speed work of 4ff214f
 
-That commit restored unreleased work, which mixed fixes with speed work and restructuring. The last round keeps the fixes, and reverts what could be separated.
+That commit restored unreleased work, which mixed fixes with speed work and restructuring. A later change kept the fixes, and reverted what could be separated.
 The other journal files still describe the reverted parts. Nothing was timed again.
 
 Since then, [deferred announcements](deferred-announcements.md) have replaced both deferrals, and the disk's own workers [have returned](sparse-write-wake-ups.md).
@@ -26,7 +26,7 @@ Since then, [deferred announcements](deferred-announcements.md) have replaced bo
 | Links, not the coordinator, defer `Advance` | Restoring the coordinator's timer failed three tests of the failure detector, whose reports follow the ticks |
 | The reserve for retained writes | It fixes idle replicas that filled a file system, and seed 20160164 |
 | Writes during a generation change | It fixes writes that stopped while etcd did not answer a commit |
-| The failure detector, the coordinator's names and modules, `Sequence` and `Epoch` | **Not separated.** The fixes of that commit and of this round are written on top of them |
+| The failure detector, the coordinator's names and modules, `Sequence` and `Epoch` | **Not separated.** The fixes of that commit and the later ones are written on top of them |
 | Batched commits, the address resolver and `is_settled` only in controllers | **Not separated,** and no fix is known to depend on them |
 
 The disk format stays 3. Fixes need its `Abandon` record, the bitmap's departures and the generation of a resync's stream.

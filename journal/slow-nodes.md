@@ -34,4 +34,4 @@
 
 ## Open
 
-A takeover still transfers the whole lineage. The figures are in [slow nodes](../docs/internals/slow-nodes.md#measurements).
+A takeover still transfers the whole lineage. The figures are in [slow nodes](../docs/performance.md).

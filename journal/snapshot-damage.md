@@ -1,6 +1,6 @@
 # Damaged snapshots, and guests that do not depend on them
 
-Issue 24, cases 10(b), 13 and 14, and seed 5054. Three things were wrong:
+A review by another model, and seed 5054, showed that three things were wrong:
 
 - The record's `damaged_epoch` said which snapshots a promotion had damaged. A retried promotion saw a replica that had become intact, and set nothing. A rebuild had to guess, and `resolve` never cleared it.
 - Any lost block that saving needed failed the guest's write.

@@ -1,6 +1,6 @@
 # Snapshot readers
 
-Issue 24 listed five faults on the readers' side (10a, 11, 15, 16, 17). [docs/snapshots.md](../docs/snapshots.md) describes the result.
+A review by another model listed five faults on the readers' side. [docs/snapshots.md](../docs/snapshots.md) describes the result.
 
 ## The proof of a read
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Four of 650,000 seeds left a volume read-only for more than 15 s, although the working nodes sufficed (issue 24). Each had a node that kept its connections and did no work.
+Four of 650,000 seeds left a volume read-only for more than 15 s, although the working nodes sufficed. Each had a node that kept its connections and did no work.
 
 | seeds, with `--snapshots` | cause | rule now |
 | --- | --- | --- |

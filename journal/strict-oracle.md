@@ -2,7 +2,7 @@
 
 ## Problem
 
-The oracle was wrong in both directions (issues 13 and 24). Of 69 traced failures in 325,000 seeds, 52 were its own false alarms. And its exemptions never ended:
+The oracle was wrong in both directions. Of 69 traced failures in 325,000 seeds, 52 were its own false alarms. And its exemptions never ended:
 
 | state | set by | disabled |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Writes during a generation change
 
-**Problem (issue 25).** No write was sent from a proposal until its commit was answered. With 900 nodes on one machine, adding a member took 73 ms at the
+**Problem.** No write was sent from a proposal until its commit was answered. With 900 nodes on one machine, adding a member took 73 ms at the
 median and 436 ms at p99, which was the write p99 of a rack's resync. A commit that etcd did not answer stopped writes for as long, with all replicas working.
 
 **Decision.** The entry travels in the write stream, and a write is acknowledged on the quorums of the head and of the entry until the outcome is known.
