@@ -12,7 +12,7 @@ mod disks;
 mod head;
 mod selection;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::disks::{check_former_disks, mark_replaced_disks};
 pub(crate) use self::head::list_recent_members;
@@ -148,6 +148,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let has_given_up_writes = may_give_up_writes(input, head);
     if has_given_up_writes {
         rebuilt.membership.min_acked_position_epoch = Some(rebuilt.membership.epoch);
+        rebuilt.raise_min_takeover_position(&list_unannounced_sequences(input, head, sequence));
     }
     let is_complete = rebuilt.has_running_members(input.replicas)
         && !input.kept_generations.contains(&head.entry.id);
@@ -164,6 +165,22 @@ fn may_give_up_writes(input: &RebuildInput, head: Candidate) -> bool {
     nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
     !(&nodes - &intact_members).is_disjoint(input.lost_nodes)
         || input.kept_generations.contains(&head.entry.id)
+}
+
+/// Returns the last write of each remaining intact holder of `head`, if it follows `acked_sequence`.
+/// A successor that is given up may have acknowledged it without the other members of `head`, so not
+/// even a member that has never restarted proves that position by itself.
+fn list_unannounced_sequences<'a>(
+    input: &RebuildInput<'a>,
+    head: Candidate<'a>,
+    acked_sequence: Sequence,
+) -> BTreeMap<Name, Sequence> {
+    (head.iterate_holders(input))
+        .filter(|it| it.summary.is_intact())
+        .filter(|it| it.summary.sequence > acked_sequence)
+        .filter(|it| !input.lost_nodes.contains(&it.member.node))
+        .map(|it| (it.member.node.clone(), it.summary.sequence))
+        .collect()
 }
 
 fn find_acked_sequence<'a>(input: &RebuildInput<'a>, head: Candidate<'a>) -> Sequence {

@@ -425,7 +425,10 @@ impl Oracle {
                 self.layout.describe_sector(index)
             );
         }
-        self.check_intact_members(0..self.registers.len())
+        // A lost successor has acknowledged writes without some members of this head. The record must
+        // keep every takeover from adopting the position of such a member.
+        let min_sequence = self.record.get_min_takeover_sequence().filter(|_| is_reset);
+        self.check_members_from(min_sequence.unwrap_or(Sequence::ZERO), 0..self.registers.len())
     }
 
     /// A report is about one incarnation, and says nothing once that has ended.

@@ -479,12 +479,24 @@ impl Oracle {
 
     /// P1: every acknowledged write is durable on a write quorum of the head, lost members aside.
     pub(super) fn check_intact_members(&self, indexes: Range<usize>) -> CheckResult {
+        self.check_members_from(Sequence::ZERO, indexes)
+    }
+
+    /// Like `check_intact_members`, for those that have reached `min_sequence`.
+    pub(super) fn check_members_from(
+        &self,
+        min_sequence: Sequence,
+        indexes: Range<usize>,
+    ) -> CheckResult {
         let Some(head) = &self.record.membership.head else { return Ok(()) };
         let mut reasons = Vec::new();
         for node in self.iterate_intact_members() {
             let Some(durable) = &self.nodes[node].replica.durable else {
                 fail!(LostWrite, "member {node} has no durable replica");
             };
+            if durable.replica.summary.sequence < min_sequence {
+                continue;
+            }
             let reason = self.explain_stale(&durable.image, indexes.clone());
             reasons.extend(reason.map(|reason| format!("on the disk of member {node}, {reason}")));
         }

@@ -534,3 +534,43 @@ fn return_of_a_temporary_disk_does_not_end_the_wait_for_the_unmounted_one() {
     assert!(!record.status.lost_blocks.extents.is_empty());
     assert!(record.has_former_disk(&member.node, member.disk_id), "the former disk is forgotten");
 }
+
+/// From seed 302003951. A stores a write and B does not, and C acknowledges it in a generation of
+/// its own. C and etcd are then lost. Returns the stamp of that write.
+fn rebuild_without_sole_member_of_successor() -> (Script, Stamp) {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    let backup = script.simulation.cluster.read_record(0);
+    script.cut_off_host(script.host, &[Process::Node(B)]);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Prepare(_)))
+    });
+    let id = script.submit_write(BLOCKS[0]);
+    let stamp = Stamp::from_request(id);
+    script.wait_until("the write on A", |it| it.get_stored_stamp(A, BLOCKS[0]) == stamp);
+    script.cut_off_host(script.host, &[Process::Node(A)]);
+    [A, B].into_iter().for_each(|node| script.break_connection(script.host, node));
+    assert!(script.wait_for_acknowledgement(id));
+    script.abandon_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+
+    let cluster = &mut script.simulation.cluster;
+    cluster.restore_record(0, backup);
+    cluster.finish_rebuild();
+    cluster.get_oracle_mut(0).record_lost_nodes(&[C]);
+    let rebuilt = cluster.derive_record(&[C]).unwrap();
+    script.update_record(|record| *record = rebuilt);
+    (script, stamp)
+}
+
+#[test]
+fn takeover_after_a_rebuild_keeps_a_write_that_a_lost_node_has_acknowledged() {
+    let (mut script, stamp) = rebuild_without_sole_member_of_successor();
+    script.cut_power(&[A]);
+    script.attach_writer();
+    script.assert_awaited(&[A]);
+    script.start_nodes(&[A]);
+    script.replace_disk(C);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
