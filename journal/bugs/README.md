@@ -403,7 +403,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Upgrades
 
 - [A loss or restore of etcd reverted the cluster's format](restore-reverted-cluster-format.md)
-- [A paused TCP guest of 0.1.0 gets a read-only export after the upgrade (open)](paused-guest-of-0-1-0.md)
+- [A paused TCP guest of 0.1.0 gets a read-only export after the upgrade](paused-guest-of-0-1-0.md)
 - [A rebuild served a snapshot that format 2 had marked as damaged](format-2-damage-after-rebuild.md)
 - [A single member served and copied an old block after an upgrade](single-migrated-member.md)
 - [A snapshot returns an old block that format 2 saved](format-2-saved-old-block.md)

@@ -1,7 +1,7 @@
-# A paused TCP guest of 0.1.0 gets a read-only export after the upgrade (open)
+# A paused TCP guest of 0.1.0 gets a read-only export after the upgrade
 
 - **Found by:** A model that read the documented limits.
 - **Symptom:** The guest cannot resume writing.
 - **Cause:** Its URI has no client name, and 0.1.0 stored no attachment.
 - **Why it stays:** Nothing distinguishes the guest from another anonymous program. Letting the first one write would bring back [two writers](anonymous-tcp-writers.md) on every such volume.
-- **Test:** `tcp_guest_of_version_0_1_0_writes_after_the_upgrade` is expected to fail.
+- **Since then:** TCP accepts only [attachments](../attachment-allow-list.md), so the upgrade requires such a guest to stop. Its expected-failure test is gone.
