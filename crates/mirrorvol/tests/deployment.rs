@@ -146,8 +146,7 @@ fn file_of_another_kind_gets_a_short_error() {
 
 #[test]
 fn configuration_page_lists_every_key() {
-    let pages = ["docs/configuration.md", "docs/internals/placement.md"].map(read_repository_file);
-    let page = pages.concat().replace('_', "-");
+    let page = read_repository_file("docs/configuration.md").replace('_', "-");
     let option_pattern = Regex::new(r"(?m)^ +--([a-z-]+)").unwrap();
     for role in ROLES {
         let help = read_help(&["serve", role]);

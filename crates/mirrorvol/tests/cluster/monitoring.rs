@@ -9,6 +9,7 @@ use crate::harness::{MIB, TestCluster, Topology, VolumeState, wait_until};
 
 const ALERT_RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
 const MONITORING_PAGE: &str = include_str!("../../../../docs/monitoring.md");
+const METRICS_PAGE: &str = include_str!("../../../../docs/metrics.md");
 const DAEMONS: [&str; 3] = ["node-0-0", "gateway-0", "controller-0"];
 
 /// Returns the status code and the body.
@@ -33,7 +34,7 @@ fn alert_rules_and_manual_name_only_exported_series() {
     let selector_pattern = Regex::new(r"(mirrorvol_\w+)(\{[^}]*\})?").unwrap();
     // Prometheus adds the label `job`.
     let label_pattern = Regex::new(r#"(state|operation)="\w+""#).unwrap();
-    for text in [ALERT_RULES, MONITORING_PAGE] {
+    for text in [ALERT_RULES, METRICS_PAGE] {
         assert!(selector_pattern.is_match(text));
         for selector in selector_pattern.captures_iter(text) {
             let labels = selector.get(2).map_or("", |labels| labels.as_str());
@@ -43,6 +44,16 @@ fn alert_rules_and_manual_name_only_exported_series() {
             };
             assert!(metrics.lines().any(is_match), "no daemon exports {}", &selector[0]);
         }
+    }
+}
+
+#[test]
+fn monitoring_page_lists_every_alert() {
+    let alert_pattern = Regex::new(r"alert: Mirrorvol(\w+)").unwrap();
+    assert!(alert_pattern.is_match(ALERT_RULES));
+    for alert in alert_pattern.captures_iter(ALERT_RULES) {
+        let name = format!("`{}`", &alert[1]);
+        assert!(MONITORING_PAGE.contains(&name), "docs/monitoring.md lacks {name}");
     }
 }
 

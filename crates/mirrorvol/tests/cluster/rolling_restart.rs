@@ -1,4 +1,4 @@
-//! The procedure under "Restarts and upgrades" in `docs/deployment.md`.
+//! The procedure under "Rolling restart" in `docs/upgrades.md`.
 
 use std::{sync::Arc, thread, time::Duration};
 
