@@ -85,7 +85,7 @@ pub struct Config {
     #[serde(default = "get_default_eject_timeout", with = "humantime_serde")]
     #[schemars(with = "String")]
     pub eject_timeout: Duration,
-    /// Further NBD connections are closed at once.
+    /// The most NBD and vhost-user connections. Further ones are closed at once.
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
 }

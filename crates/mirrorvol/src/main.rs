@@ -31,7 +31,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| Version::get_current().to_st
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Replicated block storage for virtual machines, served over NBD
+/// Replicated block storage for virtual machines, served over vhost-user-blk and NBD
 #[derive(Parser)]
 #[command(name = "mirrorvol", version = VERSION.as_str(), max_term_width = 100)]
 struct Arguments {

@@ -24,7 +24,7 @@ const MAX_WORKER_THREADS: usize = 256;
 pub enum Command {
     /// Store replicas
     Node(Options<mirrorvol_node::Config>),
-    /// Export volumes over NBD
+    /// Serve volumes over vhost-user-blk and NBD
     Gateway(Options<mirrorvol_gateway::Config>),
     /// Place and repair replicas, and serve the HTTP API and the web page
     Controller(Options<mirrorvol_controller::Config>),

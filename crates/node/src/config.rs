@@ -49,15 +49,15 @@ pub struct Config {
     /// takes one core, and applies only while at least half of 8 or more cores are idle.
     #[serde(default = "get_default_busy_polling")]
     pub busy_polling: bool,
-    /// The size of the write-ahead log. An existing log keeps its size.
+    /// The size of the write-ahead log. Defaults to 512MiB. An existing log keeps its size.
     pub log_bytes: Option<u64>,
-    /// The most logged data that is held in memory until it is applied to the images.
+    /// The most logged data that is held in memory until it is applied to the images. Defaults to 320MiB.
     pub memory_bytes: Option<u64>,
     /// The capacity that placement assumes. Defaults to the size of `data_dir`'s file system.
     pub capacity_bytes: Option<u64>,
     /// Limits the free space in which no block is allocated, which is 5% of the file system.
     pub max_margin_bytes: Option<u64>,
-    /// The foreground write latency that background I/O yields to.
+    /// The foreground write p99 that background I/O yields to. Defaults to 10ms.
     #[serde(default, with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub latency_target: Option<Duration>,

@@ -66,7 +66,7 @@ pub enum VolumeCommand {
     Label(LabelOptions),
     #[command(flatten)]
     Attachment(AttachmentCommand),
-    /// Grow a volume. Clients see the new size when they reconnect
+    /// Grow a volume. vhost-user guests see the new size at once, and NBD clients when they reconnect
     Resize {
         name: Name,
         /// The new size
@@ -189,7 +189,7 @@ pub async fn run_command(context: &Context, command: VolumeCommand) -> Result<()
                 let size = format_bytes(status.size_bytes);
                 let condition =
                     if reconnect { "at their next request" } else { "when they reconnect" };
-                format!("Resized {name} to {size}. Clients see the size {condition}.")
+                format!("Resized {name} to {size}. NBD clients see the size {condition}.")
             })
         }
         VolumeCommand::List { needs_attention, node, gateway, label, search } => {
