@@ -78,6 +78,7 @@ mod snapshot_restoration;
 mod snapshots;
 mod status;
 mod takeover;
+mod tutorial;
 mod unconfirmed_answers;
 mod vhost_user;
 mod visibility;
