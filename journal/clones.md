@@ -1,6 +1,6 @@
 # Clones
 
-A cloud creates nearly every disk from an image. With outside tools, thirty disks from a snapshot of 33 MiB took 113 s. [docs/clones.md](../docs/clones.md) describes what was built.
+A cloud creates nearly every disk from an image. With outside tools, thirty disks from a snapshot of 33 MiB took 113 s. [docs/internals/clones.md](../docs/internals/clones.md) describes what was built.
 
 ## Which blocks are the clone's own
 

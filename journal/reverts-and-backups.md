@@ -1,7 +1,7 @@
 # Reverts and backups
 
 An operator could take a snapshot, but a revert needed `nbdcopy` over the whole volume, and a backup a shell recipe with one process for each extent. Neither was atomic.
-[docs/backups.md](../docs/backups.md) describes what was built.
+[docs/internals/backups.md](../docs/internals/backups.md) describes what was built.
 
 ## Choices
 

@@ -13,7 +13,7 @@ The oldest of 256 snapshots gave 159 reads/s. Each read took three requests, and
 That a snapshot equals a later one in a block never changes, so the layers between them need no check. The node answers the checksums from its table cache.
 Format 5 sends the two blocks instead. A cold page first needs the checksums of 64 pages in all layers, so that only its non-empty pages are read.
 
-Reads used to stay on one replica, while a volume's rotate over three. They rotate too now. [The manual](../docs/snapshots.md#speed) has the figures.
+Reads used to stay on one replica, while a volume's rotate over three. They rotate too now. [The manual](../docs/performance.md#snapshots) has the figures.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Snapshots
 
-A running guest's disk could not be backed up. [docs/snapshots.md](../docs/snapshots.md) describes what was built, and [snapshot-damage.md](snapshot-damage.md) the later handling of faults.
+A running guest's disk could not be backed up. [docs/internals/snapshots.md](../docs/internals/snapshots.md) describes what was built, and [snapshot-damage.md](snapshot-damage.md) the later handling of faults.
 
 ## Who copies the old block
 

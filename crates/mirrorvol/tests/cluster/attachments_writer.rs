@@ -293,7 +293,7 @@ fn replace_forwarded_guest(cluster: &TestCluster, uri: &NbdUri) -> (Guest, Forki
     (former, forwarder)
 }
 
-/// The rule of docs/nbd.md: a plain name identifies the process that holds the socket.
+/// The rule of docs/attachments.md: a plain name identifies the process that holds the socket.
 #[test]
 fn each_process_of_a_forking_forwarder_is_a_new_client_of_a_plain_name() {
     let cluster = TestCluster::start_for_guests();
