@@ -1,6 +1,6 @@
 # Snapshot readers
 
-A review by another model listed five faults on the readers' side. [docs/snapshots.md](../docs/snapshots.md) describes the result.
+A review by another model listed five faults on the readers' side. [docs/internals/snapshots.md](../docs/internals/snapshots.md) describes the result.
 
 ## The proof of a read
 
