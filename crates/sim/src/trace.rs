@@ -12,6 +12,7 @@ use mirrorvol_core::{
     message::{OwnerReply, OwnerRequest, PeerReply, PeerRequest, Reply, Request},
     record::{SwapOutcome, VolumeRecord},
     replica::ReplicaSummary,
+    snapshot::SnapshotList,
 };
 
 use crate::{
@@ -165,7 +166,7 @@ pub fn describe_record(record: &VolumeRecord) -> String {
         record.status.report.replicas.iter().map(|entry| (&entry.node, entry.state)).collect();
     format!(
         "v{} epoch {}, owned {}, head {:?} [{members}], assigned [{assigned}], acked_position {:?}:{}, \
-         cleanly_released {}, {:?} {states:?}{}",
+         cleanly_released {}, {:?} {states:?}{}{}",
         record.volume.id.0,
         record.membership.epoch,
         record.membership.owner.is_some(),
@@ -179,5 +180,18 @@ pub fn describe_record(record: &VolumeRecord) -> String {
             .revert
             .as_ref()
             .map_or_else(String::new, |it| format!(", revert {} {:?}", it.id, it.stage)),
+        describe_snapshots(&record.snapshots),
+    )
+}
+
+fn describe_snapshots(list: &SnapshotList) -> String {
+    if list.is_unused() {
+        return String::new();
+    }
+    let ids = Vec::from_iter(list.published.iter().map(|it| (&it.name, it.id)));
+    let group = list.group.as_deref().map(|it| (it.group_id, &it.phase));
+    format!(
+        ", snapshots {ids:?}, damaged {:?}, unconfirmed {}, requests {:?}, group {group:?}",
+        list.damaged, list.is_unconfirmed, list.requests
     )
 }
