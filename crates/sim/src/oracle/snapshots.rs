@@ -8,16 +8,17 @@ mod reverts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use mirrorvol_core::{
     bitmap::BlockSet,
-    block::{BLOCK_BYTES, Extent, iterate_blocks},
+    block::{BLOCK_BYTES, Extent, ZERO_BLOCK, iterate_blocks},
     counter::{Epoch, Sequence},
     id::OwnerId,
     id::SnapshotId,
     lineage::{Generation, GenerationId, Position},
     record::VolumeRecord,
     replica::{Content, Fence, Write},
-    snapshot::{Snapshot, SnapshotArea, SnapshotRequest},
+    snapshot::{Snapshot, SnapshotArea, SnapshotRequest, decode_header, list_header_blocks},
 };
 
 use super::{Operation, OperationKind, Oracle, ReplicaSnapshot, register::Register};
@@ -61,6 +62,9 @@ pub(super) struct SnapshotModel {
     heads: BTreeMap<GenerationId, Head>,
     /// The owner that sequenced each creating write, and those that have replayed it.
     creation_fences: BTreeMap<SnapshotId, Vec<Fence>>,
+    /// The directory that each creating write stored. A promoted history can list the snapshot as
+    /// damaged in another write of the same sequence.
+    creation_directories: BTreeMap<SnapshotId, Bytes>,
     /// The sequence of the creating write, and the content then. `Stamp::UNREADABLE` marks a sector
     /// that no replica has shown yet.
     creations: BTreeMap<SnapshotId, (Sequence, Image)>,
@@ -68,6 +72,8 @@ pub(super) struct SnapshotModel {
     copy_writes: BTreeMap<SnapshotId, (Fence, Sequence)>,
     /// The ids in the stored headers. A creation may end before it writes the directory.
     header_ids: BTreeSet<SnapshotId>,
+    /// Those of them that were taken for a group.
+    group_snapshot_ids: BTreeSet<SnapshotId>,
     /// The highest sequence of a write to each block of the volume, since the first creation.
     write_sequences: BTreeMap<u64, Sequence>,
     /// The blocks that a write has covered since the first creation, also the untracked ones.
@@ -79,6 +85,10 @@ pub(super) struct SnapshotModel {
     /// Published by a writable owner or within the acked position, with no deletion requested since.
     required: BTreeSet<SnapshotId>,
     deletion_requests: BTreeSet<SnapshotId>,
+    /// The snapshots that any record has listed.
+    listed_ids: BTreeSet<SnapshotId>,
+    /// The writes that have deleted the snapshot of an aborted group before any record listed it.
+    abort_writes: BTreeMap<SnapshotId, Vec<(Fence, Sequence)>>,
     /// The next record derives from a backup, so its list does not follow from the previous one.
     pub(super) is_list_restored: bool,
     /// An owner has confirmed their deletion.
@@ -182,6 +192,7 @@ impl Oracle {
                 *sequence = write.sequence.max(*sequence);
             }
         }
+        self.record_abort_write(write, after);
         let (Some(area), Content::Data(blocks)) =
             (after.replica.volume.snapshot_area, &write.content)
         else {
@@ -198,6 +209,9 @@ impl Oracle {
         if (area.get_header_block(0)..area.get_map(0).start).contains(&write.extent.first_block) {
             let id = blocks.data.first_chunk().copied().map(u64::from_le_bytes);
             self.snapshots.header_ids.extend(id.map(SnapshotId));
+            let header = id.and_then(|_| decode_header(&blocks.data));
+            let member = header.filter(|snapshot| snapshot.group_id.is_some());
+            self.snapshots.group_snapshot_ids.extend(member.map(|snapshot| snapshot.id));
         }
         let entries = blocks.data.chunks_exact(DIRECTORY_ENTRY_BYTES);
         let ids = entries.filter_map(|entry| entry.first_chunk().copied().map(u64::from_le_bytes));
@@ -221,10 +235,18 @@ impl Oracle {
             let create_entry = || (write.sequence, vec![Stamp::UNREADABLE; after.image.len()]);
             let (sequence, image) = self.snapshots.creations.entry(id).or_insert_with(create_entry);
             let fences = self.snapshots.creation_fences.entry(id).or_default();
-            if *sequence == write.sequence && !fences.contains(&after.replica.fence) {
+            let directory = self
+                .snapshots
+                .creation_directories
+                .entry(id)
+                .or_insert_with(|| blocks.data.clone());
+            if (*sequence, &*directory) != (write.sequence, &blocks.data) {
+                continue;
+            }
+            if !fences.contains(&after.replica.fence) {
                 fences.push(after.replica.fence);
             }
-            if *sequence == write.sequence && after.replica.summary.resync_epoch.is_none() {
+            if after.replica.summary.resync_epoch.is_none() {
                 for (index, (known, &stored)) in image.iter_mut().zip(&after.image).enumerate() {
                     if let (Stamp::UNREADABLE, (stamp, None)) =
                         (*known, self.parent.resolve_stamp(index, stored))
@@ -232,6 +254,32 @@ impl Oracle {
                         *known = stamp;
                     }
                 }
+            }
+        }
+    }
+
+    fn record_abort_write(&mut self, write: &Write, after: &ReplicaSnapshot) {
+        let is_directory =
+            |area: &SnapshotArea| area.get_directory_block() == write.extent.first_block;
+        let Some(area) = after.replica.volume.snapshot_area.filter(is_directory) else { return };
+        let data = match &write.content {
+            Content::Data(blocks) => blocks.to_data(),
+            Content::ConflictMark => return,
+            _ => Bytes::from_static(&ZERO_BLOCK),
+        };
+        let stored = list_header_blocks(&area, &[Some(data), None]).unwrap_or_default();
+        let model = &mut self.snapshots;
+        for (&id, &(sequence, _)) in &model.creations {
+            if !model.listed_ids.contains(&id)
+                && sequence < write.sequence
+                && model.group_snapshot_ids.contains(&id)
+                && stored.iter().all(|&(other, _)| other != id)
+            {
+                model
+                    .abort_writes
+                    .entry(id)
+                    .or_default()
+                    .push((after.replica.fence, write.sequence));
             }
         }
     }
@@ -280,6 +328,7 @@ impl Oracle {
         }
         self.follow_resets();
         let (model, list) = (&mut self.snapshots, &self.record.snapshots);
+        model.listed_ids.extend(list.published.iter().map(|snapshot| snapshot.id));
         let request_times = list.requests.iter().filter_map(|request| match *request {
             SnapshotRequest::Create { created_millis, .. } => Some(created_millis),
             _ => None,
@@ -313,11 +362,14 @@ impl Oracle {
             let added = if is_confirmation { new.clone() } else { &new - &old };
             let added = Vec::from_iter(added.into_iter().filter(is_acknowledged));
             model.required.extend(added);
-            let was_requested =
-                |&id: &_| previous.snapshots.requests.contains(&SnapshotRequest::Delete(id));
+            // A deletion's command returns once its request has left the record.
+            let answered = previous.snapshots.requests.iter().filter_map(|request| match request {
+                SnapshotRequest::Delete(id) if !list.requests.contains(request) => Some(*id),
+                _ => None,
+            });
             // A rebuild can repeat the last owner's epoch, and no owner has published its list.
             if !list.is_unconfirmed && !is_list_restored {
-                model.deleted.extend((&old - &new).into_iter().filter(was_requested));
+                model.deleted.extend(answered.filter(|id| !new.contains(id)));
             }
         }
         model.required.retain(|id| !model.deletion_requests.contains(id));
@@ -422,8 +474,11 @@ impl Oracle {
         let has_other_histories =
             self.record.membership.last_forced_epoch > Epoch::ZERO || self.has_reached_limit();
         for &id in &model.required {
+            // Only a history that lacks the deletion can have listed it.
+            let mut abort_writes = model.abort_writes.get(&id).into_iter().flatten();
             ensure!(
                 list.published.iter().any(|snapshot| snapshot.id == id)
+                    || has_other_histories && abort_writes.any(|&it| model.has_write(head, it))
                     || has_other_histories && !model.is_created_in(id, head)
                     || (has_other_histories || self.is_restored()) && self.may_be_damaged(id),
                 WrongSnapshot,
