@@ -5,6 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent},
+    coordinator::IoReply,
     format::{ActiveFormat, Format},
     id::SnapshotId,
     message::{OwnerRequest, Request},
@@ -15,7 +16,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
-    content::{Layout, Stamp},
+    content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
     oracle::{Operation, OperationKind},
     simulation::{Corruption, DISK_BYTES, Fault, Query},
     swarm::{Focus, Workload, run_seeds},
@@ -102,17 +103,28 @@ impl Script {
 
 /// Returns a detached volume that equals its second snapshot, and the content of both snapshots.
 fn start_with_two_snapshots() -> (Script, [Content; 2]) {
+    start_with_size(VOLUME_BLOCKS * BLOCK_LENGTH)
+}
+
+fn start_with_size(size_bytes: u64) -> (Script, [Content; 2]) {
     let mut script = Script::start_with_layout(1, 2, 3, Layout::new(BLOCKS));
-    script.update_record(|record| record.volume.size_bytes = VOLUME_BLOCKS * BLOCK_LENGTH);
+    script.update_record(|record| record.volume.size_bytes = size_bytes);
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
-    for block in [0, 2, 1500] {
-        script.write_block(block);
-    }
+    let write_blocks = |script: &mut Script, blocks: [u64; 3]| {
+        for block in blocks {
+            let end_sector = ((block + 1) * BLOCK_SECTORS).min(size_bytes / SECTOR_BYTES);
+            let write = Operation {
+                kind: OperationKind::Write,
+                sectors: block * BLOCK_SECTORS..end_sector,
+            };
+            let id = script.submit_operation(script.host, write);
+            assert!(script.wait_for_acknowledgement(id));
+        }
+    };
+    write_blocks(&mut script, [0, 2, 1500]);
     let first = script.take_snapshot("first", AREA);
-    for block in [0, 1, 1500] {
-        script.write_block(block);
-    }
+    write_blocks(&mut script, [0, 1, 1500]);
     let second = script.take_snapshot("second", AREA);
     script.release_writer();
     (script, [first, second])
@@ -364,6 +376,49 @@ fn revert_whose_directory_is_lost_waits_for_the_deletion_of_its_snapshot() {
     });
     assert_eq!(script.find_stage(), Some(RevertStage::Ended(RevertOutcome::Abandoned)));
     script.read_content();
+}
+
+/// Leaves every process idle, after an import has written the volume's partial last block, and a
+/// block past its end. Then loses the blocks that `list_lost_blocks` returns.
+fn start_with_unfinished_import(list_lost_blocks: fn() -> Vec<u64>) -> Script {
+    let (mut script, _) = start_with_size(BLOCKS[3] * BLOCK_LENGTH + SECTOR_BYTES);
+    script.request_import();
+    script.wait_until("the import", |script| script.find_stage() == Some(RevertStage::Importing));
+    script.write_block(BLOCKS[3]);
+    script.write_block(BLOCKS[4]);
+    script.crash_writer();
+    let copies = list_lost_blocks().into_iter().flat_map(|it| [A, B, C].map(|node| (node, it)));
+    script.corrupt_idle_copies(&Vec::from_iter(copies), Corruption::DataBit);
+    script.attach_writer();
+    script
+}
+
+fn assert_growth_adds_zeros(script: &mut Script) {
+    script.update_record(|record| record.volume.size_bytes = AREA.get_max_volume_bytes());
+    script.run_for(SECOND);
+    assert_eq!(script.read_block(BLOCKS[4]), Some(Stamp::ZERO));
+    let sectors = BLOCKS[3] * BLOCK_SECTORS + 1..(BLOCKS[3] + 1) * BLOCK_SECTORS;
+    let id = script.submit_operation(script.host, Operation { kind: OperationKind::Read, sectors });
+    let reply = expect_no_violation(script.simulation.wait_for_reply(id));
+    let Some(Ok(IoReply::Data(parts))) = reply else { panic!("the read returns {reply:?}") };
+    assert!(parts.concat().iter().all(|&byte| byte == 0), "the last block has the import's data");
+}
+
+#[test]
+fn growth_after_an_abandoned_import_adds_zeros() {
+    let mut script = start_with_unfinished_import(|| AREA.get_directory_blocks().into());
+    script.wait_for_obstacle(RevertObstacle::DamagedSnapshot);
+    script.request_snapshot_deletion("second");
+    script.wait_for_revert(RevertOutcome::Abandoned);
+    assert_growth_adds_zeros(&mut script);
+}
+
+#[test]
+fn growth_after_an_import_that_was_undone_without_its_last_map_page_adds_zeros() {
+    let list_lost_blocks = || vec![AREA.get_map_block(1, BLOCKS[4] / MAP_PAGE_ENTRIES)];
+    let mut script = start_with_unfinished_import(list_lost_blocks);
+    script.wait_for_revert(RevertOutcome::Cancelled);
+    assert_growth_adds_zeros(&mut script);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! An intent ends only when the volume equals its snapshot, and an import starts only then. No client
 //! but the importer gets a reply between the first change under an intent and its end. To the
-//! registers, a revert is one write of every sector.
+//! registers, a revert is one write of every sector. The volume is zero past its size whenever its
+//! directory is written without an active intent or a damaged snapshot.
 
 use mirrorvol_core::{
     block::Extent,
@@ -16,14 +17,16 @@ use mirrorvol_core::{
     },
 };
 
-use super::{Oracle, ReplicaSnapshot};
+use super::{DIRECTORY_ENTRY_BYTES, Oracle, ReplicaSnapshot};
 use crate::{
-    content::{BLOCK_SECTORS, Stamp},
+    content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp},
     violation::{CheckResult, ensure},
 };
 
 /// No client's write has a stamp from this one on.
 const FIRST_REVERT_STAMP: u32 = 1 << 31;
+/// No revert has an id from this one on.
+const FIRST_TAIL_ID: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Event {
@@ -45,6 +48,10 @@ pub struct RevertModel {
 
 fn get_stamp(revert_id: u64) -> Stamp {
     Stamp(FIRST_REVERT_STAMP + u32::try_from(revert_id).expect("the simulator's ids are small"))
+}
+
+fn get_tail_stamp(sequence: Sequence) -> Stamp {
+    get_stamp(FIRST_TAIL_ID + sequence.0)
 }
 
 impl Event {
@@ -107,8 +114,14 @@ impl Oracle {
                 let same = directories.take_while(|it| it.1 == Event::Directory(Some(intent)));
                 Event::Change { intent, epoch: same.last().map_or(epoch, |it| it.0) }
             }
-            (false, None) => return Ok(()),
+            (false, None) => {
+                self.register_tail_zeros(write, after);
+                return Ok(());
+            }
         };
+        if is_directory && !is_mixed && event.find_active_intent().is_none() {
+            self.check_zero_tail(write, after)?;
+        }
         if !self.snapshots.reverts.events.contains(&(write.sequence, fence, event)) {
             self.snapshots.reverts.events.push((write.sequence, fence, event));
             if !is_directory {
@@ -142,6 +155,47 @@ impl Oracle {
         Ok(())
     }
 
+    /// Returns the image indexes of the sectors past the volume's size.
+    fn find_tail_indexes(&self, after: &ReplicaSnapshot) -> std::ops::Range<usize> {
+        let size_bytes = self.record.volume.size_bytes.max(after.replica.volume.size_bytes);
+        self.layout.find_indexes(size_bytes / SECTOR_BYTES..u64::MAX)
+    }
+
+    /// A partly resynced replica may have an import's blocks without its intent.
+    fn register_tail_zeros(&mut self, write: &Write, after: &ReplicaSnapshot) {
+        let (stamp, blocks) = (get_tail_stamp(write.sequence), write.extent.to_range());
+        for index in self.find_tail_indexes(after) {
+            if blocks.contains(&self.layout.get_block(index))
+                && self.registers[index].is_stale(Stamp::ZERO)
+            {
+                let now = self.advance_clock();
+                self.registers[index].start_write(stamp, Stamp::ZERO, now);
+                self.registers[index].abandon_write(stamp, now);
+            }
+        }
+    }
+
+    /// `write` stores a directory without an active intent.
+    fn check_zero_tail(&self, write: &Write, after: &ReplicaSnapshot) -> CheckResult {
+        if let Content::Data(blocks) = &write.content {
+            let mut entries = blocks.data.as_chunks::<DIRECTORY_ENTRY_BYTES>().0.iter();
+            // The last byte has the flags: 1 if the snapshot is deleted, and 2 if it is damaged.
+            if entries.by_ref().take_while(|it| it[..8] != [0; 8]).any(|it| it[10] & 3 == 2) {
+                return Ok(());
+            }
+        }
+        for index in self.find_tail_indexes(after) {
+            let (stamp, sector) = (after.image[index], || self.layout.describe_sector(index));
+            ensure!(
+                stamp.matches(Stamp::ZERO),
+                WrongRevert,
+                "{} is past the size, but {stamp:?}",
+                sector()
+            );
+        }
+        Ok(())
+    }
+
     fn register_revert(
         &mut self,
         intent: RevertIntent,
@@ -158,6 +212,7 @@ impl Oracle {
         let list = &self.record.snapshots;
         if let Some(created_millis) = self.snapshots.last_group_millis
             && list.group.is_none()
+            && list.open_creations.values().all(|&it| it != created_millis)
             && list.published.iter().all(|it| it.created_millis != created_millis)
         {
             self.snapshots.requests.remove(&created_millis);

@@ -163,7 +163,7 @@ impl Catalog {
             || self.revert_intent.filter(RevertIntent::is_active).is_some_and(is_needed)
     }
 
-    fn list_damaged(&self) -> impl Iterator<Item = SnapshotId> {
+    pub fn list_damaged(&self) -> impl Iterator<Item = SnapshotId> {
         self.directory.0.iter().filter(|it| it.is_damaged && !it.is_deleted).map(|it| it.id)
     }
 

@@ -7,6 +7,7 @@
 //! - If a write's old content cannot be saved, the write waits until every replica was asked for it.
 //!   The snapshots' loss is then sequenced before the write, so no later recovery gives wrong data.
 //! - A block that a disk has failed to read is not lost: only a successful read shows a loss.
+//! - The volume is zero past its size before an intent ends, or a damaged snapshot is deleted.
 //! - A slot is freed only after each write to its map was merged.
 
 mod block_read;
@@ -30,6 +31,7 @@ mod reverter;
 mod saved_blocks;
 mod source_read;
 mod source_repair;
+mod tail_sweep;
 
 use std::time::Duration;
 
@@ -45,6 +47,7 @@ use self::{
     reclaimer::Reclaimer,
     restorer::WriteAccess,
     revert_control::RevertControl,
+    tail_sweep::TailSweep,
 };
 use super::{requests::Requests, state::IoState};
 use crate::{
@@ -97,6 +100,7 @@ pub struct Snapshots {
     copier: Copier,
     reclaimer: Option<Reclaimer>,
     pub revert: RevertControl,
+    tail_sweep: TailSweep,
     pub group: GroupMember,
     loss_scan: LossScan,
     dependency_checks: Vec<DependencyCheck>,
@@ -166,6 +170,7 @@ impl Snapshots {
                     || catalog.needs_intent_change(false)
                     || self.loss_scan.is_pending()
             }
+                    || self.tail_sweep.has_work()
             (IoState::Writable, _) => true,
             _ => false,
         }
@@ -292,6 +297,7 @@ impl Snapshots {
             ..
         } = self
         else {
+            tail_sweep,
             return;
         };
         revert.advance_revert(io, catalog, held, reclaimer.as_ref(), may_start);
@@ -330,7 +336,20 @@ impl Snapshots {
                 revert.get_change(),
             )
         });
-        if let Some(change) = change
+        // A damaged directory may have lost the intent of an import.
+        let ends_intent = matches!(change, Some(Change::SetRevertIntent(it)) if !it.is_active());
+        if revert.may_continue_import() {
+            *tail_sweep = TailSweep::default();
+        }
+        let needs_zero_tail = is_stored
+            && !revert.may_continue_import()
+            && (ends_intent || catalog.list_damaged().next().is_some());
+        tail_sweep.advance_sweep(io, may_start && needs_zero_tail);
+        let awaits_sweep = needs_zero_tail
+            && !tail_sweep.is_finished()
+            && (ends_intent || matches!(change, Some(Change::Delete(_))));
+        let record = io.volume.get_record();
+        if let Some(change) = change.filter(|_| !awaits_sweep)
             // A snapshot is read from one replica, so every conflict must have its mark first.
             && (record.membership.are_members_compared || !matches!(change, Change::Create { .. }))
             && (may_start || (is_writable && (!is_stored || matches!(change, Change::SetLossIntent(_)))))

@@ -92,6 +92,14 @@ impl RevertControl {
         self.import_end_bytes
     }
 
+    /// Returns whether this owner may still commit its import, which needs the blocks past the size.
+    pub fn may_continue_import(&self) -> bool {
+        matches!(
+            self.step,
+            Step::Load | Step::Import | Step::Change(RevertChange::CommitImport(..))
+        )
+    }
+
     pub fn get_change(&self) -> Option<&RevertChange> {
         if let Step::Change(change) = &self.step { Some(change) } else { None }
     }

@@ -283,9 +283,9 @@ impl Reverter {
         let first_block = page_index * MAP_PAGE_ENTRIES;
         let volume_block_count = io.volume.get_record().volume.get_client_block_count();
         let locate_block = |block| match pages.find_entry(block)?.1 {
-            // An import writes past the volume's end, which it grows only when it is complete.
-            SavedBlock::Zero => Some((block, None)),
+            // An import's blocks past the volume's end are left to `TailSweep`.
             _ if block >= volume_block_count => None,
+            SavedBlock::Zero => Some((block, None)),
             _ if block >= self.snapshot_block_count => Some((block, None)),
             SavedBlock::Pooled(it) if io.area.get_pool().contains(&it) => Some((block, Some(it))),
             _ => self.accept_loss(block, has_read_error).then_some((block, None)),
