@@ -12,7 +12,8 @@ use mirrorvol_core::{
     id::{Name, join_names},
     record::{StoredRecord, VolumeRecord},
     snapshot::{
-        GroupCreation, GroupPhase, GroupStep, MAX_GROUP_VOLUME_COUNT, SnapshotArea, SnapshotRequest,
+        ConfirmationStep, GroupCreation, GroupPhase, GroupStep, MAX_GROUP_VOLUME_COUNT,
+        SnapshotArea, SnapshotError,
     },
 };
 use mirrorvol_metadata::{Client, find_attempt, run_in_attempt};
@@ -119,8 +120,7 @@ impl<'a> GroupCommand<'a> {
             context.watcher.wait_for_revision(revision).await?;
             members.push((id, member.name));
         }
-        let creation =
-            GroupCreation { group_id, created_millis: get_request_time_millis(), members };
+        let creation = GroupCreation::new(group_id, get_request_time_millis(), members);
         Ok(Self { context, creation, volumes, ownerships: Vec::new() })
     }
 
@@ -140,6 +140,12 @@ impl<'a> GroupCommand<'a> {
             .collect()
     }
 
+    fn describe_refusal(&self, (member_index, error): (usize, SnapshotError)) -> Failure {
+        let mut failure = Failure::from(error);
+        failure.0.message = format!("{}: {}", self.volumes[member_index], failure.0.message);
+        failure
+    }
+
     /// Returns once the view shows the commit.
     async fn run_attempts(&mut self) -> Result<(), Failure> {
         let (context, metadata, mut retry_delay) =
@@ -156,12 +162,7 @@ impl<'a> GroupCommand<'a> {
             let stored = self.get_records()?;
             let mut records = Vec::from_iter(stored.iter().map(|it| it.record.clone()));
             let step = self.creation.advance_records(&mut records, SnapshotArea::DEFAULT);
-            let step = step.map_err(|(index, error)| {
-                let mut failure = Failure::from(error);
-                failure.0.message = format!("{}: {}", self.volumes[index], failure.0.message);
-                failure
-            })?;
-            match step {
+            match step.map_err(|refusal| self.describe_refusal(refusal))? {
                 GroupStep::Committed => return Ok(()),
                 GroupStep::Waiting { member_index } => {
                     // A wait for the slot or the blocks of a deleted snapshot lasts while it advances.
@@ -256,38 +257,60 @@ impl<'a> GroupCommand<'a> {
             return Err(failure);
         };
         self.context.watcher.wait_for_revision(latest.revision).await?;
-        if records.iter().any(|it| self.creation.find_snapshot(&it.record).is_some()) {
+        if records.iter().any(|it| self.creation.shows_commit(&it.record)) {
             return Ok(());
         }
-        self.wait_for_records(CLEANUP_TIMEOUT, |record| !self.creation.has_request(record)).await;
+        self.wait_for_cleanup().await;
         Err(failure)
     }
 
-    async fn wait_for_records(
-        &self,
-        time_limit: Duration,
-        condition: impl Fn(&VolumeRecord) -> bool,
-    ) {
+    async fn wait_for_cleanup(&self) {
         let mut changes = self.context.watcher.subscribe_to_changes();
-        let is_met = || self.list_records().iter().flatten().all(|it| condition(&it.record));
+        let is_met = || {
+            self.list_records().iter().flatten().all(|it| !self.creation.has_request(&it.record))
+        };
         let wait = async { while !is_met() && changes.changed().await.is_ok() {} };
-        _ = timeout_at(Instant::now() + time_limit, wait).await;
+        _ = timeout_at(Instant::now() + CLEANUP_TIMEOUT, wait).await;
     }
 
-    /// The snapshots exist already. Once confirmed, they stay complete after a loss of etcd too.
+    /// Follows the commit. Returns the records once every owner has stored its confirmation.
+    async fn wait_for_confirmations(&self) -> Result<Vec<VolumeRecord>, Failure> {
+        let mut changes = self.context.watcher.subscribe_to_changes();
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        loop {
+            changes.mark_unchanged();
+            let stored = self.get_records()?;
+            let mut records = Vec::from_iter(stored.iter().map(|it| it.record.clone()));
+            let step = self.creation.confirm_records(&mut records);
+            match step.map_err(|refusal| self.describe_refusal(refusal))? {
+                ConfirmationStep::Confirmed => return Ok(records),
+                ConfirmationStep::Confirming => {
+                    self.store_records(&self.context.metadata, &stored, &records).await?
+                }
+                ConfirmationStep::Waiting { member_index } if Instant::now() >= deadline => {
+                    let volume = &self.volumes[member_index];
+                    let message = format!(
+                        "volume {volume} did not confirm its snapshot within {REQUEST_TIMEOUT:?}; see \
+                         `mirrorvol volume status {volume}`"
+                    );
+                    return Err(Failure::new(ErrorCode::Unavailable, message));
+                }
+                ConfirmationStep::Waiting { .. } => {
+                    _ = timeout_at(deadline, changes.changed()).await
+                }
+            }
+        }
+    }
+
     async fn confirm_snapshots(&self) -> Result<SnapshotGroup, Failure> {
-        let is_confirmed = |record: &VolumeRecord| {
-            let request =
-                self.creation.find_snapshot(record).map(|it| SnapshotRequest::Confirm(it.id));
-            request.is_none_or(|request| !record.snapshots.requests.contains(&request))
-        };
-        self.wait_for_records(REQUEST_TIMEOUT, is_confirmed).await;
+        let records = self.wait_for_confirmations().await.map_err(|mut failure| {
+            failure.0.message += ". The group's snapshots were taken. Unless `mirrorvol snapshot \
+                                  list` shows each as ready, delete them and take another group";
+            failure
+        })?;
         let mut snapshots = Vec::new();
-        for StoredRecord { record, .. } in self.get_records()?.iter().map(|it| &**it) {
-            let snapshot = self.creation.find_snapshot(record).ok_or_else(|| {
-                let message = format!("the new snapshot of volume {} is already gone", record.name);
-                Failure::new(ErrorCode::NotFound, message)
-            })?;
+        for record in &records {
+            let snapshot = self.creation.find_snapshot(record).expect("it is confirmed");
             let message = format!("snapshot {} created, in a group", snapshot.name);
             self.context.publish_volume_event(&record.name, message);
             let snapshot = describe_snapshot(&record.snapshots, snapshot, &[]);

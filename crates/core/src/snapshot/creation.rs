@@ -12,7 +12,7 @@ use super::{
     request_creation,
 };
 use crate::{
-    id::Name,
+    id::{Name, SnapshotId},
     record::{Availability, VolumeRecord},
 };
 
@@ -57,10 +57,7 @@ impl Creation {
     /// If the snapshot is published, returns it, ends the creation, and requests that of the directory.
     pub fn confirm_snapshot(&self, list: &mut SnapshotList) -> Option<Snapshot> {
         let snapshot = self.find_snapshot(list)?.clone();
-        list.open_creations.remove(&self.name);
-        if !list.requests.contains(&SnapshotRequest::Confirm(snapshot.id)) {
-            list.requests.push(SnapshotRequest::Confirm(snapshot.id));
-        }
+        list.confirm_creation(&self.name, snapshot.id);
         Some(snapshot)
     }
 }
@@ -99,6 +96,14 @@ impl SnapshotList {
     /// Yields the name and the request's time of each open creation that has no snapshot.
     pub fn iterate_pending(&self) -> impl Iterator<Item = (&Name, &u64)> {
         self.open_creations.iter().filter(|(name, _)| self.find_snapshot(name).is_err())
+    }
+
+    /// Ends the open creation of the published snapshot `id`, and requests that of the directory.
+    pub(super) fn confirm_creation(&mut self, name: &Name, id: SnapshotId) {
+        self.open_creations.remove(name);
+        if !self.requests.contains(&SnapshotRequest::Confirm(id)) {
+            self.requests.push(SnapshotRequest::Confirm(id));
+        }
     }
 
     pub fn withdraw_creation(&mut self, name: &Name) {

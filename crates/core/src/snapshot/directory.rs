@@ -18,6 +18,7 @@ const DELETED_FLAG: u8 = 1;
 const DAMAGED_FLAG: u8 = 2;
 const UNCONFIRMED_FLAG: u8 = 4;
 const LOSS_INTENT_FLAG: u8 = 8;
+const TENTATIVE_FLAG: u8 = 16;
 /// The position of `Snapshot::origin_id` in a header. It is 0 without one.
 const ORIGIN_OFFSET: usize = 512;
 
@@ -34,6 +35,8 @@ pub struct DirectoryEntry {
     /// A later write may give up an unreadable block or page. Every member has the flag before any
     /// has that write, so a successor knows of it even while the member with that write is absent.
     pub has_loss_intent: bool,
+    /// It was taken for a group, and no writable owner has listed it. So the group's abort may delete it.
+    pub is_tentative: bool,
 }
 
 /// The oldest entry comes first.
@@ -58,11 +61,15 @@ impl Directory {
     pub fn from_block(area: &SnapshotArea, data: &[u8]) -> Self {
         let decode_entry = |mut entry: &[u8]| {
             let (id, slot, flags) = (entry.get_u64_le(), entry.get_u16_le(), entry.get_u8());
-            let [is_deleted, is_damaged, is_unconfirmed, has_loss_intent] =
-                [DELETED_FLAG, DAMAGED_FLAG, UNCONFIRMED_FLAG, LOSS_INTENT_FLAG]
-                    .map(|it| flags & it != 0);
-            let id = SnapshotId(id);
-            DirectoryEntry { id, slot, is_deleted, is_damaged, is_unconfirmed, has_loss_intent }
+            DirectoryEntry {
+                id: SnapshotId(id),
+                slot,
+                is_deleted: flags & DELETED_FLAG != 0,
+                is_damaged: flags & DAMAGED_FLAG != 0,
+                is_unconfirmed: flags & UNCONFIRMED_FLAG != 0,
+                has_loss_intent: flags & LOSS_INTENT_FLAG != 0,
+                is_tentative: flags & TENTATIVE_FLAG != 0,
+            }
         };
         let entries = data.chunks_exact(ENTRY_BYTES).take(area.slot_count.into()).map(decode_entry);
         Self(entries.take_while(|entry| entry.id.0 != 0 && entry.slot < area.slot_count).collect())
@@ -92,7 +99,10 @@ impl Directory {
             let damaged_flag = if entry.is_damaged { DAMAGED_FLAG } else { 0 };
             let unconfirmed_flag = if entry.is_unconfirmed { UNCONFIRMED_FLAG } else { 0 };
             let intent_flag = if entry.has_loss_intent { LOSS_INTENT_FLAG } else { 0 };
-            data.put_u8(deleted_flag | damaged_flag | unconfirmed_flag | intent_flag);
+            let tentative_flag = if entry.is_tentative { TENTATIVE_FLAG } else { 0 };
+            data.put_u8(
+                deleted_flag | damaged_flag | unconfirmed_flag | intent_flag | tentative_flag,
+            );
         }
         pad_block(data)
     }

@@ -7,15 +7,19 @@
 //!   to `Released`. A snapshot has only writes from before that moment, and lacks none that was
 //!   acknowledged before it. No clock is involved: a timeout only aborts.
 //! - It exists on all volumes or on none. A record hides the snapshot while it has the request, and
-//!   one transaction lists it in all records. That needs `Taken` in each, so any process may abort
-//!   the request in any single record. An owner deletes a snapshot only for a stored `Aborted`.
+//!   one transaction, the **commit**, replaces all requests by open creations. That needs `Taken` in
+//!   each record, so any process may abort the request in any single one.
+//! - A listed snapshot survives a restore of etcd. An owner deletes only a snapshot that is tentative
+//!   in the directory, for a stored `Aborted`, and clears that flag before it lists the snapshot.
+//! - No snapshot of a group is complete before every volume has listed its own. So a restore or a
+//!   loss of etcd can split only a group whose snapshots are all shown as unconfirmed.
 
 use super::{
     Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest, request_creation,
 };
 use crate::{
     format::Gated,
-    id::{Name, VolumeId},
+    id::{Name, SnapshotId, VolumeId},
     record::VolumeRecord,
 };
 
@@ -97,37 +101,66 @@ pub enum GroupStep {
     },
     Submitted,
     Advanced,
-    /// The changes list the snapshots.
+    /// The changes are the commit.
     Committing,
     /// This member has given up the attempt. The next one should follow after a pause.
     Aborted {
         member_index: usize,
     },
-    /// The records are unchanged, and list the snapshots.
+    /// The records are unchanged, and show the commit. `GroupCreation::confirm_records` continues.
     Committed,
 }
 
-/// One command's attempts to create a group snapshot. It has no state besides the records.
+/// What `GroupCreation::confirm_records` has done.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ConfirmationStep {
+    /// The records are unchanged, and this member's owner must change its directory next.
+    Waiting { member_index: usize },
+    /// The changes end the open creations.
+    Confirming,
+    /// The records are unchanged. Each snapshot is complete, and stays so after a loss of etcd.
+    Confirmed,
+}
+
+/// One command's attempts to create a group snapshot.
 #[derive(Clone, Debug)]
 pub struct GroupCreation {
     pub group_id: Gated<u64>,
     pub created_millis: u64,
     /// Each volume, with the name of its snapshot.
     pub members: Vec<(VolumeId, Name)>,
+    /// The snapshot of each member, once all have reported theirs in this attempt. After the loss of a
+    /// request, an owner also lists the snapshot of an attempt whose hold has failed.
+    taken_ids: Vec<SnapshotId>,
 }
 
 impl GroupCreation {
+    pub fn new(group_id: Gated<u64>, created_millis: u64, members: Vec<(VolumeId, Name)>) -> Self {
+        Self { group_id, created_millis, members, taken_ids: Vec::new() }
+    }
+
     fn find_phase<'a>(&self, record: &'a VolumeRecord) -> Option<&'a GroupPhase> {
         let request = record.snapshots.group.as_deref()?;
         (request.group_id == *self.group_id).then_some(&request.phase)
     }
 
-    /// Returns the command's snapshot of the volume, once it is committed.
+    /// Returns the snapshot that the record of a member lists for the commit.
     pub fn find_snapshot<'a>(&self, record: &'a VolumeRecord) -> Option<&'a Snapshot> {
-        let list = &record.snapshots;
-        let snapshot = list.published.iter().find(|it| it.group_id == Some(self.group_id))?;
-        // After a loss of the request, an owner lists the snapshot of any attempt as open.
-        (!list.open_creations.contains_key(&snapshot.name)).then_some(snapshot)
+        record.snapshots.published.iter().find(|snapshot| {
+            snapshot.group_id == Some(self.group_id)
+                && (self.taken_ids.is_empty() || self.taken_ids.contains(&snapshot.id))
+        })
+    }
+
+    /// Returns whether `record` has the commit of a `GroupStep::Committing`.
+    pub fn shows_commit(&self, record: &VolumeRecord) -> bool {
+        let member = self.members.iter().find(|(id, _)| *id == record.volume.id);
+        let is_open = member.is_some_and(|(_, name)| {
+            record.snapshots.open_creations.get(name) == Some(&self.created_millis)
+        });
+        !self.taken_ids.is_empty()
+            && !self.has_request(record)
+            && (is_open || self.find_snapshot(record).is_some())
     }
 
     pub fn has_request(&self, record: &VolumeRecord) -> bool {
@@ -143,18 +176,19 @@ impl GroupCreation {
     /// Takes the requester's next step. `records` has one for each member, and the caller stores
     /// their changes in one transaction. The error has the index of the member that refuses.
     pub fn advance_records(
-        &self,
+        &mut self,
         records: &mut [VolumeRecord],
         new_area: SnapshotArea,
     ) -> Result<GroupStep, (usize, SnapshotError)> {
         // A user may already have deleted the snapshots of the others.
-        if records.iter().any(|record| self.find_snapshot(record).is_some()) {
+        if records.iter().any(|record| self.shows_commit(record)) {
             return Ok(GroupStep::Committed);
         }
         let is_active = |record: &VolumeRecord| {
             self.find_phase(record).is_some_and(|it| *it != GroupPhase::Aborted)
         };
         if !records.iter().any(is_active) {
+            self.taken_ids.clear();
             return self.submit_requests(records, new_area);
         }
         if let Some(member_index) = records.iter().position(|record| !is_active(record)) {
@@ -168,18 +202,52 @@ impl GroupCreation {
         if let Some(member_index) = awaited {
             return Ok(GroupStep::Waiting { member_index });
         }
-        let mut step = GroupStep::Advanced;
+        self.taken_ids.clear();
         for VolumeRecord { snapshots: list, .. } in records {
             let request = list.group.as_mut().expect("each request is active");
             if let Some(phase) = request.phase.get_successor() {
                 request.phase = phase;
             } else if let GroupPhase::Taken(snapshot) = request.phase.clone() {
-                list.requests.push(SnapshotRequest::Confirm(snapshot.id));
-                list.published.push(snapshot);
-                (list.group, step) = (None, GroupStep::Committing);
+                list.group = None;
+                list.open_creations.insert(snapshot.name, self.created_millis);
+                self.taken_ids.push(snapshot.id);
             }
         }
-        Ok(step)
+        Ok(if self.taken_ids.is_empty() { GroupStep::Advanced } else { GroupStep::Committing })
+    }
+
+    /// Like `advance_records`, for a command whose commit is stored. It fails if a snapshot is gone.
+    pub fn confirm_records(
+        &self,
+        records: &mut [VolumeRecord],
+    ) -> Result<ConfirmationStep, (usize, SnapshotError)> {
+        let (mut open_ids, mut awaited_index) = (Vec::new(), None);
+        for (member_index, (record, (_, name))) in records.iter().zip(&self.members).enumerate() {
+            let list = &record.snapshots;
+            let is_open = list.open_creations.contains_key(name);
+            let is_current = !list.is_unconfirmed && !list.is_provisional;
+            match self.find_snapshot(record).filter(|_| is_current) {
+                Some(snapshot) if is_open => open_ids.push((member_index, snapshot.id)),
+                Some(snapshot)
+                    if list.requests.contains(&SnapshotRequest::Confirm(snapshot.id)) =>
+                {
+                    awaited_index.get_or_insert(member_index);
+                }
+                Some(_) => {}
+                None if is_open || !is_current => {
+                    return Ok(ConfirmationStep::Waiting { member_index });
+                }
+                None => return Err((member_index, SnapshotError::NotFound(name.clone()))),
+            }
+        }
+        for &(member_index, id) in &open_ids {
+            records[member_index].snapshots.confirm_creation(&self.members[member_index].1, id);
+        }
+        Ok(match awaited_index {
+            _ if !open_ids.is_empty() => ConfirmationStep::Confirming,
+            Some(member_index) => ConfirmationStep::Waiting { member_index },
+            None => ConfirmationStep::Confirmed,
+        })
     }
 
     fn submit_requests(

@@ -28,7 +28,10 @@ pub use self::{
     creation::{Creation, answer_area_request},
     directory::{DAMAGE_MARKER, decode_header, list_header_blocks},
     format_2::{IntactSnapshots, find_intact_epoch},
-    group::{GroupCreation, GroupPhase, GroupRequest, GroupStep, MAX_GROUP_VOLUME_COUNT},
+    group::{
+        ConfirmationStep, GroupCreation, GroupPhase, GroupRequest, GroupStep,
+        MAX_GROUP_VOLUME_COUNT,
+    },
     list::{
         Snapshot, SnapshotError, SnapshotList, SnapshotName, SnapshotRequest, request_creation,
         request_deletion,

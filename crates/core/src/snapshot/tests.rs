@@ -44,6 +44,7 @@ fn stored_blocks_have_their_documented_bytes() {
         is_damaged: false,
         is_unconfirmed: false,
         has_loss_intent: false,
+        is_tentative: false,
     };
     let block = pad_block(&[2, 1, 0, 0, 0, 0, 0, 0, 255, 0, 1]);
     assert_eq!(Directory(vec![entry]).to_block(), block);
@@ -83,6 +84,7 @@ fn directory_holds_every_slot() {
         is_damaged: false,
         is_unconfirmed: slot % 2 == 0,
         has_loss_intent: slot % 5 == 0,
+        is_tentative: slot % 7 == 0,
     };
     let directory = Directory((0..AREA.slot_count).map(create_entry).collect());
     assert_eq!(Directory::from_block(&AREA, &directory.to_block()), directory);

@@ -1,7 +1,7 @@
 //! Group snapshots of volumes on two gateways and without an owner, under dependent writes and crashes.
 
 use std::{
-    process::Stdio,
+    process::{Child, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -162,7 +162,7 @@ fn requester_that_dies_during_the_hold_or_before_the_commit_leaves_nothing() {
         let group_id = format.gate_value(Feature::GroupSnapshots, number).unwrap();
         let ids = read_records(&etcd).map(|stored| stored.record.volume.id);
         let members = ids.map(|id| (id, "dead".parse().unwrap())).into();
-        let creation = GroupCreation { group_id, created_millis: number, members };
+        let mut creation = GroupCreation::new(group_id, number, members);
         let has_last_phase = |record: &VolumeRecord| {
             record.snapshots.group.as_ref().is_some_and(|request| is_last_phase(&request.phase))
         };
@@ -222,6 +222,90 @@ fn group_is_on_all_volumes_or_none_after_a_crash_of_the_command_the_controller_o
         created_names.len(),
         names.len()
     );
+}
+
+/// Starts a command for the guest's volumes, and pauses the controller just before its commit.
+fn start_command_before_commit(cluster: &TestCluster) -> Child {
+    let etcd = cluster.connect_etcd();
+    let list_phases = || {
+        let [root, data, _] = read_records(&etcd);
+        [root, data].map(|stored| stored.record.snapshots.group.map(|it| it.phase.clone()))
+    };
+    let is_taken = |phase: &Option<GroupPhase>| matches!(phase, Some(GroupPhase::Taken(_)));
+    let is_released = |phase: &Option<GroupPhase>| *phase == Some(GroupPhase::Released);
+    let deadline = Instant::now() + TIMEOUT;
+    for number in 0.. {
+        let names = ["root", "data"].map(|volume| format!("{volume}@group{number}"));
+        let mut command = cluster.build_command(&["snapshot", "create", &names[0], &names[1]]);
+        let mut command = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        while command.try_wait().unwrap().is_none() {
+            if list_phases().iter().any(|phase| is_released(phase) || is_taken(phase)) {
+                cluster.pause(&["controller-0"]);
+                let phases = wait_until("the holds end", || {
+                    Some(list_phases()).filter(|it| !it.iter().any(is_released)).ok_or(())
+                });
+                if phases.iter().all(is_taken) {
+                    return command;
+                }
+                cluster.resume(&["controller-0"]);
+            }
+        }
+        assert!(Instant::now() < deadline, "{number} commands have committed before the pause");
+    }
+    unreachable!("the loop has no end")
+}
+
+#[test]
+fn command_fails_unless_every_owner_confirms_its_snapshot() {
+    let (cluster, _writer) = start_cluster();
+    let command = start_command_before_commit(&cluster);
+    cluster.pause(&["node"]);
+    cluster.resume(&["controller-0"]);
+    let output = command.wait_with_output().unwrap();
+    assert!(!output.status.success(), "no node has stored a confirmation");
+
+    cluster.resume(&["node"]);
+    let etcd = cluster.connect_etcd();
+    wait_until("the owners have no work", || {
+        let lists = read_records(&etcd).map(|stored| stored.record.snapshots);
+        if lists.iter().any(|list| list.has_work()) { Err(Box::new(lists)) } else { Ok(()) }
+    });
+    let [root, data] = ["root", "data"].map(|volume| {
+        Vec::from_iter(
+            list_snapshots(&cluster, volume).into_iter().map(|it| (it.name, it.creation)),
+        )
+    });
+    assert_eq!(root, data, "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn group_of_clones_has_the_blocks_of_their_parent_and_outlives_it() {
+    let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
+    cluster.create_volume("image", 8 * MIB);
+    cluster.attach("image").fill_range(BLOCK_BYTES..8 * MIB, 7);
+    cluster.run(&["snapshot", "create", "image@base"]);
+    cluster.run(&[&["volume", "create"], &VOLUMES[..], &["--from", "image@base"]].concat());
+    let writer = DependentWriter::start(&cluster);
+    for name in ["early", "late"] {
+        let acknowledged_count = writer.wait_for_progress();
+        create_group(&cluster, name);
+        assert!(check_group(&cluster, name) >= acknowledged_count);
+    }
+    let (range, expected) = (BLOCK_BYTES..8 * MIB, vec![7; (8 * MIB - BLOCK_BYTES) as usize]);
+    let check_inherited_blocks = || {
+        for volume in VOLUMES {
+            let snapshot = cluster.attach(&format!("{volume}@early"));
+            assert_same_content(&snapshot.read_range(range.clone()), &expected);
+        }
+    };
+    cluster.attach("idle").fill_range(range.clone(), 8);
+    check_inherited_blocks();
+    for volume in VOLUMES {
+        cluster.run(&["volume", "flatten", volume, "--wait"]);
+    }
+    cluster.run(&["snapshot", "delete", "image@base", "--yes"]);
+    check_inherited_blocks();
+    assert_eq!(check_all_groups(&cluster), ["early", "late"]);
 }
 
 #[test]

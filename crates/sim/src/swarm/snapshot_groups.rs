@@ -2,14 +2,19 @@
 
 use mirrorvol_core::{
     format::Feature,
-    snapshot::{GroupCreation, GroupStep},
+    snapshot::{ConfirmationStep, GroupCreation, GroupStep},
 };
 
 use super::{Run, snapshots::AREA};
 use crate::{naming::create_name, violation::CheckResult};
 
 impl Run {
-    /// Takes one step of the running command. That may die at any step.
+    /// The command may die at any step.
+    fn continue_group_command(&mut self, command: GroupCreation) {
+        self.group_command = Some(command).filter(|_| self.simulation.rng.u8(..100) > 0);
+    }
+
+    /// Takes one step of the running command.
     pub(super) fn advance_group_command(&mut self) -> CheckResult {
         let volumes = self.simulation.cluster.list_existing_volumes();
         if volumes.iter().any(|&volume| self.is_metadata_outdated(volume)) {
@@ -26,17 +31,20 @@ impl Run {
         let name = create_name(format!("snapshot{}", self.simulation.rng.u8(..6)));
         let members = Vec::from_iter(previous.iter().map(|it| (it.volume.id, name.clone())));
         let running = self.group_command.take().filter(|it| it.members.len() == members.len());
-        let command =
-            running.unwrap_or(GroupCreation { group_id, created_millis: number, members });
+        let mut command = running.unwrap_or(GroupCreation::new(group_id, number, members));
         let mut records = previous.clone();
         match command.advance_records(&mut records, AREA) {
             Err(_) => return Ok(()),
-            Ok(GroupStep::Committed) => self.simulation.coverage.count_state("group: committed"),
+            Ok(GroupStep::Committed) => match command.confirm_records(&mut records) {
+                Err(_) => return Ok(()),
+                Ok(ConfirmationStep::Waiting { .. }) => self.continue_group_command(command),
+                Ok(_) => self.simulation.coverage.count_state("group: committed"),
+            },
             Ok(step) => {
                 if let GroupStep::Aborted { .. } = step {
                     self.simulation.coverage.count_state("group: aborted");
                 }
-                self.group_command = Some(command).filter(|_| self.simulation.rng.u8(..100) > 0);
+                self.continue_group_command(command);
             }
         }
         for ((volume, previous), record) in volumes.into_iter().zip(previous).zip(records) {

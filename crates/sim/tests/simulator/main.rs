@@ -29,6 +29,7 @@ mod open_loop;
 mod oracle_checks;
 mod oracle_exemption_checks;
 mod oracle_session_checks;
+mod oracle_snapshot_checks;
 mod overload_scenarios;
 mod peer_dirty_set_scenarios;
 mod preallocation_scenarios;

@@ -10,7 +10,10 @@ use mirrorvol_core::{
     format::{ActiveFormat, Feature, Format},
     node::NodeConfig,
     record::{OwnerKind, VolumeRecord},
-    snapshot::{GroupCreation, GroupPhase, GroupStep, SnapshotArea, list_header_blocks},
+    snapshot::{
+        ConfirmationStep, GroupCreation, GroupPhase, GroupStep, SnapshotArea, SnapshotList,
+        list_header_blocks,
+    },
 };
 use mirrorvol_sim::{
     cluster::{ClusterConfig, Notification, Process, create_record},
@@ -141,19 +144,22 @@ impl GroupRun {
             let limit = self.simulation.get_time() + MILLISECOND / 10 + self.write_gap / 10;
             while expect_no_violation(self.simulation.run_step(limit)) {}
             self.advance_guest();
-            for creation in &self.creations {
-                let records = (0..VOLUME_COUNT).map(|it| self.simulation.cluster.get_record(it));
-                let is_listed = |record: &&VolumeRecord| {
-                    record
-                        .snapshots
-                        .published
-                        .iter()
-                        .any(|it| it.group_id == Some(creation.group_id))
-                };
-                let count = records.filter(is_listed).count();
-                assert!(count % VOLUME_COUNT == 0, "{count} volumes list {creation:?}");
-            }
+            self.creations.iter().for_each(|creation| self.check_atomicity(creation));
         }
+    }
+
+    /// `snapshot list` shows the group on all volumes or on none, and as complete on all or on none.
+    fn check_atomicity(&self, creation: &GroupCreation) {
+        let (mut listed_count, mut complete_count) = (0, 0);
+        for (volume, (_, name)) in creation.members.iter().enumerate() {
+            let list = &self.simulation.cluster.get_record(volume).snapshots;
+            let (exists, is_open) =
+                (list.find_snapshot(name).is_ok(), list.open_creations.contains_key(name));
+            listed_count += usize::from(exists || is_open);
+            complete_count += usize::from(exists && !is_open);
+        }
+        assert!(listed_count % VOLUME_COUNT == 0, "{listed_count} volumes list {creation:?}");
+        assert!(complete_count % VOLUME_COUNT == 0, "{complete_count} have completed {creation:?}");
     }
 
     fn begin_command(&mut self) {
@@ -163,16 +169,15 @@ impl GroupRun {
         let name = format!("group{number}").parse().unwrap();
         let volumes = self.list_records().into_iter().map(|record| record.volume.id);
         let members = volumes.zip(std::iter::repeat(name)).collect();
-        self.creations.push(GroupCreation {
-            group_id: group_id.unwrap(),
-            created_millis: number,
-            members,
-        });
+        self.creations.push(GroupCreation::new(group_id.unwrap(), number, members));
     }
 
-    fn advance_command(&mut self) -> GroupStep {
+    fn change_records<T>(
+        &mut self,
+        change: impl FnOnce(&mut GroupCreation, &mut [VolumeRecord]) -> T,
+    ) -> T {
         let (previous, mut records) = (self.list_records(), self.list_records());
-        let step = self.creations.last().unwrap().advance_records(&mut records, AREA).unwrap();
+        let step = change(self.creations.last_mut().unwrap(), &mut records);
         for (volume, record) in records.into_iter().enumerate().filter(|it| it.1 != previous[it.0])
         {
             expect_no_violation(self.simulation.update_record(volume, "group", |it| *it = record));
@@ -180,18 +185,34 @@ impl GroupRun {
         step
     }
 
+    fn advance_command(&mut self) -> GroupStep {
+        self.change_records(|creation, records| creation.advance_records(records, AREA).unwrap())
+    }
+
+    fn advance_confirmation(&mut self) -> ConfirmationStep {
+        self.change_records(|creation, records| creation.confirm_records(records).unwrap())
+    }
+
+    fn run_confirmation_until(&mut self, expected: ConfirmationStep) {
+        let deadline = self.simulation.get_time() + 60 * SECOND;
+        while self.advance_confirmation() != expected {
+            assert!(self.simulation.get_time() < deadline, "{:?}", self.list_records());
+            self.run_for(MILLISECOND / 10 + self.write_gap);
+        }
+    }
+
     fn count_phase(&self, is_selected: impl Fn(&GroupPhase) -> bool) -> usize {
         let requests = self.list_records().into_iter().filter_map(|record| record.snapshots.group);
         requests.filter(|request| is_selected(&request.phase)).count()
     }
 
-    /// Runs the last command until all records have a selected phase, or until its commit.
+    /// Runs the last command until all records have a selected phase, or until its end.
     fn run_command_until(&mut self, is_selected: impl Fn(&GroupPhase) -> bool) {
         let deadline = self.simulation.get_time() + 60 * SECOND;
         while self.count_phase(&is_selected) < VOLUME_COUNT {
             assert!(self.simulation.get_time() < deadline, "{:?}", self.list_records());
             if self.advance_command() == GroupStep::Committed {
-                return;
+                return self.run_confirmation_until(ConfirmationStep::Confirmed);
             }
             if self.count_phase(&is_selected) < VOLUME_COUNT {
                 self.run_for(MILLISECOND / 10);
@@ -229,8 +250,10 @@ impl GroupRun {
         let (mut remaining_count, mut fault_end) = (self.rng.i32(1..=6), None);
         let is_requester_killed = self.rng.u8(..4) == 0;
         let deadline = self.simulation.get_time() + SECOND / 2;
+        let mut is_committed = false;
         while self.simulation.get_time() < deadline {
             let step = self.advance_command();
+            is_committed |= step == GroupStep::Committing;
             let has_changed = !matches!(step, GroupStep::Waiting { .. });
             remaining_count -= i32::from(has_changed);
             let delay = Duration::from_micros(self.rng.u64(100..4000));
@@ -247,6 +270,10 @@ impl GroupRun {
         }
         fault_end.into_iter().for_each(|(_, fault)| self.inject_fault(fault));
         self.wait_for_cleanup();
+        // A killed requester leaves unconfirmed snapshots until its request is resumed.
+        if is_committed {
+            self.run_confirmation_until(ConfirmationStep::Confirmed);
+        }
     }
 
     fn wait_for_cleanup(&mut self) {
@@ -375,25 +402,73 @@ fn snapshot_whose_request_a_rebuild_has_dropped_is_listed_as_unconfirmed() {
     run.wait_for_cleanup();
     let record = &run.list_records()[0];
     assert_eq!((record.snapshots.published.len(), record.snapshots.open_creations.len()), (1, 1));
-    assert_eq!(creation.find_snapshot(record), None);
+    assert!(!creation.shows_commit(record));
 }
 
-/// The command has not returned yet. Only a rebuild keeps an owner from aborting the restored request.
-#[test]
-#[should_panic(expected = "the restore has split the group")]
-fn undetected_restore_between_the_confirmations_of_a_group_keeps_all_its_snapshots() {
-    let mut run = GroupRun::start(1);
-    run.begin_command();
-    run.run_command_until(|phase| matches!(phase, GroupPhase::Taken(_)));
-    let (backup, host) = (run.list_records().remove(0).snapshots, run.find_host(0));
-    run.inject_fault(Fault::SetPaused(Process::Host(host), true));
-    assert_eq!(run.advance_command(), GroupStep::Committing);
-    run.creations.clear();
-    run.run_for(4 * MAX_HOLD);
+impl GroupRun {
+    /// Stops once all owners have reported their snapshots. Returns a backup of the lists.
+    fn start_before_commit() -> (Self, Vec<SnapshotList>) {
+        let mut run = Self::start(1);
+        run.begin_command();
+        run.run_command_until(|phase| matches!(phase, GroupPhase::Taken(_)));
+        let backup = run.list_records().into_iter().map(|record| record.snapshots).collect();
+        (run, backup)
+    }
 
-    run.inject_fault(Fault::CrashHost(host));
-    expect_no_violation(run.simulation.update_record(0, "restore", |it| it.snapshots = backup));
-    run.wait_for_cleanup();
+    fn pause_first_owner(&mut self) {
+        let host = self.find_host(0);
+        self.inject_fault(Fault::SetPaused(Process::Host(host), true));
+    }
+
+    /// No process detects the restore, and the requester ends. Returns the counts of each volume's
+    /// snapshots, and of its unconfirmed ones.
+    fn restore_lists(&mut self, backup: Vec<SnapshotList>) -> Vec<(usize, usize)> {
+        self.creations.clear();
+        for (volume, list) in backup.into_iter().enumerate() {
+            let host = self.find_host(volume);
+            self.inject_fault(Fault::CrashHost(host));
+            let restore = |record: &mut VolumeRecord| record.snapshots = list;
+            expect_no_violation(self.simulation.update_record(volume, "restore", restore));
+        }
+        self.wait_for_cleanup();
+        let lists = self.list_records().into_iter().map(|record| record.snapshots);
+        lists.map(|list| (list.published.len(), list.open_creations.len())).collect()
+    }
+}
+
+#[test]
+fn undetected_restore_between_the_confirmations_of_a_group_keeps_all_its_snapshots() {
+    let (mut run, backup) = GroupRun::start_before_commit();
+    assert_eq!(run.advance_command(), GroupStep::Committing);
+    run.run_confirmation_until(ConfirmationStep::Confirming);
+    run.pause_first_owner();
+    run.run_for(4 * MAX_HOLD);
+    assert_eq!(run.advance_confirmation(), ConfirmationStep::Waiting { member_index: 0 });
+    assert_eq!(run.restore_lists(backup), [(1, 1), (1, 0), (1, 0)]);
+}
+
+#[test]
+fn undetected_restore_deletes_no_listed_snapshot_and_completes_no_partial_group() {
+    let (mut run, backup) = GroupRun::start_before_commit();
+    run.pause_first_owner();
+    assert_eq!(run.advance_command(), GroupStep::Committing);
+    run.run_for(4 * MAX_HOLD);
+    assert_eq!(run.advance_confirmation(), ConfirmationStep::Waiting { member_index: 0 });
     let counts = Vec::from_iter(run.list_records().iter().map(|it| it.snapshots.published.len()));
-    assert_eq!(counts, [1; VOLUME_COUNT], "the restore has split the group");
+    assert_eq!(counts, [0, 1, 1]);
+    assert_eq!(run.restore_lists(backup), [(0, 0), (1, 1), (1, 1)]);
+}
+
+#[test]
+fn requester_that_dies_after_the_commit_leaves_unconfirmed_snapshots_until_it_is_resumed() {
+    let (mut run, _) = GroupRun::start_before_commit();
+    assert_eq!(run.advance_command(), GroupStep::Committing);
+    run.wait_for_cleanup();
+    for VolumeRecord { snapshots: list, .. } in run.list_records() {
+        assert_eq!((list.published.len(), list.open_creations.len()), (1, 1));
+    }
+    let GroupCreation { group_id, created_millis, members, .. } = run.creations.pop().unwrap();
+    run.creations.push(GroupCreation::new(group_id, created_millis, members));
+    run.run_confirmation_until(ConfirmationStep::Confirmed);
+    assert_eq!(run.check_groups(), 1);
 }

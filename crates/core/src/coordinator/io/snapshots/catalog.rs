@@ -59,6 +59,8 @@ pub enum Change {
     },
     Delete(SnapshotId),
     Confirm(SnapshotId),
+    /// Clears `DirectoryEntry::is_tentative`.
+    Keep(SnapshotId),
     /// Removes a deleted entry whose map is empty.
     FreeSlot(u16),
     RewriteDirectory,
@@ -168,13 +170,28 @@ impl Catalog {
     }
 
     fn list_unconfirmed(&self) -> impl Iterator<Item = &Snapshot> {
-        let entries = self.directory.0.iter().filter(|entry| entry.is_unconfirmed);
+        self.select_snapshots(|entry| entry.is_unconfirmed)
+    }
+
+    fn select_snapshots(
+        &self,
+        is_selected: fn(&DirectoryEntry) -> bool,
+    ) -> impl Iterator<Item = &Snapshot> {
+        let entries = self.directory.0.iter().filter(move |entry| is_selected(entry));
         entries.filter_map(|entry| self.snapshots.iter().find(|snapshot| snapshot.id == entry.id))
     }
 
-    /// Returns the snapshot that was created for `request`, and that no command has committed.
+    /// Returns the snapshot that was created for `request`, and that no writable owner has listed.
     pub fn find_hidden_snapshot(&self, request: &GroupRequest) -> Option<&Snapshot> {
-        self.list_unconfirmed().find(|snapshot| request.matches_snapshot(snapshot))
+        self.select_snapshots(|entry| entry.is_tentative).find(|it| request.matches_snapshot(it))
+    }
+
+    /// Returns a tentative snapshot whose request was committed or lost. A writable owner publishes no
+    /// list until it has cleared that flag, since a restore of etcd can bring the request back.
+    pub fn find_snapshot_to_keep(&self, list: &SnapshotList) -> Option<SnapshotId> {
+        let mut tentative = self.select_snapshots(|entry| entry.is_tentative);
+        let is_hidden = |it: &Snapshot| list.group.iter().any(|group| group.matches_snapshot(it));
+        tentative.find(|snapshot| !is_hidden(snapshot)).map(|snapshot| snapshot.id)
     }
 
     pub fn publish_snapshots(&self, list: &mut SnapshotList) {
@@ -240,13 +257,13 @@ impl Catalog {
         if self.needs_intent_change(has_loss_intent) {
             return Some(Change::SetLossIntent(has_loss_intent));
         }
+        if let Some(id) = self.find_snapshot_to_keep(list) {
+            return Some(Change::Keep(id));
+        }
         if let Some(Goal::Merge { slot, .. }) = reached_goal {
             return Some(Change::FreeSlot(slot));
         }
-        // A commit appends the hidden snapshot to the list, so it must stay the newest.
-        let has_hidden =
-            list.group.as_ref().is_some_and(|it| self.find_hidden_snapshot(it).is_some());
-        let find_slot = || self.find_free_slot(reached_goal).filter(|_| !has_hidden);
+        let find_slot = || self.find_free_slot(reached_goal);
         let requested = requests.find_map(|request| match request.clone() {
             SnapshotRequest::Create { name, created_millis } => Some(Change::Create {
                 name,
@@ -294,6 +311,7 @@ impl Catalog {
                     is_damaged: false,
                     is_unconfirmed,
                     has_loss_intent: false,
+                    is_tentative: group_id.is_some(),
                 });
                 let mut snapshot = Snapshot {
                     id,
@@ -336,6 +354,9 @@ impl Catalog {
                     .iter_mut()
                     .filter(|it| it.id == id)
                     .for_each(|it| it.is_unconfirmed = false);
+            }
+            Change::Keep(id) => {
+                entries.iter_mut().filter(|it| it.id == id).for_each(|it| it.is_tentative = false);
             }
             Change::SetLossIntent(value) => {
                 entries.iter_mut().for_each(|it| it.has_loss_intent = value)

@@ -188,6 +188,7 @@ fn list_damaged_snapshots(
             is_damaged: true,
             is_unconfirmed: false,
             has_loss_intent: false,
+            is_tentative: false,
         })
     });
     (Directory(entries.collect()), snapshots)

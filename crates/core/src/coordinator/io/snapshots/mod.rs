@@ -167,10 +167,11 @@ impl Snapshots {
                 list.has_work()
                     || catalog.needs_repair()
                     || catalog.needs_copy()
+                    || catalog.find_snapshot_to_keep(list).is_some()
                     || catalog.needs_intent_change(false)
                     || self.loss_scan.is_pending()
-            }
                     || self.tail_sweep.has_work()
+            }
             (IoState::Writable, _) => true,
             _ => false,
         }
@@ -186,7 +187,10 @@ impl Snapshots {
                 list.is_provisional = true;
                 self.group.publish_phase(list, None);
             }
-            State::Known(catalog) if catalog.is_directory_stored() || !catalog.needs_repair() => {
+            State::Known(catalog)
+                if (catalog.is_directory_stored() || !catalog.needs_repair())
+                    && catalog.find_snapshot_to_keep(list).is_none() =>
+            {
                 self.loss_scan.publish_ranges(list);
                 catalog.publish_snapshots(list);
                 self.revert.publish_revert(list, catalog);
@@ -293,11 +297,11 @@ impl Snapshots {
             reclaimer,
             loss_scan,
             revert,
+            tail_sweep,
             group,
             ..
         } = self
         else {
-            tail_sweep,
             return;
         };
         revert.advance_revert(io, catalog, held, reclaimer.as_ref(), may_start);
