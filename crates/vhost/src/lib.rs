@@ -13,6 +13,7 @@
 mod channel;
 mod device;
 mod error;
+mod event_signal;
 mod executor;
 mod mapping;
 mod memory;

@@ -9,10 +9,10 @@ use std::{
     thread::ThreadId,
 };
 
-use rustix::io::{ioctl_fionbio, write};
+use rustix::io::ioctl_fionbio;
 use tokio::io::{Interest, unix::AsyncFd};
 
-use crate::error::DeviceError;
+use crate::{error::DeviceError, event_signal::signal_event};
 
 pub struct Notifier {
     file: Arc<File>,
@@ -38,8 +38,7 @@ impl Notifier {
     }
 
     pub fn send_notification(&self) {
-        // It fails only if the counter is full, and then a notification is pending.
-        write(&self.file, &1_u64.to_ne_bytes()).ok();
+        signal_event(&self.file);
     }
 
     /// Returns whether a notification has arrived since the last call. Each one is a new edge for
