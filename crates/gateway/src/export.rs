@@ -7,11 +7,11 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::ClientConnection,
+    attachment::{ClientConnection, ClientRequest},
     id::Name,
     record::{IoLimits, VolumeRecord},
 };
-use mirrorvol_session::{Export, Submission};
+use mirrorvol_session::{Export, FirstAttempt, Submission};
 use tokio::{
     runtime::Handle,
     sync::watch,
@@ -113,7 +113,14 @@ impl VolumeExport {
             let admission = suspension_request.run_until_cancelled(self.wait_for_admission(batch));
             admission.await.unwrap_or(batch.len())
         };
-        let requests = batch.drain(..count).map(|it| (it.tag, it.request));
+        let requests =
+            batch.drain(..count).map(|Submission { tag, request, first_attempt, .. }| {
+                let first_attempt_time = first_attempt.map(|attempt| match attempt {
+                    FirstAttempt::NotBefore(time) => volume.clients.convert_time(time),
+                    FirstAttempt::Unknown => Duration::ZERO,
+                });
+                ClientRequest { tag, request, first_attempt_time }
+            });
         if count > 0 && !volume.clients.submit_batch(connection.id, requests) {
             volume.waiting_requests.notify_one();
         }

@@ -127,6 +127,7 @@ mod tests {
         let request = IoRequest::Read { offset_bytes: 0, length_bytes };
         let build_read = |tag| Submission {
             bitmap_index: None,
+            first_attempt: None,
             tag,
             request: request.clone(),
             is_continuation: tag % segment_count > 0,
@@ -172,6 +173,7 @@ mod tests {
                 request: request.clone(),
                 is_continuation: false,
                 bitmap_index: None,
+                first_attempt: None,
             };
             let batch: Vec<_> = (0..9).map(build_write).collect();
             assert_eq!(count_admitted(limits, &batch), expected_count, "{request:?}");

@@ -51,9 +51,10 @@ impl DeviceConnection {
             None => (Device::new(socket, !self.attached.attachment.is_writer()), None),
         };
         let opening = self.open_disk(&mut device, takeover_token);
-        let Some(disk) = self.attached.removal.run_until_cancelled(opening).await.transpose()?
-        else {
-            return Ok(());
+        let disk = match self.attached.removal.run_until_cancelled(opening).await {
+            Some(Ok(disk)) => disk,
+            Some(Err(error)) => return Err(self.block_stale_guest(&mut device, error).await),
+            None => return Ok(()),
         };
         let runtime = disk.export.get_runtime().clone();
         let service = runtime.spawn(run_movable(self.serve_disk(device, disk)));
@@ -124,7 +125,21 @@ impl DeviceConnection {
         if let Some((_, opened)) = self.provider.opened.get() {
             opened.connection.note_end(CloseCause::Gateway);
         }
-        Err(error)
+        Err(self.block_stale_guest(&mut device, error).await)
+    }
+
+    /// Returns `error`. For `StaleMemory` it first keeps the connection until the front end has exited,
+    /// even if the attachment ends.
+    async fn block_stale_guest(&self, device: &mut Device, error: DeviceError) -> DeviceError {
+        if let DeviceError::StaleMemory = error {
+            let AttachedExport { volume, attachment, .. } = &*self.attached;
+            tracing::error!(%volume, attachment = %attachment.id, peer = ?self.provider.peer, "{error}");
+            let suspender = &self.provider.gateway.suspender;
+            while device.discard_messages(&suspender.create_request_token()).await.is_ok() {
+                self.hold_device(device).await;
+            }
+        }
+        error
     }
 
     /// Returns if the restart has failed.

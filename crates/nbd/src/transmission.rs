@@ -324,7 +324,13 @@ impl<E: Export> CommandReader<'_, E> {
         let pending = PendingRequest { cookie, format, offset_bytes, charged_bytes, part };
         let tag = self.replies.register_request(pending);
         let is_continuation = header.offset != offset_bytes;
-        self.batch.push(Submission { tag, request, is_continuation, bitmap_index });
+        self.batch.push(Submission {
+            tag,
+            request,
+            is_continuation,
+            bitmap_index,
+            first_attempt: None,
+        });
         self.batch_bytes += charged_bytes;
         if self.batch_bytes >= MAX_BATCH_BYTES {
             self.submit_batch().await;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use mirrorvol_core::{
-    attachment::{ClientConnection, ConnectionId, RequestSink, RequestTable},
+    attachment::{ClientConnection, ClientRequest, ConnectionId, RequestSink, RequestTable},
     coordinator::IoRequest,
 };
 use mirrorvol_wire::{is_offload_thread, record_written_bytes};
@@ -44,9 +44,9 @@ impl VolumeClients {
     pub fn submit_batch(
         &self,
         id: ConnectionId,
-        batch: impl Iterator<Item = (u64, IoRequest)>,
+        batch: impl Iterator<Item: Into<ClientRequest>>,
     ) -> bool {
-        let batch = batch.inspect(|(_, request)| {
+        let batch = batch.map(Into::into).inspect(|ClientRequest { request, .. }| {
             if let IoRequest::Write { data, .. } = request {
                 record_written_bytes(data.len());
             }
@@ -65,6 +65,11 @@ impl VolumeClients {
             requests.submit_batch(id, batch, sink, now);
             requests.is_forwarding()
         })
+    }
+
+    /// Returns `time` as the value of a `ClientRequest::first_attempt_time`.
+    pub fn convert_time(&self, time: Instant) -> std::time::Duration {
+        time.saturating_duration_since(self.pool.process.start_time)
     }
 
     /// Counts a wait for the volume's limits in the present ownership's load.

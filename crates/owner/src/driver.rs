@@ -231,7 +231,7 @@ impl Driver {
 
         let (mut events, acked_positions) =
             (Vec::new(), self.pool.process.saved_acked_positions.as_deref());
-        while let Some(action) = state.coordinator.poll_action() {
+        while let Some(action) = state.poll_action(now) {
             match action {
                 Action::Send { node, request } => {
                     state.link_wakers.extend(self.pool.links.send_without_waking(&node, request));
@@ -457,6 +457,15 @@ async fn delay_if_outdated(error: &MetadataError) {
 }
 
 impl DriverState {
+    fn poll_action(&mut self, now: Duration) -> Option<Action> {
+        self.coordinator.poll_action().or_else(|| {
+            let has_new_requests = self.requests.poll_proof(&mut self.coordinator, now);
+            let refused = self.requests.take_refused_writes().into_iter();
+            self.samples.extend(refused.map(|request| RequestSample::new(request, None, now)));
+            has_new_requests.then(|| self.coordinator.poll_action())?
+        })
+    }
+
     fn save_acked_position(&mut self, acked_positions: &SavedAckedPositions) {
         let VolumeRecord { volume, name, membership, .. } = self.coordinator.get_record();
         if let Some(position) = self.coordinator.get_acked_position()

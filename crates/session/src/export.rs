@@ -28,6 +28,16 @@ pub struct Submission {
     pub is_continuation: bool,
     /// Makes a `ReadAllocation` query that selected dirty bitmap. Its clean runs have `is_zero`.
     pub bitmap_index: Option<usize>,
+    /// Set if the frontend repeats the request. A write then fails if another gateway has written since.
+    pub first_attempt: Option<FirstAttempt>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FirstAttempt {
+    /// It was submitted at this time or later.
+    NotBefore(std::time::Instant),
+    /// An earlier session may have submitted it.
+    Unknown,
 }
 
 /// Receives the results of one session, from any thread. No call may block.

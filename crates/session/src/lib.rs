@@ -8,6 +8,6 @@ mod export;
 mod memory;
 mod segment;
 
-pub use export::{Export, ExportInfo, Refusal, ReplySink, Submission};
+pub use export::{Export, ExportInfo, FirstAttempt, Refusal, ReplySink, Submission};
 pub use memory::{MAX_BATCH_BYTES, MemoryPool, REQUEST_OVERHEAD_BYTES, Window};
 pub use segment::{SEGMENT_BYTES, compute_segment_charge, split_range};

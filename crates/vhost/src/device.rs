@@ -36,11 +36,13 @@ const DEVICE_FEATURES: u64 = 1 << VIRTIO_BLK_F_SEG_MAX
     | VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
 /// Without `CONFIGURE_MEM_SLOTS`, QEMU sends its whole memory table at each start of the device. Before
 /// 9.1 it takes a connection that it made for a paused guest for the former one, and sends only changes.
+/// Only with `STATUS` does QEMU before 8.2 wait for a reply after it has started the queues.
 const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
     .union(VhostUserProtocolFeatures::LOG_SHMFD)
     .union(VhostUserProtocolFeatures::REPLY_ACK)
     .union(VhostUserProtocolFeatures::BACKEND_REQ)
-    .union(VhostUserProtocolFeatures::CONFIG);
+    .union(VhostUserProtocolFeatures::CONFIG)
+    .union(VhostUserProtocolFeatures::STATUS);
 /// In the payload of a message that sets a notifier. The lower bits are the queue's index.
 const NO_DESCRIPTOR_FLAG: u64 = 1 << 8;
 
@@ -62,6 +64,8 @@ pub struct Device {
     /// restarts the queues of a guest that has left, whose writes would overwrite the destination's.
     /// So no request starts until the guest adds one, or the front end ends the migration's logging.
     pub(crate) may_have_migrated: bool,
+    /// The device answers no further message, and so keeps the guest paused. See `log_marker`.
+    pub(crate) has_stale_memory: bool,
     /// Without protocol features, no message enables a queue.
     enables_all_queues: bool,
 }
@@ -79,6 +83,7 @@ impl Device {
             deferred_message: None,
             reported_size_bytes: None,
             may_have_migrated: false,
+            has_stale_memory: false,
             enables_all_queues: false,
         }
     }
@@ -98,6 +103,10 @@ impl Device {
         self.deferred_message.is_some()
     }
 
+    pub(crate) fn require_current_memory(&self) -> Result<(), DeviceError> {
+        if self.has_stale_memory { Err(DeviceError::StaleMemory) } else { Ok(()) }
+    }
+
     /// Makes the change that `message` asks for, if any.
     pub(crate) fn apply_message(&mut self, message: &Message) -> Result<(), DeviceError> {
         use FrontendReq::*;
@@ -108,6 +117,7 @@ impl Device {
             | GET_PROTOCOL_FEATURES
             | GET_QUEUE_NUM
             | GET_CONFIG
+            | GET_STATUS
             | SET_OWNER
             | RESET_OWNER
             | SET_PROTOCOL_FEATURES
@@ -115,6 +125,8 @@ impl Device {
             | SET_CONFIG => return Ok(()),
             SET_MEM_TABLE => return self.replace_memory(message),
             SET_FEATURES => self.set_features(message.decode_value::<VhostUserU64>(0)?.value),
+            // QEMU clears the status at each pause, so that resets nothing.
+            SET_STATUS => _ = message.decode_value::<VhostUserU64>(0)?,
             SET_BACKEND_REQ_FD => self.backend_channel = Some(message.get_file(0)?),
             SET_LOG_BASE => {
                 let log: VhostUserLog = message.decode_value(0)?;
@@ -202,6 +214,10 @@ impl Device {
                 queue.kick = Some(Notifier::from_file(message.get_file(0)?)?);
                 queue.is_enabled |= self.enables_all_queues;
                 queue.is_kicked = true;
+                if !std::mem::replace(&mut queue.was_started, true) {
+                    queue.is_new = self.reported_size_bytes.is_some();
+                    self.check_log_marker(index)?;
+                }
             }
             FrontendReq::SET_VRING_ERR => queue.error = take_notifier()?,
             _ => {
@@ -222,6 +238,8 @@ impl Device {
         message: &Message,
         size_bytes: Option<u64>,
     ) -> Result<(), DeviceError> {
+        self.require_current_memory()?;
+        self.update_log_markers()?;
         let encode_number = |value: u64| value.to_ne_bytes().to_vec();
         let payload = match message.request {
             FrontendReq::GET_FEATURES => {
@@ -229,6 +247,10 @@ impl Device {
             }
             FrontendReq::GET_PROTOCOL_FEATURES => encode_number(PROTOCOL_FEATURES.bits()),
             FrontendReq::GET_QUEUE_NUM => encode_number(MAX_QUEUE_COUNT as u64),
+            FrontendReq::GET_STATUS => {
+                let status = self.settings.get(&(None, FrontendReq::SET_STATUS));
+                status.map_or_else(|| encode_number(0), |it| it.payload.clone())
+            }
             FrontendReq::GET_VRING_BASE => {
                 let index = self.select_queue(message)?;
                 let base = self.queues[index].read_base(&self.memory);

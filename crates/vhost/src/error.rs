@@ -12,6 +12,12 @@ pub enum DeviceError {
     InvalidMemory(String),
     #[error(transparent)]
     Guest(#[from] GuestError),
+    #[error(
+        "the guest's memory may be stale, because its migration finished while the source's gateway \
+         was down. This QEMU does not start it: kill this QEMU, and continue the guest at the source, \
+         or else boot it again"
+    )]
+    StaleMemory,
     #[error("{0}")]
     SessionClosed(String),
 }

@@ -6,7 +6,9 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
-use mirrorvol_session::{MAX_BATCH_BYTES, Submission, Window, compute_segment_charge, split_range};
+use mirrorvol_session::{
+    FirstAttempt, MAX_BATCH_BYTES, Submission, Window, compute_segment_charge, split_range,
+};
 use slab::Slab;
 use tokio::time::Instant;
 
@@ -33,6 +35,8 @@ struct RequestKey {
     serial: u64,
     /// The length of the prefix that earlier attempts have finished.
     finished_bytes: u64,
+    /// `None` until the export may have had it.
+    first_attempt: Option<FirstAttempt>,
 }
 
 /// A request has the highest outcome of its segments.
@@ -49,6 +53,7 @@ struct ActiveRequest {
     chain: DescriptorChain,
     operation: Operation,
     range: Range<u64>,
+    start_time: Instant,
     /// Where the next segment starts.
     next_offset: u64,
     /// Where the next attempt starts, if there is one.
@@ -115,11 +120,19 @@ impl<'a> Executor<'a> {
         let Device { queues, memory, has_event_index, may_have_migrated, .. } = device;
         for (queue_index, queue) in queues.iter_mut().enumerate() {
             let was_running = queue.ring.is_some();
+            // A migration's destination makes the first attempt of its own attachment.
+            let first_attempt = (!was_running && !queue.is_new).then_some(FirstAttempt::Unknown);
             let mut add_request = |head| {
                 *may_have_migrated &= !was_running;
                 let serial = self.next_serial;
                 self.next_serial += 1;
-                self.waiting.push_back(RequestKey { queue_index, head, serial, finished_bytes: 0 });
+                self.waiting.push_back(RequestKey {
+                    queue_index,
+                    head,
+                    serial,
+                    finished_bytes: 0,
+                    first_attempt,
+                });
             };
             if queue.ring.is_none()
                 && !queue.is_broken
@@ -129,6 +142,7 @@ impl<'a> Executor<'a> {
                     Ok(ring) => (queue.ring, queue.is_kicked) = (Some(ring), true),
                     Err(error) => queue.break_queue(error)?,
                 }
+                queue.is_new = false;
                 // The last process may have ended between an answer and its interrupt.
                 queue.interrupt_driver();
             }
@@ -185,6 +199,7 @@ impl<'a> Executor<'a> {
                     chain,
                     operation,
                     range,
+                    start_time: Instant::now(),
                     next_offset,
                     retry_offset,
                     reference_count: 1,
@@ -233,6 +248,7 @@ impl<'a> Executor<'a> {
                 Ok(IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated })
             }
         };
+        let first_attempt = request.key.first_attempt;
         request.next_offset = range.end;
         if range.end == request.range.end {
             self.divided_request = None;
@@ -242,7 +258,13 @@ impl<'a> Executor<'a> {
         match export_request {
             Ok(request) => {
                 let (tag, is_continuation) = (tag as u64, data_offset > 0);
-                batch.push(Submission { tag, request, is_continuation, bitmap_index: None });
+                batch.push(Submission {
+                    tag,
+                    request,
+                    is_continuation,
+                    bitmap_index: None,
+                    first_attempt,
+                });
             }
             Err(error) => {
                 error.require_recoverable()?;
@@ -274,6 +296,10 @@ impl<'a> Executor<'a> {
             // QEMU cannot pause a guest for the errors of this device.
             Err(IoError::Timeout | IoError::NoSpace | IoError::FormerDiskNeeded { .. }) => {
                 Outcome::Delayed
+            }
+            Err(error @ IoError::Superseded) => {
+                tracing::warn!(%error, "failed a guest's request");
+                Outcome::Failed
             }
             Err(_) => Outcome::Failed,
         };
@@ -312,9 +338,18 @@ impl<'a> Executor<'a> {
         if request.reference_count > 0 {
             return Ok(());
         }
-        let ActiveRequest { mut key, chain, operation, range, retry_offset, outcome, .. } =
-            self.requests.remove(index);
+        let ActiveRequest {
+            mut key,
+            chain,
+            operation,
+            range,
+            start_time,
+            retry_offset,
+            outcome,
+            ..
+        } = self.requests.remove(index);
         key.finished_bytes = retry_offset - range.start;
+        key.first_attempt.get_or_insert(FirstAttempt::NotBefore(start_time.into_std()));
         match outcome {
             Outcome::Succeeded => {
                 let data_bytes =

@@ -8,13 +8,16 @@
 //!   a write's data is copied before anything examines it.
 //! - Guest memory alone shows which requests are unanswered. So any later process continues them,
 //!   on this host or after a migration. See `ring`.
-//! - A guest gets no error for a failure that can end. The request is repeated instead.
+//! - A guest gets no error for a failure that can end. The request is repeated instead, unless it is
+//!   a write and another gateway has written since.
+//! - A guest whose memory a migration may have left stale does not start. See `log_marker`.
 
 mod channel;
 mod device;
 mod error;
 mod event_signal;
 mod executor;
+mod log_marker;
 mod mapping;
 mod memory;
 mod notifier;

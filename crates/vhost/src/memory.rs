@@ -108,6 +108,12 @@ impl GuestMemory {
         })
     }
 
+    pub fn find_file(&self, address: u64) -> Option<&File> {
+        let region =
+            self.regions.iter().find(|it| (it.get_start()..it.get_end()).contains(&address));
+        Some(region?.mapping.get_file())
+    }
+
     /// Calls `visit` with the mapping, the offset and the length of each part of a range.
     #[inline]
     fn visit_parts(

@@ -26,6 +26,12 @@ pub struct Queue {
     pub is_broken: bool,
     /// The last ring was stopped with unanswered requests, which its successor repeats.
     pub has_abandoned_requests: bool,
+    /// The front end has started it on this connection.
+    pub was_started: bool,
+    /// Its next ring is the first since the front end created the device, as at a migration's destination.
+    pub is_new: bool,
+    /// Of the used ring that has a marker. See `log_marker`.
+    pub marker_address: Option<u64>,
 }
 
 impl Queue {

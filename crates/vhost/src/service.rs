@@ -77,6 +77,7 @@ impl Device {
         opening: impl Future<Output = T>,
         suspension: &CancellationToken,
     ) -> Result<Option<T>, DeviceError> {
+        self.require_current_memory()?;
         let mut opening = pin!(opening);
         loop {
             tokio::select! {
@@ -151,6 +152,19 @@ impl Device {
                 }
             }
         }
+    }
+
+    /// Follows `DeviceError::StaleMemory`, since the guest would run once the connection has closed.
+    /// Returns `Ok` after a `suspension`, and an error once the front end has exited.
+    pub async fn discard_messages(
+        &mut self,
+        suspension: &CancellationToken,
+    ) -> Result<(), DeviceError> {
+        while let Some(result) = suspension.run_until_cancelled(self.socket.readable()).await {
+            result?;
+            receive_message(&mut self.socket).await?;
+        }
+        Ok(())
     }
 
     fn needs_announcement(&self, size_bytes: u64) -> bool {

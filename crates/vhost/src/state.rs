@@ -79,7 +79,6 @@ impl Device {
         descriptors: Vec<OwnedFd>,
     ) -> Result<Self, DeviceError> {
         let mut device = Self::new(socket, state.is_read_only);
-        device.reported_size_bytes = state.reported_size_bytes;
         let mut files = descriptors.into_iter().map(|descriptor| Arc::new(File::from(descriptor)));
         for StoredMessage { request, payload, descriptor_count } in state.messages {
             let (request, files) =
@@ -95,6 +94,8 @@ impl Device {
                 result => result?,
             }
         }
+        device.queues.iter_mut().for_each(|queue| queue.was_started = queue.addresses.is_some());
+        device.reported_size_bytes = state.reported_size_bytes;
         device.may_have_migrated = state.may_have_migrated;
         Ok(device)
     }

@@ -17,6 +17,7 @@ mod commands;
 mod format_4;
 mod list;
 mod manager;
+mod repetition;
 mod requests;
 mod table;
 
@@ -28,5 +29,6 @@ pub use manager::{
     Action, AttachmentManager, Binding, BindingKind, Client, CloseCause, ConnectionId,
     MetadataFailure, Observation, OpenRequest, ProcessIdentity, RetainedConnection, WriterScope,
 };
-pub use requests::{ClientConnection, FinishedRequest, RequestSink, RequestTable};
+pub use repetition::{ForeignWrites, find_foreign_writes};
+pub use requests::{ClientConnection, ClientRequest, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};

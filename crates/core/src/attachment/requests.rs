@@ -15,7 +15,10 @@ use std::{collections::BTreeMap, ops::Deref, time::Duration};
 
 use slab::Slab;
 
-use super::ConnectionId;
+use super::{
+    ConnectionId,
+    repetition::{ForeignWrites, RepetitionGuard},
+};
 use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
 
 const DISCONNECTED: &str = "the client closed the connection";
@@ -35,6 +38,11 @@ pub trait ClientConnection {
 pub trait RequestSink {
     fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration);
     fn cancel_client(&mut self, client: u64);
+
+    /// The default is for a sink without a lineage.
+    fn find_foreign_writes(&self) -> ForeignWrites {
+        ForeignWrites::None
+    }
 }
 
 impl RequestSink for Coordinator {
@@ -45,6 +53,10 @@ impl RequestSink for Coordinator {
     fn cancel_client(&mut self, client: u64) {
         Coordinator::cancel_client(self, client);
     }
+
+    fn find_foreign_writes(&self) -> ForeignWrites {
+        Coordinator::find_foreign_writes(self)
+    }
 }
 
 /// The sink of a gateway that does not own the volume.
@@ -54,6 +66,19 @@ impl RequestSink for () {
     }
 
     fn cancel_client(&mut self, _: u64) {}
+}
+
+pub struct ClientRequest {
+    pub tag: u64,
+    pub request: IoRequest,
+    /// Set if the frontend repeats the request. It is zero if an earlier process may have started it.
+    pub first_attempt_time: Option<Duration>,
+}
+
+impl From<(u64, IoRequest)> for ClientRequest {
+    fn from((tag, request): (u64, IoRequest)) -> Self {
+        Self { tag, request, first_attempt_time: None }
+    }
 }
 
 pub struct FinishedRequest {
@@ -68,6 +93,26 @@ struct PendingRequest {
     tag: u64,
     request: IoRequest,
     start_time: Duration,
+    /// Set for a write that an owner may have had before.
+    first_attempt_time: Option<Duration>,
+}
+
+impl PendingRequest {
+    /// Gives the request to `sink`, unless `guard` refuses its repetition.
+    fn forward_request(
+        &mut self,
+        id: RequestId,
+        guard: &mut RepetitionGuard,
+        sink: &mut dyn RequestSink,
+        now: Duration,
+    ) -> Result<(), IoError> {
+        if is_write(&self.request) {
+            guard.admit_write(self.first_attempt_time, now)?;
+            self.first_attempt_time.get_or_insert(now);
+        }
+        sink.submit_request(id, self.request.clone(), now);
+        Ok(())
+    }
 }
 
 struct ConnectionState<C> {
@@ -81,6 +126,11 @@ pub struct RequestTable<C> {
     next_serial: u64,
     /// Requests from this serial on wait for the next ownership. `None` while all are forwarded.
     first_waiting_serial: Option<u64>,
+    /// The waiting requests have an owner, but a write among them needs its `ForeignWrites`.
+    is_awaiting_proof: bool,
+    repetition_guard: RepetitionGuard,
+    /// The writes that `repetition_guard` has failed, until `take_refused_writes`.
+    refused_writes: Vec<FinishedRequest>,
     has_had_several_connections: bool,
     has_answered_read: bool,
 }
@@ -91,6 +141,9 @@ impl<C> Default for RequestTable<C> {
             connections: BTreeMap::new(),
             next_serial: 0,
             first_waiting_serial: Some(0),
+            is_awaiting_proof: false,
+            repetition_guard: RepetitionGuard::default(),
+            refused_writes: Vec::new(),
             has_had_several_connections: false,
             has_answered_read: false,
         }
@@ -119,7 +172,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     pub fn submit_batch(
         &mut self,
         id: ConnectionId,
-        requests: impl Iterator<Item = (u64, IoRequest)>,
+        requests: impl Iterator<Item: Into<ClientRequest>>,
         sink: &mut dyn RequestSink,
         now: Duration,
     ) {
@@ -127,20 +180,35 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         if self.has_had_several_connections && state.connection.is_disconnected() {
             return self.close_connections(sink, |other, _| other == id);
         }
-        for (tag, request) in requests {
+        let mut refusals = Vec::new();
+        for ClientRequest { tag, request, first_attempt_time } in requests.map(Into::into) {
             let entry = state.requests.vacant_entry();
-            if self.first_waiting_serial.is_none() {
-                let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
-                sink.submit_request(request_id, request.clone(), now);
-            }
-            entry.insert(PendingRequest {
+            let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
+            let pending = entry.insert(PendingRequest {
                 serial: self.next_serial,
                 tag,
+                first_attempt_time: first_attempt_time.filter(|_| is_write(&request)),
                 request,
                 start_time: now,
             });
             self.next_serial += 1;
+            if self.first_waiting_serial.is_none() {
+                let guard = &mut self.repetition_guard;
+                let result = pending.forward_request(request_id, guard, sink, now);
+                refusals.extend(result.err().map(|error| (request_id, error)));
+            }
         }
+        refusals.into_iter().for_each(|(id, error)| self.refuse_write(id, error));
+    }
+
+    fn refuse_write(&mut self, id: RequestId, error: IoError) {
+        let finished = self.complete_request(id, Err(error));
+        self.refused_writes.push(finished);
+    }
+
+    /// Returns the writes that have failed without reaching the owner, since the last call.
+    pub fn take_refused_writes(&mut self) -> Vec<FinishedRequest> {
+        std::mem::take(&mut self.refused_writes)
     }
 
     pub fn complete_request(
@@ -158,29 +226,52 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         FinishedRequest { request, start_time, error }
     }
 
-    /// Gives all unanswered requests to a new owner.
+    /// Gives all unanswered requests to a new owner. `poll_proof` may have to finish that.
+    pub fn start_forwarding(&mut self, sink: &mut dyn RequestSink, now: Duration) {
+        assert_eq!(self.first_waiting_serial, Some(0), "a former owner holds requests");
+        self.is_awaiting_proof = true;
+        self.repetition_guard.start_ownership();
+        self.poll_proof(sink, now);
+    }
+
+    /// Follows each change of the owner's state. Returns whether it has started the forwarding.
     ///
     /// The former owner may have applied some of the writes. So they keep their order and precede
     /// all reads, and no read sees a block return to an earlier write.
-    pub fn start_forwarding(&mut self, sink: &mut dyn RequestSink, now: Duration) {
-        assert_eq!(self.first_waiting_serial.take(), Some(0), "a former owner holds requests");
+    pub fn poll_proof(&mut self, sink: &mut dyn RequestSink, now: Duration) -> bool {
+        if self.repetition_guard.needs_foreign_writes() {
+            self.repetition_guard.note_foreign_writes(sink.find_foreign_writes());
+        }
+        let is_unchecked = |(_, pending): (_, &PendingRequest)| {
+            pending.first_attempt_time.is_some_and(|it| self.repetition_guard.is_unchecked(it))
+        };
+        if !self.is_awaiting_proof || self.iter_requests().any(is_unchecked) {
+            return false;
+        }
+        (self.is_awaiting_proof, self.first_waiting_serial) = (false, None);
         self.close_disconnected(sink);
         let mut requests: Vec<_> = self.iter_requests().collect();
         requests.sort_by_key(|(_, pending)| (!is_write(&pending.request), pending.serial));
-        for (id, pending) in requests {
-            sink.submit_request(id, pending.request.clone(), now);
+        for id in Vec::from_iter(requests.into_iter().map(|(id, _)| id)) {
+            let state = self.connections.get_mut(&ConnectionId(id.client)).expect("it is listed");
+            let pending = &mut state.requests[id.tag as usize];
+            if let Err(error) = pending.forward_request(id, &mut self.repetition_guard, sink, now) {
+                self.refuse_write(id, error);
+            }
         }
+        true
     }
 
     /// Keeps further requests for the next owner. The present one still answers those that it has.
     pub fn stop_forwarding(&mut self) {
+        self.is_awaiting_proof = false;
         self.first_waiting_serial.get_or_insert(self.next_serial);
     }
 
     /// Keeps all unanswered requests for the next owner, because the present one has closed.
     /// Returns whether that one has answered a read.
     pub fn recall_requests(&mut self) -> bool {
-        self.first_waiting_serial = Some(0);
+        (self.is_awaiting_proof, self.first_waiting_serial) = (false, Some(0));
         std::mem::take(&mut self.has_answered_read)
     }
 

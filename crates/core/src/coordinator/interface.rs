@@ -121,6 +121,11 @@ pub enum IoError {
          node on that disk, or run `mirrorvol node remove {node} --former-disk`"
     )]
     FormerDiskNeeded { block: u64, node: Name },
+    /// Only a gateway's `RequestTable` reports it.
+    #[error(
+        "the write was not repeated, because another gateway has written since its first attempt"
+    )]
+    Superseded,
     #[error(transparent)]
     Parent(#[from] ParentError),
 }

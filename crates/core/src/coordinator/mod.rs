@@ -63,6 +63,7 @@ use self::{
     volume_access::VolumeAccess,
 };
 use crate::{
+    attachment::{ForeignWrites, find_foreign_writes},
     clones::{ParentError, ParentReply},
     continuity::Continuity,
     health::Health,
@@ -146,6 +147,17 @@ impl Coordinator {
             last_forced_epoch: self.get_record().membership.last_forced_epoch,
             last_forced_id: self.get_record().membership.last_forced_id,
         })
+    }
+
+    pub fn find_foreign_writes(&self) -> ForeignWrites {
+        match (self.volume.context.owner.get_gateway(), self.membership.get_ancestry()) {
+            (Some(_), _) if !self.takeover.is_adopted() => ForeignWrites::Unknown,
+            (Some(gateway), Some(ancestry)) => {
+                let last_sequence = self.volume.window.get_issued_sequence();
+                find_foreign_writes(self.get_record(), gateway, ancestry, last_sequence)
+            }
+            _ => ForeignWrites::None,
+        }
     }
 
     pub fn get_record(&self) -> &VolumeRecord {

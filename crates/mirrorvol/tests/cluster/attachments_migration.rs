@@ -1,12 +1,15 @@
 //! A live migration is two attached writers, and the detach of either one ends it.
 
+use futures_util::poll;
+use mirrorvol_bench::client::ClientError;
+
 use crate::{
     attachments_rebuild::start_tcp_cluster,
     attachments_revocation::{
         CLIENT_KINDS, ClientKind, FIRST_BYTE, STALE_BYTE, SUCCESSOR_BYTE, Writer,
         assert_first_block,
     },
-    harness::{Guest, TestCluster, Topology, VolumeState, scenario::VOLUME},
+    harness::{Disk, Guest, NODES, TestCluster, Topology, VolumeState, scenario::VOLUME},
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
@@ -111,4 +114,29 @@ fn destination_that_owns_the_volume_needs_no_etcd_for_its_first_write() {
         cluster.kill(&["etcd-0"]);
         destination.guest.write_block(SUCCESSOR_BYTE);
     }
+}
+
+#[test]
+fn unanswered_write_fails_instead_of_replacing_a_later_write_of_the_other_gateway() {
+    let cluster = start_tcp_cluster();
+    let uri = cluster.create_attachment(VOLUME, GATEWAYS[0], &[]).1;
+    let source = cluster.try_attach_uri(&uri, VOLUME).unwrap();
+    let destination = Writer::start(&cluster, VOLUME, GATEWAYS[1], ClientKind::Tcp, &["--migrate"]);
+    source.fill_range(0..4096, FIRST_BYTE);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&NODES[1..]);
+    cluster.wait_for_state(VOLUME, VolumeState::ReadOnly);
+    let mut write = Box::pin(source.volume.client.write(0, vec![STALE_BYTE; 4096].into()));
+    assert!(Disk::block_on(async { poll!(&mut write) }).is_pending());
+    // Its answer shows that the owner has the write.
+    source.read_range(4096..8192);
+    cluster.pause(&[GATEWAYS[0]]);
+    cluster.start_processes(&NODES[1..]);
+    destination.guest.write_block(SUCCESSOR_BYTE);
+
+    cluster.resume(&[GATEWAYS[0]]);
+    let result = Disk::block_on(write);
+    destination.guest.verify_block(SUCCESSOR_BYTE);
+    assert!(matches!(result, Err(ClientError::Request { .. })), "{result:?}");
+    source.fill_range(0..4096, FIRST_BYTE);
 }

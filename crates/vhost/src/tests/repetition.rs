@@ -3,7 +3,7 @@
 use std::{os::unix::fs::FileExt, time::Duration};
 
 use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
-use mirrorvol_session::{MemoryPool, SEGMENT_BYTES};
+use mirrorvol_session::{FirstAttempt, MemoryPool, SEGMENT_BYTES};
 use zerocopy::IntoBytes;
 
 use super::*;
@@ -70,6 +70,30 @@ async fn requests_that_overlap_a_repeated_write_follow_it() {
         (VIRTIO_BLK_T_OUT, 1536, 512),
     ];
     assert_eq!(list_attempts(&requests, 0).await, [&[0, 512, 1024, 1536][..], &[0, 512, 1024]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_attempt_names_the_first_unless_it_is_the_first_of_its_attachment() {
+    for is_new in [false, true] {
+        let (file, pool) = (create_memory_file(), MemoryPool::default());
+        let (mut device, window) = (create_device(&file, true), pool.open_window("test"));
+        let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
+        let (mut executor, mut attempts) = (Executor::new(disk, &window), Vec::new());
+        let first = Some(FirstAttempt::NotBefore(tokio::time::Instant::now().into_std()));
+        device.queues[0].is_new = is_new;
+        write_requests(&file, &[(VIRTIO_BLK_T_OUT, 0, 512)]);
+        for error in [IoError::Timeout, IoError::Timeout, IoError::Superseded] {
+            let mut batch = Vec::new();
+            executor.take_heads(&mut device).unwrap();
+            executor.fill_batch(&mut device, &mut batch).unwrap();
+            attempts.push(batch[0].first_attempt);
+            executor.handle_result(&mut device, (batch[0].tag, Err(error))).unwrap();
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let expected = if is_new { [None, first, first] } else { [Some(FirstAttempt::Unknown); 3] };
+        assert_eq!(attempts, expected);
+        assert!(!device.queues[0].ring.as_ref().unwrap().has_unanswered_requests());
+    }
 }
 
 #[tokio::test(start_paused = true)]
