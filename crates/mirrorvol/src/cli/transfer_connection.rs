@@ -119,7 +119,8 @@ impl GatewayConnection {
             }
         };
         let error = result.as_ref().err().and_then(|error| error.downcast_ref());
-        if let Some(ApiError { code: ErrorCode::NotFound, .. }) = error {
+        // A caller who may not detach was not allowed to attach either.
+        if let Some(ApiError { code: ErrorCode::NotFound | ErrorCode::Forbidden, .. }) = error {
             return Ok(());
         }
         result.with_context(|| {

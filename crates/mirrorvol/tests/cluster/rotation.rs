@@ -21,6 +21,7 @@ use mirrorvol_wire::credentials::{CredentialsTree, Serial};
 
 use crate::{
     access::{exchange_bytes, load_tls_config},
+    backups::Shell,
     harness::{
         BINARY, Disk, Guest, MIB, ReplicaState, TestCluster, Topology, VolumeState, run_program,
         scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
@@ -331,6 +332,16 @@ fn viewer_can_only_query() {
         exchange_bytes(&cluster, "etcd-0", Some(config), b"GET /version HTTP/1.0\r\n\r\n"),
         ""
     );
+}
+
+#[test]
+fn export_that_a_viewer_may_not_attach_reports_no_remaining_attachment() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--viewer", "dashboard"]).unwrap();
+    let script = r#"jq '.credentials_dir = "cluster/credentials/viewer/dashboard"' cluster/cluster.json >viewer.json
+        ! mirrorvol --cluster viewer.json volume export vm --output image --gateway gateway-0 2>&1"#;
+    let output = String::from_utf8(Shell(&cluster).run_script(script)).unwrap();
+    assert!(output.starts_with("error: viewer dashboard may not"), "{output}");
 }
 
 #[test]
