@@ -40,6 +40,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A hung `state_dir` could occupy every blocking thread](hung-state-directory-exhausted-threads.md)
 - [A loss of etcd let an interrupted reader reach a later volume](interrupted-reader-lost-with-etcd.md)
 - [A loss of etcd reverted a detach that reached no replica](offline-detach-reverted.md)
+- [A migration that outlasted its source gateway gave the guest stale memory](lost-dirty-page-log.md)
 - [A named reader whose reconnect is refused reads a later volume](refused-reader-reaches-later-volume.md)
 - [A named TCP reader stayed suspended after a gateway's restart](named-reader-stayed-suspended.md)
 - [A named TCP writer was fenced by its own former entry](returning-writer-fenced-itself.md)
@@ -58,6 +59,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild reverted the detach of a stopped gateway's guest](rebuild-reverted-idle-detach.md)
 - [A rebuild that refused a restored record stopped its running guest](refused-rebuild-stops-guest.md)
 - [A reinstalled gateway took a restored etcd's clients for complete](restored-etcd-completed-blank-state.md)
+- [A repeated write replaced a later write of a migration's other gateway](repeated-write-in-a-migration.md)
 - [A reset anonymous TCP reader reached a later volume](anonymous-reader-reached-later-volume.md)
 - [A reset TCP reader reached a later volume, or fenced the guest](reset-reader-lost-its-entry.md)
 - [A restart of a gateway's host during a loss of etcd lost its fences and snapshot bindings](fence-lost-with-host-restart.md)
