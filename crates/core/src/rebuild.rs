@@ -119,8 +119,13 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     }
     let mut rebuilt = build_record(input, head);
     check_other_histories(input, head, &rebuilt)?;
-    // An owner that still runs could abandon or replace an entry that it has only prepared.
-    if !head.is_committed && input.replicas.iter().any(|it| it.fence.owner_id != OwnerId::NONE) {
+    // An owner that still runs could abandon or replace an entry that it has only prepared, or
+    // activate one that the operator gives up.
+    let mut prepared = input.replicas.iter().filter_map(|it| it.summary.prepared.as_ref());
+    let may_head_change = !head.is_committed
+        || (input.kept_generations.contains(&head.entry.id)
+            && prepared.any(|entry| entry.parent_id == head.entry.id));
+    if may_head_change && input.replicas.iter().any(|it| it.fence.owner_id != OwnerId::NONE) {
         // A repeated rebuild must not raise `epoch`. Its requests may arrive after the next takeover,
         // whose epoch exceeds only the fences that the last survey has seen.
         let fences = input.replicas.iter().map(|details| details.fence);

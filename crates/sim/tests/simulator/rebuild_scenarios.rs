@@ -574,3 +574,32 @@ fn takeover_after_a_rebuild_keeps_a_write_that_a_lost_node_has_acknowledged() {
     script.replace_disk(C);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
 }
+
+/// From seed 160085558. B is rolled back to before the head, whose activation A has not received.
+#[test]
+fn rebuild_that_keeps_the_parent_of_a_prepared_head_fences_its_owner() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    let parent_id = script.get_record().get_head_id();
+    script.inject_fault(Fault::BackUpDisk(B));
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Activate(_)))
+    });
+    script.cut_power(&[C]);
+    script.wait_until("the commit", |script| script.count_members() == 2);
+    script.cut_off_host(script.host, &[Process::Metadata, Process::Node(B), Process::Node(C)]);
+    script.restart_from_backup(B);
+    script.start_nodes(&[C]);
+
+    script.simulation.cluster.finish_rebuild();
+    let result = script.simulation.cluster.derive_selected_record(&[], &[parent_id]);
+    let Err(RebuildRefusal::UnfencedOwner { epoch }) = result else { panic!("{result:?}") };
+    script.simulation.cluster.send_fences(7, epoch);
+    script.run_for(SECOND / 10);
+    script.release_messages();
+    script.run_for(SECOND / 10);
+    assert_eq!(script.get_summary(A).lineage.get_last_id(), parent_id);
+    assert_eq!(script.get_stored_stamp(A, BLOCKS[0]), stamp);
+    let rebuilt = script.simulation.cluster.derive_selected_record(&[], &[parent_id]);
+    assert_eq!(rebuilt.unwrap().get_head_id(), parent_id);
+}
