@@ -286,9 +286,10 @@ impl<'a> NodeSurvey<'a> {
         let is_given_up = |node: &&Name| {
             is_waived(node) || (members.contains(node) && record.is_member_removed(node))
         };
-        // A blank copy target cannot have continued without a node that the operator proceeds without.
+        // A waiver accepts that a restore may have erased a generation of the absent nodes, so a
+        // replica outside the head adds no risk to it. Status knows no prepared entry, and decides alike.
         let has_sufficient_waiver = !self.waived_nodes.is_empty()
-            && uncertain_nodes.intersection(&continuing_nodes).all(is_given_up);
+            && uncertain_nodes.intersection(&members).all(is_given_up);
         let is_confirmed = has_all_members
             || has_sufficient_waiver
             || (intact_count >= 2

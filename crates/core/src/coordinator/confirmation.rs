@@ -171,8 +171,15 @@ impl Attempt {
                 survey.add_history(&open.member.node, NodeHistory::Intact);
             } else {
                 survey.add_answer(&open.member.node, &open.summary);
-                // Its summary precedes the resync and the writes that made it a follower.
-                if open.is_following() && survey.get_history(&open.member.node) == NodeHistory::Lost
+                // Its summary precedes the resync and the writes that made it a follower. The target
+                // of a first copy would be intact in a new session too, and its resync ends only
+                // after the confirmation.
+                let head = record.membership.head.as_ref();
+                let is_copy_target = !open.is_idle()
+                    && !open.summary.is_damaged
+                    && head.is_some_and(|head| head.find_member(&open.member.node).is_none());
+                if (open.is_following() || is_copy_target)
+                    && survey.get_history(&open.member.node) == NodeHistory::Lost
                 {
                     survey.add_history(&open.member.node, NodeHistory::Intact);
                 }

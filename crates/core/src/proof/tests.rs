@@ -222,10 +222,8 @@ fn proof_under_a_majority_quorum_follows_the_decision_table() {
     }
 }
 
-/// Known issue: a power cut during the addition of a replica can leave it blank. The volume then needs
-/// a promotion, although both members are intact.
+/// A power cut during the addition of a replica can leave it blank.
 #[test]
-#[should_panic(expected = "a blank member of a prepared generation prevents the confirmation")]
 fn waiver_confirms_a_record_whose_prepared_generation_names_a_blank_replica() {
     let members = Vec::from_iter((0..4).map(|index| create_member(index, 1)));
     let create_generation = |parent, member_count: usize, reason| {

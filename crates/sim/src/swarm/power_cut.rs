@@ -6,10 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_api::RecoveryOutcome;
-use mirrorvol_core::{
-    record::Availability,
-    replica::{Replica, ReplicaSummary},
-};
+use mirrorvol_core::{record::Availability, replica::ReplicaSummary};
 use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
 
 use super::{Run, disruptions::Disruption};
@@ -65,7 +62,6 @@ impl Run {
         let machines =
             Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
         let lacks_histories = self.lacks_histories_after_etcd_restart(volume);
-        let has_blank_successor = self.has_blank_successor_after_etcd_restart(volume);
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
         while !self.try_read(volume)? {
             let plan = self.proceed_without(volume, &machines, |_| !lacks_histories)?;
@@ -73,10 +69,6 @@ impl Run {
                 plan.is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
             if lacks_histories || (is_refused && !self.has_enough_members(volume, dead_node)) {
                 self.simulation.coverage.count_state("power cut: the dead node is needed");
-                return Ok(());
-            }
-            if is_refused && has_blank_successor {
-                self.simulation.coverage.count_state("power cut: refused beside a blank successor");
                 return Ok(());
             }
             ensure!(
@@ -129,20 +121,6 @@ impl Run {
         self.list_summaries_after_etcd_restart(volume).is_some_and(|summaries| {
             summaries.iter().filter(|it| it.lineage.get_last().is_some()).count() < 2
         })
-    }
-
-    /// A blank node that a prepared generation names equals one that was wiped after that generation.
-    fn has_blank_successor_after_etcd_restart(&self, volume: VolumeIndex) -> bool {
-        let cluster = &self.simulation.cluster;
-        let is_blank = |node| {
-            cluster.get_node(node).is_some()
-                && cluster.get_replica(node, volume).is_none_or(|Replica { summary, .. }| {
-                    summary.lineage.get_last().is_none() && summary.resync_epoch.is_none()
-                })
-        };
-        let summaries = self.list_summaries_after_etcd_restart(volume).into_iter().flatten();
-        let mut successors = summaries.flat_map(|it| &it.prepared).flat_map(|it| &it.members);
-        successors.any(|member| is_blank(get_node_index(&member.node)))
     }
 
     fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {

@@ -1,6 +1,10 @@
 //! What owners and rebuilds may conclude from a restored record.
 
-use mirrorvol_core::{message::OwnerRequest, rebuild::RebuildRefusal, record::Availability};
+use mirrorvol_core::{
+    message::{OwnerRequest, Request},
+    rebuild::RebuildRefusal,
+    record::Availability,
+};
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     naming::get_node_name,
@@ -228,4 +232,32 @@ fn owner_outlasts_the_pause_of_a_required_member_after_an_etcd_restart() {
     }
     script.run_for(20 * SECOND);
     assert!(script.read_block(BLOCKS[0]).is_some(), "the volume waits for its absent node");
+}
+
+/// From seed 180023390. C and D were blank when they answered, and their resyncs cannot end before
+/// the confirmation.
+#[test]
+fn first_copy_that_the_owner_has_begun_counts_toward_its_confirmation() {
+    let mut script = Script::start_with(1, 2, 4);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.replace_disk(C);
+    script.assign_node(D);
+    script.hold_messages(|channel, message| match message {
+        Message::Request(Request::Peer { .. }) => true,
+        _ => matches!(get_owner_request(channel, message, &[B]), Some(OwnerRequest::Prepare(_))),
+    });
+    script.attach_writer();
+    script.wait_until("the resync of D", |script| {
+        let replica = script.simulation.cluster.get_replica(D, 0);
+        replica.is_some_and(|it| it.summary.resync_epoch.is_some())
+    });
+    script.simulation.cluster.restart_metadata();
+    script.update_record(|_| {});
+    script.run_for(SECOND / 100);
+    script.release_messages();
+    script.wait_until_in_sync(&[A, B, C, D]);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }

@@ -146,9 +146,8 @@ fn waiver_in_a_restored_record_does_not_apply() {
     script.assert_awaited(&[C]);
 }
 
-/// Known issue: D is blank, so it cannot show that it did not continue from the entry that names it.
+/// D is blank, so it cannot show that it did not continue from the entry that names it.
 #[test]
-#[should_panic(expected = "the volume waits for the dead node")]
 fn waiver_ends_the_wait_if_a_prepared_generation_names_a_blank_node() {
     let mut script = Script::start_with(1, 2, 4);
     script.cut_power(&[C]);
@@ -166,6 +165,7 @@ fn waiver_ends_the_wait_if_a_prepared_generation_names_a_blank_node() {
     script.restart_from_backup(D);
     script.simulation.cluster.restart_metadata();
     script.attach_writer();
+    script.assert_awaited(&[C]);
     waive_node(&mut script, C);
     script.run_for(10 * SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the volume waits for the dead node");
