@@ -121,7 +121,7 @@ pub fn explain_copy_error(status: &mut VolumeStatus) {
     status.options.push(format!(
         "See `mirrorvol volume status {volume}` and `mirrorvol node list`. The copy resumes once the \
          snapshot is readable and this volume's nodes have space. Reads of blocks that neither \
-         volume can supply fail until they are overwritten. While this volume has snapshots, a trim \
-         of them fails, and so does a write to those that the parent has lost."
+         volume can supply fail until they are overwritten, which in turn fails while this \
+         volume has snapshots."
     ));
 }

@@ -144,9 +144,8 @@ impl Flattener {
                     self.pacer.record_write(latency, mode, io.host.get_time());
                     (self.error, self.retry_delay) = (None, MIN_RETRY_DELAY);
                 }
-                FillEvent::Skipped(extent, error) => {
-                    let offset_bytes = extent.first_block * BLOCK_LENGTH;
-                    let describe_error = || format!("at offset {offset_bytes}, {error}");
+                FillEvent::Skipped(block, error) => {
+                    let describe_error = || format!("at offset {}, {error}", block * BLOCK_LENGTH);
                     self.skip_error.get_or_insert_with(describe_error);
                 }
             }

@@ -1,6 +1,6 @@
 //! What the layer needs from the volume's owner and from the reader of its parent.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 
@@ -13,10 +13,6 @@ use crate::{
 /// Identifies a request of a client to the layer, or of the layer to the volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Handle(pub u64);
-
-/// The blocks of a write that may be unset. Each has the unreadable block that has prevented its fill:
-/// itself, or a block of the map.
-pub type UnfilledBlocks = BTreeMap<u64, u64>;
 
 /// What the volume's snapshots require of a write that is started now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -75,11 +71,6 @@ pub trait CloneHost {
     /// Starts a request like a client's, at any address of the replica. A read sees every write that
     /// is sequenced by now, and returns only acknowledged data.
     fn start_request(&mut self, request: IoRequest) -> Handle;
-
-    /// Starts a write under `WritePolicy::Save`. The snapshots lose those `unfilled_blocks` that are
-    /// still unreadable. If one can be filled again, the write fails as corrupt in that block, and has
-    /// no effect.
-    fn start_saving_write(&mut self, write: IoRequest, unfilled_blocks: UnfilledBlocks) -> Handle;
 
     /// Queues `writes` in their order, ahead of every later write and snapshot, and saves nothing for
     /// the snapshots. After a failure, only a prefix of them takes effect.

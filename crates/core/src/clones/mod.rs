@@ -13,7 +13,6 @@
 //! - A **fill** writes the parent's content only to a block that is unset when the write is sequenced.
 //! - While the clone has a snapshot, a block is filled before it is marked or changed. So a snapshot
 //!   never saves an unset block, and a fill completes all snapshots without saving anything.
-//!   If a lost block of the clone prevents that fill, a write of data makes the snapshots lose the block.
 
 mod allocation;
 mod fill;
@@ -33,10 +32,7 @@ mod write;
 
 pub use self::{
     flattener::CopyMode,
-    host::{
-        CloneHost, Handle, ParentError, ParentPriority, ParentQuery, ParentReply, UnfilledBlocks,
-        WritePolicy,
-    },
+    host::{CloneHost, Handle, ParentError, ParentPriority, ParentQuery, ParentReply, WritePolicy},
     layer::{CloneConfig, CloneLayer},
     layout::{MapLayout, PAGE_BLOCKS, decode_page},
     query::{CloneQuery, copy_blocks, list_parent_runs, list_zero_runs},

@@ -8,8 +8,8 @@ use crate::{block::Extent, coordinator::IoError};
 pub enum FillEvent {
     /// A fill has ended, and its write, if any, had this latency.
     Filled(Option<Duration>),
-    /// The extent's candidates are unreadable, and remain candidates. The other blocks continue.
-    Skipped(Extent, IoError),
+    /// The block is unreadable, and remains a candidate. The other blocks continue.
+    Skipped(u64, IoError),
 }
 
 #[derive(Clone, Hash)]
@@ -57,10 +57,10 @@ impl RangeFill {
                 Err(error) if !is_block_error(&error) => return Err(error),
                 // Without its page, no zero block of the extent can be filled.
                 Err(error @ IoError::Corrupt { block }) if block >= io.map.layout.header_block => {
-                    events.push(FillEvent::Skipped(extent, error));
+                    events.push(FillEvent::Skipped(extent.first_block, error));
                 }
                 Err(_) if extent.block_count > 1 => self.single_blocks.extend(extent.to_range()),
-                Err(error) => events.push(FillEvent::Skipped(extent, error)),
+                Err(error) => events.push(FillEvent::Skipped(extent.first_block, error)),
             }
             self.running.swap_remove(index).cancel_fill(io);
             io.host.request_pass();

@@ -104,10 +104,6 @@ impl CloneHost for MemoryHost {
         self.start_direct_writes(vec![request])
     }
 
-    fn start_saving_write(&mut self, write: IoRequest, _: UnfilledBlocks) -> Handle {
-        self.start_request(write)
-    }
-
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle {
         let mut replies = Vec::from_iter(writes.into_iter().map(|it| self.execute_request(it)));
         self.request_count += 1;

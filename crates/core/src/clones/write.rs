@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    Handle, ParentPriority, UnfilledBlocks, WritePolicy,
+    Handle, ParentPriority, WritePolicy,
     layer::{LayerIo, Poll},
     range_fill::{FillEvent, RangeFill},
 };
@@ -37,7 +37,6 @@ pub struct ClientWrite {
     /// The blocks in which the request writes only zeros.
     zeroed_blocks: BlockSet,
     fill: Option<RangeFill>,
-    unfilled_blocks: UnfilledBlocks,
     has_requested_marks: bool,
     handle: Option<Handle>,
 }
@@ -66,15 +65,14 @@ impl ClientWrite {
             extent,
             zeroed_blocks,
             fill: None,
-            unfilled_blocks: UnfilledBlocks::new(),
             has_requested_marks: false,
             handle: None,
         }
     }
 
-    /// Returns whether the volume has not got the write yet, or may return it for a fill.
+    /// Returns whether the volume has not got the write yet.
     pub fn is_waiting(&self) -> bool {
-        self.handle.is_none() || !self.unfilled_blocks.is_empty()
+        self.handle.is_none()
     }
 
     /// Returns a range with a candidate whose content the write or a snapshot needs.
@@ -86,34 +84,7 @@ impl ClientWrite {
             }
             _ => [self.extent.to_range(), 0..0],
         };
-        let has_needed_block = |blocks: &Range<u64>| {
-            let mut start = blocks.start;
-            while let Some(block) = io.map.find_candidate(start..blocks.end) {
-                if !self.unfilled_blocks.contains_key(&block) {
-                    return true;
-                }
-                start = block + 1;
-            }
-            false
-        };
-        ranges.into_iter().find(has_needed_block)
-    }
-
-    /// Continues without the fill of `extent` if the clone has lost what it needs, and the write
-    /// replaces each of its candidates with data. Zeros would need a mark, which would change the
-    /// snapshots if the block were recovered as unset. A parent's lost block fails the write too,
-    /// since nothing here asks the parent's absent replicas for it.
-    fn skip_fill(&mut self, io: &LayerIo, extent: Extent, error: IoError) -> Result<(), IoError> {
-        let IoError::Corrupt { block: cause } = error else { return Err(error) };
-        let Range { start, end } = self.request.get_bytes();
-        let whole_blocks = start.div_ceil(BLOCK_LENGTH)..end / BLOCK_LENGTH;
-        for block in io.map.list_candidates(extent.to_range()).iterate_from(0) {
-            if !whole_blocks.contains(&block) || self.zeroed_blocks.contains(block) {
-                return Err(error);
-            }
-            self.unfilled_blocks.insert(block, cause);
-        }
-        Ok(())
+        ranges.into_iter().find(|blocks| io.map.find_candidate(blocks.clone()).is_some())
     }
 
     /// Requires that no earlier write to these blocks `is_waiting`.
@@ -122,7 +93,7 @@ impl ClientWrite {
             // Only a direct write is sure to precede a snapshot that is created after this pass.
             let handle = match io.host.get_write_policy() {
                 WritePolicy::Overwrite => io.host.start_direct_writes(vec![self.request.clone()]),
-                _ => io.host.start_saving_write(self.request.clone(), self.unfilled_blocks.clone()),
+                _ => io.host.start_request(self.request.clone()),
             };
             io.writes.running.insert(handle, self.extent);
             self.handle = Some(handle);
@@ -130,15 +101,7 @@ impl ClientWrite {
         let Some(handle) = self.handle else { return Ok(None) };
         // The volume's timeout applies from here on, which a long write restarts as it advances.
         io.host.note_progress(client);
-        let reply = match io.host.poll_request(handle) {
-            None => return Ok(None),
-            Some(Err(IoError::Corrupt { block })) if self.unfilled_blocks.contains_key(&block) => {
-                io.writes.running.remove(&handle);
-                *self = Self::new(self.request.clone());
-                return self.poll_reply(io, client);
-            }
-            Some(result) => result?,
-        };
+        let Some(reply) = io.host.poll_request(handle).transpose()? else { return Ok(None) };
         io.writes.running.remove(&handle);
         io.map.remove_candidate_range(self.extent.to_range());
         Ok(Some(reply))
@@ -148,15 +111,13 @@ impl ClientWrite {
         let policy = io.host.get_write_policy();
         loop {
             if let Some(fill) = &mut self.fill {
-                let events = fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT)?;
-                let is_finished = fill.is_finished();
-                for event in events {
+                for event in fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT)? {
                     match event {
                         FillEvent::Filled(_) => io.host.note_progress(client),
-                        FillEvent::Skipped(extent, error) => self.skip_fill(io, extent, error)?,
+                        FillEvent::Skipped(_, error) => return Err(error),
                     }
                 }
-                if !is_finished {
+                if !fill.is_finished() {
                     return Ok(false);
                 }
             }

@@ -9,11 +9,10 @@ use bytes::Bytes;
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{Extent, iterate_blocks},
-    clones::PAGE_BLOCKS,
     record::VolumeRecord,
 };
 
-use super::{Operation, OperationKind, Oracle, register::Register};
+use super::{Oracle, register::Register};
 use crate::content::{BLOCK_SECTORS, Image, Layout, SECTOR_BYTES, Stamp};
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -22,8 +21,6 @@ pub(super) struct ParentModel {
     image: Image,
     /// The image indexes that a client has tried to zero, or whose map a promotion has made arbitrary.
     zeroed_indexes: BTreeSet<usize>,
-    /// The whole blocks for which a client has sent data before the clone was flat.
-    early_blocks: BlockSet,
     /// A query of the parent has failed.
     pub has_failed: bool,
 }
@@ -87,27 +84,6 @@ impl Oracle {
                 && ((layout.header_block..layout.get_pages().end).contains(&block)
                     || (blocks.contains(&block) && self.snapshots.has_creations()))
         })
-    }
-
-    /// Returns the blocks of the map without which `block` of a clone cannot be filled.
-    pub fn list_fill_dependencies(&self, block: u64) -> Vec<u64> {
-        let layout = self.record.clone_state.as_ref().map(|state| state.parent.get_layout());
-        let layout = layout.filter(|it| block < it.block_count).into_iter();
-        layout.flat_map(|it| [it.header_block, it.get_page_block(block / PAGE_BLOCKS)]).collect()
-    }
-
-    /// Returns whether a client has sent data for `block` while the clone needed its parent, and
-    /// faults explain that the map could not show whether that block was unset.
-    pub(super) fn may_have_lost_unfilled_block(&self, block: u64) -> bool {
-        self.parent.early_blocks.contains(block)
-            && self.list_fill_dependencies(block).into_iter().any(|it| self.may_be_lost(it))
-    }
-
-    pub(super) fn record_clone_request(&mut self, Operation { kind, sectors }: &Operation) {
-        if *kind == OperationKind::Write && self.record.needs_parent() {
-            let blocks = sectors.start.div_ceil(BLOCK_SECTORS)..sectors.end / BLOCK_SECTORS;
-            self.parent.early_blocks.insert_range(blocks.start.min(blocks.end)..blocks.end);
-        }
     }
 
     pub fn record_parent_failure(&mut self) {

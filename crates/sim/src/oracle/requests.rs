@@ -83,7 +83,6 @@ impl Oracle {
         if let OperationKind::WriteZeros { .. } = operation.kind {
             self.parent.record_zeroing(self.layout.find_indexes(operation.sectors.clone()));
         }
-        self.record_clone_request(&operation);
         let pending = PendingRequest { operation, start, epoch };
         pending.register_write(stamp, &self.layout, &mut self.registers);
         self.requests.insert(stamp, pending);

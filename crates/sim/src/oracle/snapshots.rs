@@ -418,7 +418,6 @@ impl Oracle {
         let area = self.find_area();
         let mut slots = 0..area.slot_count;
         slots.any(|slot| self.may_be_lost(area.get_map_block(slot, block / PAGE_BLOCKS)))
-            || self.may_have_lost_unfilled_block(block)
     }
 
     /// Returns whether the faults explain that no member can read `block` of the snapshot `id`.

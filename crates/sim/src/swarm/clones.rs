@@ -51,6 +51,20 @@ pub fn generate_clones(
 }
 
 impl Run {
+    /// Returns whether the status reports an unreadable block of a clone, and a fault explains that.
+    /// It then advises the deletion of the snapshots, without which that block can be overwritten.
+    pub(super) fn is_copy_stopped_by_lost_block(&self, volume: VolumeIndex) -> bool {
+        let (record, oracle) = (
+            self.simulation.cluster.get_record(volume),
+            self.simulation.cluster.get_oracle(volume),
+        );
+        let error = record.clone_state.as_ref().and_then(|state| state.progress.error.as_ref());
+        let is_reported =
+            |block| error.is_some_and(|it| it.contains(&format!("block {block} has")));
+        (0..record.volume.get_client_block_count())
+            .any(|it| is_reported(it) && oracle.may_be_lost(it))
+    }
+
     /// The volume has an owner. Nothing but a lost block may keep it from becoming flat.
     pub(super) fn wait_until_flat(&mut self, volume: VolumeIndex) -> CheckResult {
         let deadline = self.simulation.get_time() + FLATTEN_TIMEOUT;

@@ -132,9 +132,7 @@ impl Run {
             {
                 return run.may_have_unreadable_dependency(volume);
             }
-            if run.simulation.cluster.get_record(volume).snapshots.is_pool_unreadable
-                && run.may_have_unreadable_pool(volume)
-            {
+            if run.is_copy_stopped_by_lost_block(volume) {
                 return true;
             }
             if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
@@ -231,23 +229,8 @@ impl Run {
             .any(|block| {
                 let page_index = block * size_of::<u32>() as u64 / BLOCK_LENGTH;
                 let pages = (0..area.slot_count).map(|slot| area.get_map_block(slot, page_index));
-                let clone_blocks = cluster.get_oracle(volume).list_fill_dependencies(block);
-                pages
-                    .chain(clone_blocks)
-                    .chain([block])
-                    .any(|block| self.may_be_unreadable_on_sources(volume, block))
+                pages.chain([block]).any(|block| self.may_be_unreadable_on_sources(volume, block))
             })
-    }
-
-    /// Returns whether faults explain that most of the pool is lost, and that no scan of the maps
-    /// shows which of its blocks are free.
-    fn may_have_unreadable_pool(&self, volume: VolumeIndex) -> bool {
-        let cluster = &self.simulation.cluster;
-        let Some(area) = cluster.get_record(volume).volume.snapshot_area else { return false };
-        let (pool, is_lost) =
-            (area.get_pool(), |it: &u64| cluster.get_oracle(volume).may_be_lost(*it));
-        2 * pool.clone().filter(is_lost).count() > pool.clone().count()
-            && (area.get_map(0).start..pool.start).any(|block| is_lost(&block))
     }
 
     /// Returns whether faults explain that the sources can read neither the directory nor its copy,

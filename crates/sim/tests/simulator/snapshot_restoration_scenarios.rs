@@ -32,7 +32,7 @@ impl Script {
         script
     }
 
-    pub fn unassign_c(&mut self) {
+    fn unassign_c(&mut self) {
         self.update_record(|record| {
             record.membership.assignments.retain(|it| it.node != get_node_name(C))
         });

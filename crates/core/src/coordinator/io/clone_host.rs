@@ -6,8 +6,7 @@ use super::{Io, requests::LAYER_CLIENT};
 use crate::{
     block::Extent,
     clones::{
-        CloneHost, CloneLayer, CopyMode, Handle, ParentError, ParentQuery, ParentReply,
-        UnfilledBlocks, WritePolicy,
+        CloneHost, CloneLayer, CopyMode, Handle, ParentError, ParentQuery, ParentReply, WritePolicy,
     },
     coordinator::{
         interface::{Action, IoError, IoReply, IoRequest, RequestId},
@@ -47,12 +46,6 @@ impl CloneHost for Host<'_, '_> {
     fn start_request(&mut self, request: IoRequest) -> Handle {
         self.request_pass();
         Handle(self.io.start_request(self.volume, LAYER_REQUEST_ID, request).0)
-    }
-
-    fn start_saving_write(&mut self, write: IoRequest, unfilled_blocks: UnfilledBlocks) -> Handle {
-        let handle = self.start_request(write);
-        self.io.snapshots.set_unfilled_blocks(Serial(handle.0), unfilled_blocks);
-        handle
     }
 
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle {

@@ -20,7 +20,6 @@ use super::{
     operations::{SnapshotIo, build_trim, build_write},
     pool::{Exhaustion, MIN_FREE_BLOCKS, Pool},
     saved_blocks::SavedBlocks,
-    unfilled_blocks::{discard_unfilled_zeros, list_clone_map_blocks},
 };
 use crate::{
     block::Extent,
@@ -202,7 +201,7 @@ impl Copier {
     ) -> Option<Result<(), IoError>> {
         loop {
             *stage = match stage {
-                Stage::Reading { read, cached_page, condition, clone_map_blocks } => {
+                Stage::Reading { read, cached_page, condition } => {
                     let mut contents = match read.poll_contents(io)? {
                         Ok(contents) => contents.into_iter(),
                         Err(error) => return Some(Err(error)),
@@ -223,7 +222,6 @@ impl Copier {
                             pages
                         });
                     let (blocks, read_error) = (contents.collect(), read.get_read_error().cloned());
-                    let blocks = discard_unfilled_zeros(io, held, claims, clone_map_blocks, blocks);
                     let mut contents = OldContents { earlier_pages, pages, blocks, read_error };
                     self.obstacles.defer_writes(
                         io,
@@ -400,10 +398,9 @@ impl Copier {
             let pages = [earlier_layers.unwrap_or_default(), unknown_layers].concat();
             let pages = io.area.list_map_blocks(&pages, page_index);
             let blocks = claims.iter().flat_map(|(_, blocks)| blocks.clone());
-            let clone_map_blocks = list_clone_map_blocks(held, &claims);
-            let read = BlockRead::start(io, pages.chain(blocks).chain(clone_map_blocks.clone()));
+            let read = BlockRead::start(io, pages.chain(blocks));
             let condition = ReadCondition::new(io, earlier_layers.map(Vec::from));
-            let stage = Stage::Reading { read, cached_page, condition, clone_map_blocks };
+            let stage = Stage::Reading { read, cached_page, condition };
             self.copies.insert(page_index, PageCopy { claims, stage });
         }
     }

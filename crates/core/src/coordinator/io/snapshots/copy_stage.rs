@@ -31,13 +31,11 @@ pub struct PageUpdate {
 
 #[derive(Clone, Hash)]
 pub enum Stage {
-    /// It reads the page of each layer, unless that is `cached_page`, then the claimed blocks, and
-    /// then `clone_map_blocks`.
+    /// It reads the page of each layer, unless that is `cached_page`, and then the claimed blocks.
     Reading {
         read: BlockRead,
         cached_page: Option<MapPage>,
         condition: ReadCondition,
-        clone_map_blocks: Vec<u64>,
     },
     /// It reads `map_blocks`, which are the pages of a snapshot that has `contents`.
     /// `known_pages` has the present content of some of them.

@@ -6,7 +6,6 @@ use super::operations::{Allocation, SnapshotIo};
 use crate::{
     bitmap::BlockSet,
     block::{Extent, ZERO_BLOCK},
-    clones::UnfilledBlocks,
     coordinator::{
         interface::{IoError, IoRequest},
         io::requests::{BLOCK_LENGTH, Requests, cover_bytes},
@@ -31,8 +30,6 @@ pub struct HeldWrite {
     pub is_claimed: bool,
     /// The last copy found a block lost that another replica may have. None starts before this.
     pub retry_time: Duration,
-    /// Empty unless the volume is a clone.
-    pub unfilled_blocks: UnfilledBlocks,
     /// The blocks before this one need no search for holes.
     searched_end_block: u64,
     /// The blocks that the last search found to be no holes. `None` before the first search.
@@ -49,7 +46,6 @@ impl HeldWrite {
             unsaved,
             is_claimed: false,
             retry_time: Duration::ZERO,
-            unfilled_blocks: UnfilledBlocks::new(),
             searched_end_block,
             data_blocks: None,
         }
@@ -161,8 +157,7 @@ impl HeldWrites {
     /// Blocks that are saved for one snapshot are not saved for the next.
     pub fn restart_writes(&mut self) {
         for write in self.0.values_mut() {
-            let unfilled_blocks = std::mem::take(&mut write.unfilled_blocks);
-            *write = HeldWrite { unfilled_blocks, ..HeldWrite::new(write.request.clone()) };
+            *write = HeldWrite::new(write.request.clone());
         }
     }
 

@@ -32,7 +32,6 @@ mod saved_blocks;
 mod source_read;
 mod source_repair;
 mod tail_sweep;
-mod unfilled_blocks;
 
 use std::time::Duration;
 
@@ -54,7 +53,7 @@ use super::{requests::Requests, state::IoState};
 use crate::{
     bitmap::BlockSet,
     block::Extent,
-    clones::{UnfilledBlocks, WritePolicy},
+    clones::WritePolicy,
     coordinator::{
         dependencies::Dependencies,
         interface::{IoError, IoRequest},
@@ -120,11 +119,6 @@ pub struct Snapshots {
 impl Snapshots {
     pub fn hold_write(&mut self, serial: Serial, request: IoRequest) {
         self.held.insert_write(serial, request);
-    }
-
-    /// Requires that the write `serial` is held.
-    pub fn set_unfilled_blocks(&mut self, serial: Serial, blocks: UnfilledBlocks) {
-        self.held.find_write(serial).expect("the write is held").unfilled_blocks = blocks;
     }
 
     pub fn has_held_writes(&self) -> bool {
