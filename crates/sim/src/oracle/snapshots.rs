@@ -70,6 +70,8 @@ pub(super) struct SnapshotModel {
     creations: BTreeMap<SnapshotId, (Sequence, Image)>,
     /// The owner and the sequence of the first write of the directory's copy that has each id.
     copy_writes: BTreeMap<SnapshotId, (Fence, Sequence)>,
+    /// The writes that have zeroed that copy, since no snapshot remained.
+    empty_copy_writes: Vec<(Fence, Sequence)>,
     /// The ids in the stored headers. A creation may end before it writes the directory.
     header_ids: BTreeSet<SnapshotId>,
     /// Those of them that were taken for a group.
@@ -142,6 +144,18 @@ impl SnapshotModel {
         })
     }
 
+    /// Returns whether the history of `head` has deleted `id` and then zeroed the directory's copy,
+    /// which equals a copy that was never written.
+    fn has_empty_copy_after(&self, id: SnapshotId, head: GenerationId) -> bool {
+        self.creations.get(&id).is_some_and(|&(sequence, _)| {
+            self.deletion_requests.contains(&id)
+                && self
+                    .empty_copy_writes
+                    .iter()
+                    .any(|&it| it.1 > sequence && self.has_write(head, it))
+        })
+    }
+
     fn has_write(&self, head: GenerationId, (fence, sequence): (Fence, Sequence)) -> bool {
         self.iterate_ancestry(head).any(|(end, head)| {
             head.epoch == fence.epoch
@@ -193,6 +207,12 @@ impl Oracle {
             }
         }
         self.record_abort_write(write, after);
+        let copy_block = after.replica.volume.snapshot_area.map(|it| it.get_directory_blocks()[1]);
+        if copy_block == Some(write.extent.first_block)
+            && matches!(write.content, Content::Zeros { .. })
+        {
+            self.snapshots.empty_copy_writes.push((after.replica.fence, write.sequence));
+        }
         let (Some(area), Content::Data(blocks)) =
             (after.replica.volume.snapshot_area, &write.content)
         else {
@@ -402,7 +422,9 @@ impl Oracle {
             |head: &Head| head.inherited.as_ref().is_some_and(|it| is_foreign || it.contains(&id));
         ancestry.any(|(_, head)| may_be_partial(head) && is_affected(head))
             || self.may_be_lost(directory)
-                && (self.may_be_lost(copy) || !self.snapshots.written_blocks.contains(&copy))
+                && (self.may_be_lost(copy)
+                    || !self.snapshots.written_blocks.contains(&copy)
+                    || self.snapshots.has_empty_copy_after(id, self.record.get_head_id()))
     }
 
     pub fn has_pending_write(&self, block: u64) -> bool {

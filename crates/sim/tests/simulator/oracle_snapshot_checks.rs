@@ -11,7 +11,7 @@ use mirrorvol_sim::{
     cluster::{Message, Process, convert_to_clone, create_record},
     content::Layout,
     oracle::{Operation, OperationKind},
-    simulation::Fault,
+    simulation::{Corruption, Fault},
     violation::CheckResult,
 };
 
@@ -120,4 +120,23 @@ fn oracle_requires_an_aborted_snapshot_only_in_the_history_that_has_listed_it() 
     script.force_promote(A);
     script.wait_for_snapshot_count(0);
     assert_eq!(check_list(&script), Ok(()));
+}
+
+/// The copy of an empty directory is zero, like one that was never written.
+#[test]
+fn oracle_lets_a_lost_directory_damage_a_snapshot_only_if_its_deletion_has_zeroed_the_copy() {
+    let check_damage = |is_deleted: bool| {
+        let mut script = Script::start_with_snapshot();
+        let mut list = script.get_record().snapshots.clone();
+        if is_deleted {
+            script.request_snapshot_deletion("first");
+            script.wait_for_snapshot_count(0);
+        }
+        let block = script.get_area().get_directory_block();
+        script.corrupt_copies(&[A, B, C].map(|node| (node, block)), Corruption::ChecksumSector);
+        list.damaged = vec![list.published[0].id];
+        script.update_record(|record| record.snapshots = list);
+        check_list(&script).is_ok()
+    };
+    assert_eq!([false, true].map(check_damage), [false, true]);
 }

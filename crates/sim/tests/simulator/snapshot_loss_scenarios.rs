@@ -887,18 +887,3 @@ fn snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds() {
         script.simulation.get_time() >= deadline
     });
 }
-
-/// The copy of an empty directory is zero, like one that was never written.
-#[test]
-fn snapshot_whose_deletion_the_record_has_missed_is_not_damaged_by_a_lost_directory() {
-    let mut script = Script::start_with_snapshot();
-    let list = script.get_record().snapshots.clone();
-    script.request_snapshot_deletion("first");
-    script.wait_for_snapshot_count(0);
-    let block = script.get_area().get_directory_block();
-    script.corrupt_copies(&[A, B, C].map(|node| (node, block)), Corruption::DataBit);
-    script.update_record(|record| record.snapshots = list);
-    script.attach_writer();
-    script.run_for(5 * SECOND);
-    assert_eq!(script.get_record().snapshots.published, []);
-}

@@ -164,9 +164,9 @@ fn list_damaged_snapshots(
     let are_headers_complete = is_consistent && !headers.contains(&None);
     let headers = Vec::from_iter(headers.iter().map(|it| it.as_deref().and_then(decode_header)));
     let mut snapshots = list.published.clone();
-    // The list may precede a deletion, or belong to a replaced history. A header precedes its directory
-    // entry and outlasts it, so a snapshot without one does not exist in this history.
-    if are_headers_complete {
+    // An unconfirmed list may belong to a replaced history. A header precedes its directory entry
+    // and outlasts it, so a snapshot without one does not exist in this history.
+    if list.is_unconfirmed && are_headers_complete {
         let has_header = |id| headers.iter().flatten().any(|header| header.id == id);
         snapshots.retain(|it| has_header(it.id) || list.is_damaged(it));
     }
