@@ -16,20 +16,43 @@ The first guess was that the read waited for the outdated replica. A line of out
 
 The first test at first stopped one node of the clone. An absent node makes the rebuild refuse every volume, so it now wipes two.
 
-## Open
+## Seeds
 
-With the damage restored, 4 of the first 24,000 seeds of `--profile reverts --snapshots` failed, and 2 of the first 8,000 with `--clones`. No check of the oracle was changed.
+With the damage restored, 4 of the first 24,000 seeds of `--profile reverts --snapshots` failed, and 2 of the first 8,000 with `--clones`. Later runs added four.
+The trace did not show a record's snapshots, so three of them stayed unexplained until it did. All have `--snapshots`, and C means `--clones`.
 
-| seed | check | cause |
-| --- | --- | --- |
-| 13875 | `WrongSnapshot` | **Product.** An undetected restore of etcd reverts a group's commit before its confirmation, and the owner deletes that snapshot. See `undetected_restore_between_the_confirmations_of_a_group_keeps_all_its_snapshots` |
-| 16683 | `WrongSnapshot` | Oracle. Reverts and an import ran between two attempts of one group command, so its snapshot has older stamps. The oracle expects that only of single snapshots |
-| 23238 | `StaleReplicaUsed` | An operator abandoned an import that had written past the volume's end, and the oracle still tracks those sectors. Such data stays in the image, so a later growth could expose it in place of zeros |
-| 2778, with `--clones` | `WrongSnapshot` | The last snapshot was deleted, and the directory was lost before the record showed that. The empty copy counts as never written, so the deleted snapshot is listed as damaged |
-| 17034, and 380 with `--clones` | `NoConvergence` | A write waits while map pages have no intact copy. This looks like the documented limit of an unreadable pool, and was not traced further |
+| seed | fault | cause | test |
+| --- | --- | --- | --- |
+| 13875 reverts, 180066055 witnesses | **product** | An undetected restore of etcd brought back a committed group request, and its abort deleted a listed snapshot. See [the fix](group-snapshots.md#a-restore-of-etcd) | `undetected_restore_between_the_confirmations_of_a_group_keeps_all_its_snapshots` |
+| 23238 reverts | **product** | An abandoned import left data past the volume's size. See [the fix](#data-past-the-size) | `growth_after_an_abandoned_import_adds_zeros` |
+| 180126292 restores C | oracle | The diff was right. A promoted replica listed the snapshot as damaged, in a write that had the sequence of its creation. The oracle took that for a replay, and learned a block's content from it | `oracle_takes_no_content_of_a_snapshot_from_another_history` |
+| 180123467 general C | oracle | An abort deleted a group's snapshot that no record had listed. A promoted replica that lacked this deletion listed it, and the operator then returned to the first history | `oracle_requires_an_aborted_snapshot_only_in_the_history_that_has_listed_it` |
+| 304001171 reverts C | oracle | A read-only owner hid a snapshot whose deletion was requested. The request was unanswered, so no command had reported that deletion | `oracle_counts_a_deletion_once_its_request_is_answered` |
+| 2778 reverts C | oracle | The last snapshot was deleted, and the directory was lost before the record showed that. Its zero copy equals one that format 2 never wrote, so the snapshot is listed as damaged until its deletion is answered or repeated | `oracle_lets_a_lost_directory_damage_a_snapshot_only_if_its_deletion_has_zeroed_the_copy` |
+| 16683 reverts | oracle | Reverts ran between two attempts of one group command. Since e338a709, each attempt is checked from its own start | |
+| 17034 reverts, 380 reverts C | `NoConvergence` | A write waits while map pages have no intact copy. This looks like the documented limit of an unreadable pool, and was not traced further | |
 
-Two more follow from the code:
+At 6bbc9bbe with only the oracle's corrections, 180126292, 180123467 and 2778 converge, and the product's three seeds still fail. 304001171 fails only at 8f5acf60, whose trace shows the cause.
 
-- A group command succeeds after 15 s even if an owner has not confirmed its snapshot. The window of seed 13875 then outlasts the command.
+The first fix of 2778 let the loader drop a listed snapshot whose header is zero. The seed then converged, but only because another change had shifted its random numbers: the new test also passed without the fix.
+A node never reads a zero block, so the directory is lost only with its page of checksums, which has the headers too. That change was removed.
+
+## Data past the size
+
+A larger delta writes past the volume's size, and grows the volume last. The undo found those blocks in the base's maps. It missed them if the base was damaged, and also, silently, if a page of those maps was lost.
+
+| option | why not |
+| --- | --- |
+| Grow the volume first | A truncated stream would change it for good |
+| Each growth zeroes its range | It needs a durable former size, an owner for each resize, and an exception for the import's own growth |
+| Refuse growth while a snapshot is damaged | The data would outlast that snapshot's deletion |
+| Every owner sweeps once | Each takeover of a volume with snapshots would search, and could trim |
+| **Sweep before an intent ends, and while the directory has a damaged snapshot** | Built. It asks a replica for the allocated blocks, and replaces the undo's own trims there |
+
+The sweep follows the replacement of a lost directory. Before it, an absent replica could still bring the directory back, and the import could commit without its trimmed blocks.
+A growth before the sweep makes those blocks part of the volume, whose content is then already a declared mixture.
+
+## Bulk deletions
+
 - A repeated bulk deletion resolves its remaining names again, so it could delete a successor of the same name. That was reproduced later, and the creation time now spares the successor.
   A rename or a wrong clock defeats that check. The complete fix stores the resolved ids with the request's first write. The command sends ids.
