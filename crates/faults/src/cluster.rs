@@ -6,6 +6,7 @@ use std::{
     ops::Deref,
     path::Path,
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +15,10 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use toml::{Table, Value};
 
-use crate::{disk::FaultyDisk, network::Network, run::Options};
+use crate::{disk::FaultyDisk, network::Network, options::Options};
+
+/// Detects a stuck volume.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Resyncs do not yield to the latency of a busy test machine. Small logs wrap within seconds.
 /// Replicas move only when a fault asks for it, so that none moves

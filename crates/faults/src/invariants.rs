@@ -5,16 +5,12 @@ use std::{
     fs,
     os::unix::fs::FileExt,
     sync::atomic::Ordering::SeqCst,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use mirrorvol_api::{ReplicaState, ReplicaStatus, VolumeState, VolumeStatus};
 
-use crate::{run::Run, wait_until};
-
-/// Detects a stuck volume.
-pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+use crate::{cluster::RECOVERY_TIMEOUT, run::Run, wait_until};
 
 impl Run {
     /// No volume under load is ever force-promoted, so a quarantine is an error. It is reported by `check_quarantines`.

@@ -18,7 +18,7 @@ use mirrorvol_bench::{
 use rustix::process::Signal;
 use serde::Serialize;
 
-use crate::{disk::FaultyDisk, invariants::RECOVERY_TIMEOUT, network::Network, wait_until};
+use crate::{cluster::RECOVERY_TIMEOUT, disk::FaultyDisk, network::Network, wait_until};
 
 const GATEWAY: &str = "gateway-0";
 const NODE: &str = "node-0-0";

@@ -9,6 +9,7 @@ pub mod history;
 mod invariants;
 pub mod latency;
 pub mod network;
+pub mod options;
 pub mod run;
 pub mod workload;
 

@@ -15,7 +15,8 @@ use mirrorvol_faults::{
     checker::check_history,
     history::{Recorder, read_history},
     latency::{LatencyOptions, measure_latency},
-    run::{Options, run_faults},
+    options::Options,
+    run::run_faults,
     workload::{Clients, Progress, Volume},
 };
 

@@ -30,8 +30,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    cluster::RECOVERY_TIMEOUT,
     history::{DISCONNECTION_ERROR, Event, Operation, Recorder, Request, Time},
-    invariants::RECOVERY_TIMEOUT,
     wait_until,
 };
 

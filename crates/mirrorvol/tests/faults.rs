@@ -8,7 +8,8 @@ use clap::{Parser, ValueEnum};
 use mirrorvol_faults::{
     FaultKind,
     disk::FaultyDisk,
-    run::{Options, Report, run_faults},
+    options::Options,
+    run::{Report, run_faults},
 };
 
 fn can_mount_fuse() -> bool {

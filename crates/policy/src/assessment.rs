@@ -11,7 +11,9 @@ use mirrorvol_core::{
     record::{self, Availability, OwnerKind, REPLICA_COUNT, ReplicaReport, VolumeRecord},
 };
 
+pub use crate::observations::{find_report, is_marked_outdated, is_metadata_outdated};
 use crate::{
+    observations::{find_current_report, is_quarantined},
     prediction::{find_wait, predict_proof},
     space::is_node_full,
     view::{DiskState, View},
@@ -205,10 +207,6 @@ pub fn may_have_unreported_lag(view: &View, record: &VolumeRecord) -> bool {
     view.has_metadata_alarm && record.has_majority_head() && record.membership.owner.is_some()
 }
 
-pub fn is_quarantined(record: &VolumeRecord, node: &Name) -> bool {
-    record.membership.quarantined.iter().any(|branch| branch.node == *node)
-}
-
 pub fn is_discarded(record: &VolumeRecord, node: &Name) -> bool {
     record.membership.discards.iter().any(|branch| branch.node == *node)
 }
@@ -217,48 +215,8 @@ pub fn is_head_member(record: &VolumeRecord, node: &Name) -> bool {
     record.membership.head.as_ref().is_some_and(|head| head.find_member(node).is_some())
 }
 
-/// Returns whether `node` runs on another disk than the one with which it joined the head.
-pub fn has_changed_disk(view: &View, record: &VolumeRecord, node: &Name) -> bool {
-    let member = record.membership.head.as_ref().and_then(|head| head.find_member(node));
-    let pair = member.zip(view.find_live_process(node));
-    pair.is_some_and(|(member, process)| member.disk_id != process.disk_id)
-}
-
 pub fn is_scrub_pending(record: &VolumeRecord) -> bool {
     record.specification.scrub_request > record.status.last_scrub.request
-}
-
-pub fn is_marked_outdated(record: &VolumeRecord) -> bool {
-    matches!(record.status.report.availability, Availability::MetadataOutdated { .. })
-}
-
-pub fn is_metadata_outdated(view: &View, record: &VolumeRecord) -> bool {
-    is_marked_outdated(record) || view.outdated_reason.is_some()
-}
-
-pub fn find_report<'a>(record: &'a VolumeRecord, node: &Name) -> Option<&'a ReplicaReport> {
-    record.status.report.replicas.iter().find(|report| report.node == *node)
-}
-
-/// Returns the last owner's report on `node`, if that owner stopped waiting for the node's answer.
-pub fn find_unanswered_report<'a>(
-    record: &'a VolumeRecord,
-    node: &Name,
-) -> Option<&'a ReplicaReport> {
-    find_report(record, node).filter(|report| {
-        (report.state, report.incarnation) == (record::ReplicaState::Offline, None)
-            && record.status.report.availability != Availability::Starting
-    })
-}
-
-/// Returns the owner's report on `node`, if it describes the process that runs now.
-pub fn find_current_report<'a>(
-    view: &View,
-    record: &'a VolumeRecord,
-    node: &Name,
-) -> Option<&'a ReplicaReport> {
-    let incarnation = view.find_live_process(node)?.incarnation;
-    find_report(record, node).filter(|report| report.incarnation == Some(incarnation))
 }
 
 fn assess_replica(

@@ -17,12 +17,13 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, find_report, is_head_member},
+    assessment::{Assessment, is_head_member},
     lineage::{
         Answer, INCOMPLETE_PROMOTION_WARNING, MIXED_IMAGE_DESCRIPTION, SNAPSHOT_COUNT_WARNING,
         Survey, describe_position, find_fork_sequence, has_incomplete_promotion,
     },
 };
+use crate::observations::find_report;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum ChoiceError {

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     snapshot::{Snapshot, SnapshotError, SnapshotRequest},
 };
 
-use crate::{assessment::is_metadata_outdated, view::View};
+use crate::{observations::is_metadata_outdated, view::View};
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum SourceError {

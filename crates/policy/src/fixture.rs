@@ -16,8 +16,11 @@ use mirrorvol_core::{
     store::space::SpaceReport,
 };
 
-use super::{assessment::is_quarantined, lineage::Answer, placement::Placer, planner::Planner};
-use crate::view::{DiskState, GatewayView, NodeProcess, NodeView, View};
+use super::{lineage::Answer, placement::Placer, planner::Planner};
+use crate::{
+    observations::is_quarantined,
+    view::{DiskState, GatewayView, NodeProcess, NodeView, View},
+};
 
 pub const CAPACITY_BYTES: u64 = 8_000_000_000_000;
 const VOLUME_BYTES: u64 = 200_000_000_000;

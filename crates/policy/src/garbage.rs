@@ -14,10 +14,10 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
+    assessment::{Assessment, is_scrub_pending},
     lineage::{Survey, is_newer_than_record},
 };
-use crate::{verification::are_members_verified, view::View};
+use crate::{observations::is_metadata_outdated, verification::are_members_verified, view::View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disposal {

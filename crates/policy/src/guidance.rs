@@ -1,6 +1,6 @@
 //! Why a volume needs attention, and what the operator can do about it, the safest option first.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
 
 use mirrorvol_api::{ReplicaState, VolumeState, VolumeStatus};
 use mirrorvol_core::{
@@ -14,15 +14,15 @@ use mirrorvol_core::{
     store::space::SpaceThreshold,
 };
 
-use super::assessment::{
-    Assessment, find_current_report, find_report, is_discarded, is_head_member, is_quarantined,
-};
+use super::assessment::{Assessment, is_discarded, is_head_member};
 use crate::{
     choice::format_export_command,
     lineage::MIXED_IMAGE_DESCRIPTION,
     losses::explain_losses,
-    space::{get_volume_bytes, is_node_full, lacks_space},
-    view::{DiskState, View},
+    observations::{find_current_report, find_report, is_quarantined},
+    remedies::{list_nodes, list_remedies, needs_space},
+    space::get_volume_bytes,
+    view::View,
     wait_status::explain_wait,
 };
 
@@ -267,10 +267,6 @@ fn describe_other_branches(
     })
 }
 
-fn needs_space(view: &View, assessment: &Assessment, node: &Name) -> bool {
-    is_node_full(view, node) || lacks_space(view, assessment.record, node)
-}
-
 fn explain_discarded_writes(status: &mut VolumeStatus) {
     let reason = status.reason.take().unwrap_or_default();
     status.reason =
@@ -283,15 +279,6 @@ fn explain_discarded_writes(status: &mut VolumeStatus) {
         status.name,
         files.collect::<Vec<_>>().join(", ")
     ));
-}
-
-pub(crate) fn list_nodes(
-    assessment: &Assessment,
-    predicate: impl Fn(&Name, ReplicaState) -> bool,
-) -> Vec<Name> {
-    let replicas =
-        assessment.iter_replicas().filter(|&(entry, state)| predicate(&entry.node, state));
-    replicas.map(|(assignment, _)| assignment.node.clone()).collect()
 }
 
 fn list_unwritable_nodes(view: &View, assessment: &Assessment) -> Vec<Name> {
@@ -318,20 +305,6 @@ fn has_spare_node(view: &View, assessment: &Assessment) -> bool {
 
 fn is_usable(state: ReplicaState) -> bool {
     !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
-}
-
-/// Returns one option for each reason why `nodes` take no writes.
-pub fn list_remedies(view: &View, assessment: &Assessment, nodes: &[Name]) -> Vec<String> {
-    let get_instruction = |node| match view.get_disk_state(node) {
-        _ if needs_space(view, assessment, node) => "Free some space on",
-        Some(DiskState::Failed) => "Fix the disk errors and restart",
-        _ => "Start or reconnect",
-    };
-    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    nodes.iter().for_each(|node| groups.entry(get_instruction(node)).or_default().push(node));
-    let describe_group =
-        |(instruction, nodes)| format!("{instruction} {}. This loses no data.", join_names(nodes));
-    groups.into_iter().map(describe_group).collect()
 }
 
 fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]) -> Vec<String> {

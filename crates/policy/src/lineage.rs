@@ -19,7 +19,8 @@ use mirrorvol_core::{
     replica::ReplicaSummary,
 };
 
-use super::assessment::{Assessment, find_report, is_head_member, is_quarantined};
+use super::assessment::{Assessment, is_head_member};
+use crate::observations::{find_report, is_quarantined};
 
 pub const MIXED_IMAGE_DESCRIPTION: &str =
     "partly resynced or damaged: its image is mixed, with blocks from different points in time";

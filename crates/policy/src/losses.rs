@@ -11,7 +11,7 @@ use mirrorvol_core::{
     snapshot::Snapshot,
 };
 
-use crate::{assessment::Assessment, guidance::list_nodes};
+use crate::{assessment::Assessment, remedies::list_nodes};
 
 pub fn count_volume_blocks(record: &VolumeRecord) -> u64 {
     record.status.lost_blocks.count_client_blocks(record.volume.get_client_block_count())

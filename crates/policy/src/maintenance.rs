@@ -12,7 +12,8 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    assessment::{Assessment, is_discarded, is_marked_outdated, is_quarantined},
+    assessment::{Assessment, is_discarded},
+    observations::{is_marked_outdated, is_quarantined},
     space::is_node_full,
     view::View,
 };

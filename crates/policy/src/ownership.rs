@@ -17,11 +17,11 @@ use mirrorvol_core::{
     record::{Assignment, Availability, OwnerKind, REPLICA_COUNT, StoredRecord, VolumeRecord},
 };
 
-use super::assessment::{
-    Assessment, find_current_report, is_head_member, is_metadata_outdated, is_quarantined,
-    is_scrub_pending,
+use super::assessment::{Assessment, is_head_member, is_scrub_pending};
+use crate::{
+    observations::{find_current_report, is_metadata_outdated, is_quarantined},
+    view::View,
 };
-use crate::view::View;
 
 /// The time for a gateway whose lease lapsed to register again, or for its client to reconnect.
 const DEAD_GATEWAY_DELAY: Duration = Duration::from_secs(2);

@@ -16,7 +16,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, is_metadata_outdated, is_scrub_pending},
+    assessment::{Assessment, is_scrub_pending},
     evacuation::plan_evacuations,
     move_budget::{MoveBudget, compute_move_cost},
     placement::Placer,
@@ -28,6 +28,7 @@ use super::{
     stalled_resyncs::StalledResyncs,
 };
 use crate::{
+    observations::is_metadata_outdated,
     settings::Policy,
     verification::request_surplus_scrub,
     view::{DiskState, View},

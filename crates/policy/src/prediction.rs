@@ -17,7 +17,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    assessment::{find_current_report, find_unanswered_report, has_changed_disk, is_quarantined},
+    observations::{find_current_report, find_unanswered_report, has_changed_disk, is_quarantined},
     view::View,
 };
 

@@ -13,7 +13,8 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    assessment::{Assessment, find_current_report, find_unanswered_report},
+    assessment::Assessment,
+    observations::{find_current_report, find_unanswered_report},
     view::View,
 };
 

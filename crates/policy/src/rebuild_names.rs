@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use mirrorvol_core::id::Name;
 
 use crate::{
-    assessment::is_marked_outdated,
+    observations::is_marked_outdated,
     rebuild_plan::{FleetSurvey, append_id},
 };
 

@@ -18,7 +18,8 @@ use mirrorvol_core::{
     replica::Fence,
 };
 
-use super::{assessment::is_marked_outdated, lineage::is_newer_than_record};
+use super::lineage::is_newer_than_record;
+use crate::observations::is_marked_outdated;
 
 /// More than one volume can use, since each takeover is a write to etcd.
 const EPOCHS_PER_MILLISECOND: u64 = 1000;

@@ -20,10 +20,11 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    assessment::{Assessment, find_report, is_metadata_outdated},
+    assessment::Assessment,
+    observations::{find_report, is_metadata_outdated},
     prediction::{iter_absent_witnesses, predict_proof_without},
     view::View,
-    wait_status::{WaitCounts, describe_cause},
+    wait_causes::{WaitCounts, describe_cause},
 };
 
 /// The machines to proceed without. A running node stands for its former disk.

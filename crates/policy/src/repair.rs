@@ -13,11 +13,12 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, is_head_member, is_quarantined, is_scrub_pending},
+    assessment::{Assessment, is_head_member, is_scrub_pending},
     placement::{Placer, ReplicaSize},
     space::find_pending_copy,
 };
 use crate::{
+    observations::is_quarantined,
     verification::are_members_verified,
     view::{Location, View},
 };

@@ -10,7 +10,7 @@ use mirrorvol_core::{
     record::{ReplicaReport, ReplicaState, VolumeRecord},
 };
 
-use crate::assessment::find_report;
+use crate::observations::find_report;
 
 const WINDOW_SECONDS: u64 = 10;
 

@@ -16,9 +16,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
-    assessment::{Assessment, find_report},
-    slowness::AVOIDANCE_TIME,
-    view::View,
+    assessment::Assessment, observations::find_report, slowness::AVOIDANCE_TIME, view::View,
 };
 
 #[derive(Clone, Copy)]

@@ -14,18 +14,20 @@ use mirrorvol_storage::get_image_path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
-    assessment::{
-        Assessment, find_current_report, find_report, find_unanswered_report, has_changed_disk,
-        is_discarded, is_metadata_outdated, is_quarantined, is_scrub_pending,
-        may_have_unreported_lag,
-    },
+    assessment::{Assessment, is_discarded, is_scrub_pending, may_have_unreported_lag},
     clones::{describe_clone, explain_copy_error},
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
     losses, reverts,
     space::{get_volume_bytes, lacks_space},
 };
-use crate::view::{DiskState, View};
+use crate::{
+    observations::{
+        find_current_report, find_report, find_unanswered_report, has_changed_disk,
+        is_metadata_outdated, is_quarantined,
+    },
+    view::{DiskState, View},
+};
 
 /// Returns the volumes that `query` selects, and their number without its `limit`.
 pub fn list_volumes(view: &View, query: &VolumeQuery) -> (Vec<VolumeStatus>, usize) {

@@ -16,7 +16,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    assessment::{Assessment, find_report, has_changed_disk, is_marked_outdated},
+    assessment::Assessment,
     daemons::list_daemons,
     placement::Placer,
     repair::{find_drain_blocker, find_drain_delay},
@@ -24,9 +24,12 @@ use super::{
     slowness::find_slow_nodes,
     space::sum_space,
     status::describe_progress,
-    wait_status::WaitCounts,
 };
-use crate::view::{DiskState, GatewayView, NodeView, View};
+use crate::{
+    observations::{find_report, has_changed_disk, is_marked_outdated},
+    view::{DiskState, GatewayView, NodeView, View},
+    wait_causes::WaitCounts,
+};
 
 const MAX_NAMES_PER_WARNING: usize = 5;
 

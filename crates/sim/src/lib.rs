@@ -8,6 +8,7 @@
 pub mod attachments;
 pub mod cluster;
 pub mod content;
+mod descriptions;
 pub mod naming;
 pub mod observed_store;
 pub mod oracle;

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use mirrorvol_core::format::{ActiveFormat, Feature, Format};
 
-use crate::{buffer::PAGE_BYTES, log::MAX_OVERLAPPED_BYTES};
+use crate::buffer::PAGE_BYTES;
+
+/// A commit starts beside running ones only if they are smaller than this. Large ones keep the
+/// device busy, and a further commit would only add a flush.
+pub const MAX_OVERLAPPED_BYTES: u64 = 256 << 10;
 
 /// The smallest log that fits the default `max_append_bytes`.
 pub const MIN_LOG_BYTES: u64 = 4 << 20;

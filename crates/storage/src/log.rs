@@ -9,12 +9,9 @@ use bytes::Bytes;
 use mirrorvol_core::{block::BlockHasher, replica::ReplicaRecord, store::LogIndex};
 
 use crate::{
-    config::StorageConfig,
+    config::{MAX_OVERLAPPED_BYTES, StorageConfig},
     disk::{FileId, Operation, Segment},
-    format::{
-        LogCursor,
-        batch::{BatchBuilder, LogEntry},
-    },
+    format::{LogCursor, batch::BatchBuilder, log_entry::LogEntry},
 };
 
 /// Records that no request waits for share a later commit, for at most this long and this size.
@@ -23,10 +20,6 @@ const MAX_DEFERRAL: Duration = Duration::from_millis(10);
 /// Replaces `MAX_DEFERRAL` for a batch of `Advance` records, until `limit_deferral`.
 const MAX_ADVANCE_DEFERRAL: Duration = Duration::from_secs(1);
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
-
-/// A commit starts beside running ones only if they are smaller than this. Large ones keep the
-/// device busy, and a further commit would only add a flush.
-pub const MAX_OVERLAPPED_BYTES: u64 = 256 << 10;
 
 /// A batch that is closed but not yet durable along with all earlier ones.
 struct ClosedBatch {

@@ -18,8 +18,9 @@ use crate::{
     arena::SharedArena,
     config::StorageConfig,
     format::{
-        batch::{LogEntry, lacks_data},
+        batch::lacks_data,
         checkpoint::{FileState, StoredReplica},
+        log_entry::LogEntry,
     },
     overlay::Overlay,
     space::retention::Retention,

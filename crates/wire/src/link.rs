@@ -21,8 +21,8 @@ use crate::{
     connection::{Connection, configure_socket},
     dialer::{Dialer, add_jitter, limit_duration},
     frame::Batch,
+    link_context::{AdminCalls, LinkContext},
     offload::{record_written_bytes, run_movable},
-    pool::{AdminCalls, LinkContext},
     queue::{QueueReceiver, QueuedMessage},
     shard::run_on_worker,
 };

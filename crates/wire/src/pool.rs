@@ -17,77 +17,26 @@ use std::{
 use futures_util::FutureExt;
 use mirrorvol_core::{
     id::Name,
-    message::{AdminReply, AdminRequest, NodeError, Reply, Request},
+    message::{AdminReply, AdminRequest, Request},
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     runtime::Handle,
     sync::mpsc,
 };
-use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Credentials, LinkError,
-    credentials::Revocations,
-    dialer::{AddressResolver, Dialer, limit_duration},
+    Credentials,
+    dialer::{Dialer, limit_duration},
     link::Link,
+    link_context::{AdminCalls, AdminError, LinkConfig, LinkContext, LinkEvent},
     list_protocol_names,
     queue::{QueueSender, create_queue},
 };
 
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug)]
-pub struct LinkConfig {
-    /// The most unsent bytes of one link. Past it the link fails.
-    pub queue_limit_bytes: usize,
-    /// A link without sessions and unanswered requests closes after one to two such periods.
-    pub idle_timeout: Duration,
-    pub admin_timeout: Duration,
-}
-
-impl Default for LinkConfig {
-    fn default() -> Self {
-        Self {
-            queue_limit_bytes: 256 << 20,
-            idle_timeout: Duration::from_secs(30),
-            admin_timeout: Duration::from_secs(10),
-        }
-    }
-}
-
-#[derive(Debug)]
-pub enum LinkEvent {
-    /// Owner and peer replies, in order. `frame_bytes` is the size of the batch on the wire.
-    Replies { replies: Vec<Reply>, frame_bytes: u64 },
-    /// A connect failed or the connection was lost. Queued messages were dropped.
-    Failed(Arc<LinkError>),
-}
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum AdminError {
-    #[error("node {node} is unreachable: {cause}")]
-    Unreachable { node: Name, cause: Arc<LinkError> },
-    #[error("node {node} did not answer within {timeout:?}")]
-    Timeout { node: Name, timeout: Duration },
-    #[error("node {node} refused the request: {cause}")]
-    Refused { node: Name, cause: NodeError },
-}
-
-type EventHandler = dyn Fn(&Name, LinkEvent) + Send + Sync;
-pub(crate) type AdminCalls =
-    Mutex<HashMap<u64, mpsc::UnboundedSender<Result<AdminReply, AdminError>>>>;
-
-/// What all link tasks of one pool share.
-pub(crate) struct LinkContext {
-    pub config: LinkConfig,
-    pub connector: TlsConnector,
-    pub revocations: Arc<Revocations>,
-    pub resolve_address: Arc<AddressResolver>,
-    pub handle_event: Box<EventHandler>,
-}
 
 struct LinkHandle {
     queue: QueueSender<Request>,

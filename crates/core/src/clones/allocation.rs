@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     Handle,
-    layer::{LayerIo, Poll},
+    layer_io::{LayerIo, Poll},
 };
 use crate::{
     bitmap::BlockSet,

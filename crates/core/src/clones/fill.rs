@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::{
     Handle, ParentPriority, WritePolicy,
     host::build_write,
-    layer::{LayerIo, Poll},
+    layer_io::{LayerIo, Poll},
     list_zero_runs,
     read::{ExtentContent, ExtentRead},
 };

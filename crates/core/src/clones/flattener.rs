@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{
     CopyProgress, ParentPriority,
-    layer::LayerIo,
+    layer_io::LayerIo,
     range_fill::{FillEvent, RangeFill},
 };
 use crate::{block::BLOCK_LENGTH, coordinator::IoError};

@@ -1,55 +1,21 @@
 //! The requests of a clone's clients, their order, and the passes that advance them and the copy.
 
-use std::{collections::BTreeMap, num::NonZeroU64, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     CloneHost, CopyMode, CopyProgress, Handle, MapLayout, ParentError, ParentReply,
     allocation::AllocationQuery,
     flattener::Flattener,
+    layer_io::{ClientWrites, CloneConfig, LayerIo},
     map::CloneMap,
     parent_access::ParentAccess,
     read::ClientRead,
-    write::{ClientWrite, ClientWrites},
+    write::ClientWrite,
 };
 use crate::{
-    block::{Extent, MAX_MESSAGE_BLOCKS, cover_bytes},
-    coordinator::{IoError, IoRequest},
+    block::{Extent, cover_bytes},
+    coordinator::IoRequest,
 };
-
-/// `Ok(None)` while the operation runs.
-pub(super) type Poll<T> = Result<Option<T>, IoError>;
-
-#[derive(Clone, Copy, Debug, Hash)]
-pub struct CloneConfig {
-    /// The reader of the parents enforces this, for the sum of a process's reads with `ParentPriority::Copy`.
-    pub copy_bytes_per_second: NonZeroU64,
-    /// The most blocks of one fill. It divides `MAX_MESSAGE_BLOCKS`.
-    pub chunk_blocks: u64,
-    /// The blocks of one scan for the parent's holes.
-    pub scan_blocks: u64,
-    /// The least time between two writes of the cursor, and so the work that a crash repeats.
-    pub cursor_interval: Duration,
-}
-
-impl Default for CloneConfig {
-    fn default() -> Self {
-        Self {
-            copy_bytes_per_second: NonZeroU64::new(100 << 20).expect("the rate is not 0"),
-            chunk_blocks: MAX_MESSAGE_BLOCKS,
-            scan_blocks: 1 << 18,
-            cursor_interval: Duration::from_secs(1),
-        }
-    }
-}
-
-/// What the operations of one pass share.
-pub(super) struct LayerIo<'a> {
-    pub host: &'a mut dyn CloneHost,
-    pub config: CloneConfig,
-    pub map: &'a mut CloneMap,
-    pub parent: &'a mut ParentAccess,
-    pub writes: &'a mut ClientWrites,
-}
 
 #[derive(Clone, Hash)]
 enum Operation {

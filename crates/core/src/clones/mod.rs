@@ -19,6 +19,7 @@ mod fill;
 mod flattener;
 mod host;
 mod layer;
+mod layer_io;
 mod layout;
 mod map;
 mod parent_access;
@@ -33,7 +34,8 @@ mod write;
 pub use self::{
     flattener::CopyMode,
     host::{CloneHost, Handle, ParentError, ParentPriority, ParentQuery, ParentReply, WritePolicy},
-    layer::{CloneConfig, CloneLayer},
+    layer::CloneLayer,
+    layer_io::CloneConfig,
     layout::{MapLayout, PAGE_BLOCKS, decode_page},
     query::{CloneQuery, copy_blocks, list_parent_runs, list_zero_runs},
     state::{CloneParent, CloneState, CopyProgress},

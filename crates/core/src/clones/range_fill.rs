@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::{ParentError, ParentPriority, fill::Fill, layer::LayerIo};
+use super::{ParentError, ParentPriority, fill::Fill, layer_io::LayerIo};
 use crate::{block::Extent, coordinator::IoError};
 
 pub enum FillEvent {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{
     Handle, ParentPriority, copy_blocks,
     host::{build_read, extract_data},
-    layer::{LayerIo, Poll},
+    layer_io::{LayerIo, Poll},
     list_zero_runs,
 };
 use crate::{

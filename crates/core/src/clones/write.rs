@@ -1,10 +1,10 @@
 //! A client's write to a clone: its fills, then its marks, then the write itself.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use super::{
     Handle, ParentPriority, WritePolicy,
-    layer::{LayerIo, Poll},
+    layer_io::{LayerIo, Poll},
     range_fill::{FillEvent, RangeFill},
 };
 use crate::{
@@ -15,20 +15,6 @@ use crate::{
 
 /// The most fills that one write runs at once.
 const MAX_FILL_COUNT: usize = 4;
-
-/// The clients' writes that the layer has given to the volume.
-#[derive(Clone, Default, Hash)]
-pub struct ClientWrites {
-    running: BTreeMap<Handle, Extent>,
-    /// Counts the writes with an unknown outcome.
-    pub failure_count: u64,
-}
-
-impl ClientWrites {
-    pub fn has_running_write(&self, blocks: &BlockSet) -> bool {
-        self.running.values().any(|extent| blocks.count_in_range(extent.to_range()) > 0)
-    }
-}
 
 #[derive(Clone, Hash)]
 pub struct ClientWrite {

@@ -12,7 +12,6 @@ use super::{
     conversion::{
         StoredForm, build_default, define_conversion, define_stored_enum, define_stored_struct,
     },
-    volume_record::StoredIoLimits,
 };
 use crate::{
     attachment::{Access, AttachmentList, ListEntry, ListVersion, Principal},
@@ -21,6 +20,7 @@ use crate::{
     clones::CloneParent,
     id::Name,
     lineage::{ChangeReason, Generation, Lineage, Member, Position, WriteQuorum},
+    record::{IoLimits, RequestBurst},
     replica::{Content, CopyTarget, Fence, ReplicaSummary, VolumeDescriptor, VolumeLabel, Write},
     settings::{VolumeProperties, VolumeSettings},
     snapshot::SnapshotArea,
@@ -240,4 +240,16 @@ define_stored_struct!(StoredBlocks for Blocks {
 define_stored_struct!(StoredPosition for Position {
     generation: u128,
     sequence: u64,
+});
+
+define_stored_struct!(StoredIoLimits for IoLimits {
+    requests_per_second: Option<u64>,
+    bytes_per_second: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    burst: Option<Gated<StoredRequestBurst>>,
+});
+
+define_stored_struct!(StoredRequestBurst for RequestBurst {
+    requests_per_second: u64,
+    duration_seconds: u64,
 });

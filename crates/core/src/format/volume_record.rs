@@ -14,8 +14,9 @@ use super::{
     etcd::StoredTerm,
     revert::StoredRevert,
     stored::{
-        StoredAccess, StoredArea, StoredCloneParent, StoredExtent, StoredListVersion, StoredMember,
-        StoredPosition, StoredPrincipal, StoredProperties, StoredReason,
+        StoredAccess, StoredArea, StoredCloneParent, StoredExtent, StoredIoLimits,
+        StoredListVersion, StoredMember, StoredPosition, StoredPrincipal, StoredProperties,
+        StoredReason,
     },
 };
 use crate::{
@@ -30,9 +31,9 @@ use crate::{
     lost_blocks::LostBlocks,
     proof::{HeadState, ReplicaEvidence, ReportedEvidence, StoredPositions},
     record::{
-        AckedPosition, Assignment, Availability, Branch, IoLimits, Membership, Owner, OwnerKind,
-        OwnerReport, ReplicaReport, ReplicaState, RequestBurst, ResyncProgress, ScrubProgress,
-        ScrubResult, Slowness, Specification, Status, SurplusScrub, VolumeRecord,
+        AckedPosition, Assignment, Availability, Branch, Membership, Owner, OwnerKind, OwnerReport,
+        ReplicaReport, ReplicaState, ResyncProgress, ScrubProgress, ScrubResult, Slowness,
+        Specification, Status, SurplusScrub, VolumeRecord,
     },
     replica::VolumeDescriptor,
     saved_acked_position::SavedAckedPosition,
@@ -191,18 +192,6 @@ define_stored_struct!(StoredAssignment for Assignment {
 define_stored_struct!(StoredWaiver for Waiver {
     outage: StoredOutage,
     nodes: Vec<Name>,
-});
-
-define_stored_struct!(StoredIoLimits for IoLimits {
-    requests_per_second: Option<u64>,
-    bytes_per_second: Option<u64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    burst: Option<Gated<StoredRequestBurst>>,
-});
-
-define_stored_struct!(StoredRequestBurst for RequestBurst {
-    requests_per_second: u64,
-    duration_seconds: u64,
 });
 
 define_stored_struct!(#[serde(from = "DecodedAttachments")] StoredAttachments for Attachments {

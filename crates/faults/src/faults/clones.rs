@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Result, ensure};
 
 use super::{Fault, FaultKind, FaultKind::*};
-use crate::{invariants::RECOVERY_TIMEOUT, run::VolumeSlot, wait_until};
+use crate::{cluster::RECOVERY_TIMEOUT, run::VolumeSlot, wait_until};
 
 /// The faults that strike clones and parents alike. None deletes a volume or gives up writes.
 const FAULTS_DURING_COPY: [FaultKind; 15] = [

@@ -5,7 +5,7 @@ use mirrorvol_api::ReplicaState;
 use mirrorvol_bench::{client::Client, local_cluster::Process};
 
 use super::Fault;
-use crate::{invariants::RECOVERY_TIMEOUT, wait_until, workload::build_runtime};
+use crate::{cluster::RECOVERY_TIMEOUT, wait_until, workload::build_runtime};
 
 const VOLUME: &str = "diverging";
 const VOLUME_BYTES: usize = 4 << 20;

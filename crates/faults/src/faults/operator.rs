@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 
 use super::Fault;
-use crate::{invariants::RECOVERY_TIMEOUT, run::format_attachment_id, wait_until};
+use crate::{cluster::RECOVERY_TIMEOUT, run::format_attachment_id, wait_until};
 
 impl Fault<'_> {
     pub(super) fn retry_command(&self, arguments: &[&str]) -> Result<()> {

@@ -13,7 +13,9 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use super::{Fault, site::set_pinned};
 use crate::{
-    cluster::SHORT_TIMEOUT_GATEWAY, history::Event, invariants::RECOVERY_TIMEOUT, run::Run,
+    cluster::{RECOVERY_TIMEOUT, SHORT_TIMEOUT_GATEWAY},
+    history::Event,
+    run::Run,
     wait_until,
 };
 

@@ -13,7 +13,7 @@ use mirrorvol_api::{ReplicaState, ReplicaStatus, RevertState};
 use mirrorvol_bench::client::Client;
 
 use super::Fault;
-use crate::{disk::PowerCut, invariants::RECOVERY_TIMEOUT, wait_until, workload::build_runtime};
+use crate::{cluster::RECOVERY_TIMEOUT, disk::PowerCut, wait_until, workload::build_runtime};
 
 const VOLUME: &str = "reverting";
 const BLOCK_BYTES: usize = 4096;

@@ -14,9 +14,8 @@ use rustix::process::Signal;
 
 use super::{Fault, site::set_pinned, storage::copy_directory};
 use crate::{
-    cluster::get_names,
+    cluster::{RECOVERY_TIMEOUT, get_names},
     disk::{OperationFilter, PowerCut},
-    invariants::RECOVERY_TIMEOUT,
     run::VolumeSlot,
     wait_until,
 };

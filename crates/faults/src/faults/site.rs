@@ -17,10 +17,9 @@ use serde::Serialize;
 
 use super::{Fault, FaultKind};
 use crate::{
-    cluster::{get_names, simulate_reboot},
+    cluster::{RECOVERY_TIMEOUT, get_names, simulate_reboot},
     disk::PowerCut,
     history::{Event, Operation, Time, read_history},
-    invariants::RECOVERY_TIMEOUT,
     run::{GATEWAY_COUNT, VolumeSlot},
     wait_until,
 };

@@ -21,8 +21,8 @@ use rustix::{
 
 use super::Fault;
 use crate::{
+    cluster::RECOVERY_TIMEOUT,
     disk::{DiskFault, FaultyDisk, PowerCut},
-    invariants::RECOVERY_TIMEOUT,
     wait_until,
 };
 

@@ -8,7 +8,7 @@ use mirrorvol_core::id::Name;
 use super::{
     Context,
     format::{build_row, format_count, format_optional, render_table},
-    snapshot::VolumeOrSnapshot::{self, Snapshot, Volume},
+    volume_or_snapshot::VolumeOrSnapshot::{self, Snapshot, Volume},
 };
 
 #[derive(Subcommand)]

@@ -13,7 +13,7 @@ use mirrorvol_core::id::Name;
 use super::{
     Context,
     format::{format_bytes, format_count, format_list},
-    volume::list_volumes,
+    volume_list::list_volumes,
 };
 
 #[derive(Args)]

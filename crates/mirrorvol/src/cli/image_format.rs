@@ -13,7 +13,10 @@ use self::{
     Conversion::{BackupImport, Extract, QemuImg, Redirect, ReferencedFile, WithOutput},
     Signature::{Descriptor, Extension, Footer, Header, ZstdSkippableFrame},
 };
-use super::{image_file::InputImage, output::STANDARD_STREAM};
+use super::{
+    image_file::InputImage,
+    output::{STANDARD_STREAM, quote_path, quote_unused_path},
+};
 
 /// The length of the header and of the footer in which signatures are searched.
 pub const PROBE_BYTES: u64 = 512;
@@ -198,18 +201,6 @@ impl ImageFormat {
              disk, whose content only looks like that, add --raw instead."
         ))
     }
-}
-
-fn quote_path(path: &Path) -> Result<String> {
-    Ok(shlex::try_quote(&path.to_string_lossy())?.into_owned())
-}
-
-/// Selects a path that does not exist, so that the suggested command overwrites nothing.
-pub fn quote_unused_path(input_path: &Path, extension: &str) -> Result<String> {
-    let numbered = (1..).map(|index: u32| format!("{index}.{extension}"));
-    let extensions = std::iter::once(extension.to_owned()).chain(numbered);
-    let mut paths = extensions.map(|extension| input_path.with_extension(extension));
-    quote_path(&paths.find(|path| path.symlink_metadata().is_err()).expect("some path is unused"))
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use mirrorvol_bench::client::{Client, ClientError};
 use mirrorvol_core::block::{BLOCK_LENGTH, split_bytes};
 use rustix::io::Errno;
 
-use super::{Context, format::format_count, snapshot::VolumeOrSnapshot};
+use super::{Context, format::format_count, volume_or_snapshot::VolumeOrSnapshot};
 
 fn format_ranges(ranges: &[ByteRange]) -> String {
     let format_range =

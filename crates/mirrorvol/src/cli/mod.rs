@@ -39,6 +39,8 @@ mod transfer_connection;
 mod upgrade;
 mod upgrade_check;
 mod volume;
+mod volume_list;
+mod volume_or_snapshot;
 mod volume_view;
 
 use std::{path::PathBuf, time::Duration};

@@ -17,7 +17,7 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Context, image_format::quote_unused_path};
+use super::Context;
 
 /// The path that stands for standard input or output. `./-` names a file.
 pub const STANDARD_STREAM: &str = "-";
@@ -183,6 +183,18 @@ pub fn print_export_result(
         format!("Exported {subject}: {details}.")
     };
     Ok(writeln!(io::stderr(), "{text}")?)
+}
+
+/// Selects a path that does not exist, so that the suggested command overwrites nothing.
+pub fn quote_unused_path(input_path: &Path, extension: &str) -> Result<String> {
+    let numbered = (1..).map(|index: u32| format!("{index}.{extension}"));
+    let extensions = std::iter::once(extension.to_owned()).chain(numbered);
+    let mut paths = extensions.map(|extension| input_path.with_extension(extension));
+    quote_path(&paths.find(|path| path.symlink_metadata().is_err()).expect("some path is unused"))
+}
+
+pub fn quote_path(path: &Path) -> Result<String> {
+    Ok(shlex::try_quote(&path.to_string_lossy())?.into_owned())
 }
 
 #[cfg(test)]

@@ -1,51 +1,18 @@
 //! `mirrorvol snapshot`.
 
-use std::{fmt, str::FromStr};
-
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use mirrorvol_api::{
     ByteRange, CreateGroupMember, CreateSnapshot, CreateSnapshotGroup, CreationState,
     DiffSnapshots, Empty, MAX_DIFF_RANGE_COUNT, SnapshotStatus, routes,
 };
-use mirrorvol_core::{
-    id::Name,
-    snapshot::{SnapshotError, SnapshotName},
-};
+use mirrorvol_core::{id::Name, snapshot::SnapshotName};
 
 use super::{
     Context,
     format::{build_row, format_bytes, format_list, format_time, render_table},
-    snapshot_list::print_all_snapshots,
+    snapshot_list::{describe_state, format_used_bytes, print_all_snapshots},
 };
-
-/// An argument that accepts `VOLUME` or `VOLUME@SNAPSHOT`.
-#[derive(Clone)]
-pub enum VolumeOrSnapshot {
-    Volume(Name),
-    Snapshot(SnapshotName),
-}
-
-impl FromStr for VolumeOrSnapshot {
-    type Err = SnapshotError;
-
-    fn from_str(text: &str) -> Result<Self, SnapshotError> {
-        Ok(if text.contains('@') {
-            Self::Snapshot(text.parse()?)
-        } else {
-            Self::Volume(text.parse()?)
-        })
-    }
-}
-
-impl fmt::Display for VolumeOrSnapshot {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Volume(name) => name.fmt(formatter),
-            Self::Snapshot(name) => name.fmt(formatter),
-        }
-    }
-}
 
 #[derive(Subcommand)]
 pub enum SnapshotCommand {
@@ -112,20 +79,6 @@ pub async fn run_command(context: &Context, command: SnapshotCommand) -> Result<
             context.print_result(&response, |_| format!("Deleted {name}."))
         }
     }
-}
-
-pub fn describe_state(snapshot: &SnapshotStatus) -> &'static str {
-    match snapshot.creation {
-        _ if snapshot.is_damaged => "damaged",
-        _ if !snapshot.lost_ranges.is_empty() => "incomplete",
-        CreationState::Complete => "ready",
-        CreationState::Pending => "pending",
-        CreationState::Unconfirmed => "unconfirmed",
-    }
-}
-
-pub fn format_used_bytes(snapshot: &SnapshotStatus) -> String {
-    snapshot.used_bytes.map_or("-".into(), format_bytes)
 }
 
 async fn create_group(context: &Context, names: &[SnapshotName]) -> Result<()> {

@@ -1,12 +1,11 @@
 //! `mirrorvol snapshot list` without a volume.
 
 use anyhow::Result;
-use mirrorvol_api::{SnapshotQuery, VolumeSnapshot, routes};
+use mirrorvol_api::{CreationState, SnapshotQuery, SnapshotStatus, VolumeSnapshot, routes};
 
 use super::{
     Context,
     format::{build_row, format_bytes, format_time, render_table},
-    snapshot::{describe_state, format_used_bytes},
 };
 
 fn format_name(entry: &VolumeSnapshot) -> String {
@@ -38,4 +37,18 @@ pub async fn print_all_snapshots(context: &Context, label: Vec<String>) -> Resul
         });
         render_table(&["NAME", "CREATED", "SIZE", "USED", "STATE"], rows)
     })
+}
+
+pub fn describe_state(snapshot: &SnapshotStatus) -> &'static str {
+    match snapshot.creation {
+        _ if snapshot.is_damaged => "damaged",
+        _ if !snapshot.lost_ranges.is_empty() => "incomplete",
+        CreationState::Complete => "ready",
+        CreationState::Pending => "pending",
+        CreationState::Unconfirmed => "unconfirmed",
+    }
+}
+
+pub fn format_used_bytes(snapshot: &SnapshotStatus) -> String {
+    snapshot.used_bytes.map_or("-".into(), format_bytes)
 }

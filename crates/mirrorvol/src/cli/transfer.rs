@@ -30,8 +30,8 @@ use super::{
     losses::SkippableRanges,
     output::OutputOptions,
     parse_size,
-    snapshot::VolumeOrSnapshot,
     transfer_connection::{GatewayConnection, GatewayOptions},
+    volume_or_snapshot::VolumeOrSnapshot,
 };
 
 const CHUNK_BYTES: u32 = 1 << 20;

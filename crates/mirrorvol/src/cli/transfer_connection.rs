@@ -13,7 +13,7 @@ use mirrorvol_core::id::{AttachmentId, Name};
 use mirrorvol_wire::{Credentials, credentials::generate_random_bytes};
 use tokio::time::timeout;
 
-use super::{Context, attachment::create_attachment, snapshot::VolumeOrSnapshot};
+use super::{Context, attachment::create_attachment, volume_or_snapshot::VolumeOrSnapshot};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -26,10 +26,10 @@ use super::{
     scrub::scrub_volume,
     top::{TopOptions, print_top},
     transfer::{self, ExportOptions, ImportOptions},
+    volume_list::list_volumes,
     volume_view::{render_list, render_status},
 };
 
-const PAGE_VOLUME_COUNT: usize = 250;
 const CREATION_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]
@@ -251,23 +251,6 @@ async fn acknowledge_writes(context: &Context, name: &Name) -> Result<()> {
         "" => format!("{name} has no discarded writes to acknowledge."),
         _ => format!("Acknowledged the discarded writes of {name}. Their files remain:{files}"),
     })
-}
-
-pub async fn list_volumes(context: &Context, mut query: VolumeQuery) -> Result<Vec<VolumeStatus>> {
-    // The order by urgency has no pages.
-    query.limit = (!query.needs_attention).then_some(PAGE_VOLUME_COUNT);
-    // Without `after`, an exact match of `search` would precede the order by name.
-    query.after = query.limit.map(|_| String::new());
-    let mut volumes = Vec::new();
-    loop {
-        let page = context.api.call_route(routes::LIST_VOLUMES, &[], &query).await?;
-        let is_last_page = query.limit != Some(page.len());
-        query.after = page.last().map(|volume| volume.name.to_string());
-        volumes.extend(page);
-        if is_last_page {
-            return Ok(volumes);
-        }
-    }
 }
 
 async fn create_volumes(

@@ -44,8 +44,8 @@ pub use self::{
 };
 use crate::{
     content::{Layout, Stamp},
+    descriptions::describe_record,
     naming::{NodeIndex, get_node_index},
-    trace::describe_record,
     violation::{CheckResult, ensure, fail},
 };
 

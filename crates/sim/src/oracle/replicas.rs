@@ -19,9 +19,9 @@ use mirrorvol_core::{
 use super::{DataLoss, Oracle, limits::Stream, unlogged_installs::UnloggedInstalls};
 use crate::{
     content::{BLOCK_SECTORS, Image, Layout, Stamp, list_unreadable_blocks},
+    descriptions::describe_summary,
     naming::{NodeIndex, get_node_index, get_node_name},
     observed_store::StoreChange,
-    trace::describe_summary,
     violation::{CheckResult, ensure, fail},
 };
 

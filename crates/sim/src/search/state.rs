@@ -20,10 +20,11 @@ use super::{Bounds, Start, memory_store::MemoryStore};
 use crate::{
     cluster::{Call, Channel, Cluster, ClusterConfig, Connection, Message, Process, create_record},
     content::Layout,
+    descriptions::describe_record,
     naming::{HostIndex, NodeIndex, get_host_name},
     oracle::{DataLoss, Operation, OperationKind},
     simulation::switch_quorum,
-    trace::{Trace, describe_record},
+    trace::Trace,
     violation::{CheckResult, fail},
 };
 

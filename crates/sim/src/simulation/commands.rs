@@ -14,9 +14,9 @@ use mirrorvol_policy::assessment::is_marked_outdated;
 use super::Simulation;
 use crate::{
     cluster::{Notification, Process},
+    descriptions::describe_record,
     naming::{HostIndex, NodeIndex, VolumeIndex, get_host_name},
     oracle::Operation,
-    trace::describe_record,
     violation::CheckResult,
 };
 

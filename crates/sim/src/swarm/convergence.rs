@@ -23,10 +23,10 @@ use super::{Outcome, Run};
 use crate::{
     cluster::Process,
     content::{BLOCK_SECTORS, SECTOR_BYTES},
+    descriptions::describe_record,
     naming::{VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
     simulation::{Fault, Timing},
-    trace::describe_record,
     violation::{Check, CheckResult, Violation, ensure},
 };
 

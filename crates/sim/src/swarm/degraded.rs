@@ -14,10 +14,10 @@ use mirrorvol_policy::assessment::is_marked_outdated;
 use super::{Run, profile::COLD_BLOCK};
 use crate::{
     cluster::Process,
+    descriptions::describe_record,
     naming::{NodeIndex, VolumeIndex, get_node_index},
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault},
-    trace::describe_record,
     violation::{CheckResult, ensure},
 };
 

@@ -12,10 +12,10 @@ use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
 use super::{Run, disruptions::Disruption};
 use crate::{
     cluster::Process,
+    descriptions::describe_record,
     naming::{NodeIndex, VolumeIndex, get_node_index, get_node_name},
     oracle::{Operation, OperationKind},
     simulation::Fault,
-    trace::describe_record,
     violation::{CheckResult, ensure},
 };
 

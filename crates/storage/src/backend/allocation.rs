@@ -11,7 +11,7 @@ use std::{io, os::unix::fs::MetadataExt};
 use parking_lot::MutexGuard;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::{directory::is_hole, open_files::OpenFile};
+use super::{file_ranges::is_hole, open_files::OpenFile};
 use crate::{buffer::PAGE_BYTES, disk::Segment};
 
 /// Longer segments are likely to be continued, so the file system should keep them contiguous.

@@ -1,21 +1,12 @@
-//! Frees a file's blocks in short system calls.
-//!
-//! A file system frees extents one by one while it locks the file against reads, and a `discard`
-//! mount sends a request to the device for each. One call for a fragmented gigabyte takes seconds.
-//! So each call covers as much data as earlier ones freed in `CALL_TIME`, and any adjacent hole.
+//! Zeroes ranges of a file in short system calls.
 
-use std::{
-    fs::File,
-    io,
-    ops::{Range, RangeInclusive},
-    os::unix::fs::{FileExt, MetadataExt},
-    time::{Duration, Instant},
-};
+use std::{io, ops::Range, os::unix::fs::FileExt, time::Duration};
 
 use rustix::{fs::FallocateFlags, io::Errno};
 
 use super::{
-    directory::{ZERO_CHUNK_BYTES, find_data, is_hole, read_range},
+    chunk_size::ChunkSize,
+    file_ranges::{ZERO_CHUNK_BYTES, find_data, read_range},
     open_files::OpenFile,
 };
 use crate::{
@@ -23,33 +14,10 @@ use crate::{
     disk::FileId,
 };
 
-const CALL_TIME: Duration = Duration::from_micros(500);
 /// `zero_prefix` makes no further call after this time.
 const OPERATION_TIME: Duration = Duration::from_millis(2);
-/// The data of one call. The maximum bounds a call that reaches fragmented data after contiguous data.
-const CHUNK_BYTES: RangeInclusive<u64> = 64 << 10..=2 << 20;
 /// A call that allocates covers at most this many chunks of a hole.
 const MAX_ALLOCATED_CHUNK_COUNT: u64 = 16;
-/// A removal pauses for this multiple of each call's duration.
-const REMOVAL_PAUSE_MULTIPLE: u32 = 2;
-
-struct ChunkSize(u64);
-
-impl ChunkSize {
-    fn new() -> Self {
-        Self(*CHUNK_BYTES.start())
-    }
-
-    /// Runs `call`, adjusts the size to its duration, and returns that.
-    fn measure_call(&mut self, call: impl FnOnce() -> io::Result<()>) -> io::Result<Duration> {
-        let start_time = Instant::now();
-        call()?;
-        let duration = start_time.elapsed();
-        let bytes = if duration < CALL_TIME { self.0 * 2 } else { self.0 / 4 };
-        self.0 = bytes.clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
-        Ok(duration)
-    }
-}
 
 /// Runs `Operation::ZeroPrefix`, and returns the offset that it has reached.
 pub fn zero_prefix(
@@ -76,24 +44,6 @@ pub fn zero_prefix(
         }
     }
     Ok(offset)
-}
-
-/// Truncates a file without a name in steps, with pauses. Closing it would free it all at once.
-pub fn free_removed_file(handle: &File) -> io::Result<()> {
-    let metadata = handle.metadata()?;
-    let (mut chunk, mut length) = (ChunkSize::new(), metadata.len());
-    // A hard link keeps the file's content.
-    while length > 0 && metadata.nlink() == 0 {
-        let mut hole_bytes = 0;
-        let extend_hole = |hole_bytes: u64| (2 * hole_bytes).max(chunk.0).min(length);
-        while hole_bytes < length && is_hole(handle, &(length - extend_hole(hole_bytes)..length)) {
-            hole_bytes = extend_hole(hole_bytes);
-        }
-        length = length.saturating_sub(hole_bytes + chunk.0);
-        let duration = chunk.measure_call(|| handle.set_len(length))?;
-        std::thread::sleep(duration * REMOVAL_PAUSE_MULTIPLE);
-    }
-    Ok(())
 }
 
 pub fn zero_range(
@@ -141,6 +91,8 @@ fn write_zeros(
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use mirrorvol_core::id::VolumeId;
 
     use super::*;

@@ -21,19 +21,18 @@ use rustix::{
 
 use super::{
     deallocation::{zero_prefix, zero_range},
+    file_ranges::{ZERO_CHUNK_BYTES, find_data, read_range},
     open_files::OpenFiles,
     pinned_directory::PinnedDirectory,
     reserve::ReserveFile,
 };
 use crate::{
-    buffer::{PAGE_BYTES, allocate_aligned, copy_to_pages},
+    buffer::{PAGE_BYTES, copy_to_pages},
     disk::{DiskError, FileId, Operation, Segment},
 };
 
 /// The most buffers in one vectored system call.
 pub const MAX_BUFFER_COUNT: usize = libc::UIO_MAXIOV as usize;
-/// The unit in which zeros are written or verified where holes are not supported.
-pub const ZERO_CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -213,37 +212,6 @@ fn disable_copy_on_write(directory: &File) -> io::Result<()> {
         ioctl_setflags(directory, flags | IFlags::NOCOW)?;
     }
     Ok(())
-}
-
-pub fn read_range(handle: &File, is_buffered: bool, range: Range<u64>) -> io::Result<BytesMut> {
-    let length = (range.end - range.start) as usize;
-    let mut buffer = allocate_aligned(length);
-    buffer.resize(length, 0);
-    let mut filled_bytes = 0;
-    while filled_bytes < buffer.len() {
-        let (remainder, offset) = (&mut buffer[filled_bytes..], range.start + filled_bytes as u64);
-        let count =
-            rustix::io::retry_on_intr(|| rustix::io::pread(handle, &mut *remainder, offset))?;
-        filled_bytes += count;
-        // A direct read that ends within a page has reached the end of the file.
-        if count == 0 || !is_buffered && count % PAGE_BYTES != 0 {
-            break;
-        }
-    }
-    Ok(buffer)
-}
-
-pub fn is_hole(handle: &File, range: &Range<u64>) -> bool {
-    find_data(handle, range.start) >= range.end
-}
-
-/// Returns the first offset from `offset` on that may not be in a hole, or `u64::MAX`.
-pub fn find_data(handle: &File, offset: u64) -> u64 {
-    match rustix::fs::seek(handle, SeekFrom::Data(offset)) {
-        Ok(data_offset) => data_offset,
-        Err(Errno::NXIO) => u64::MAX,
-        Err(_) => offset,
-    }
 }
 
 fn fill_holes(handle: &File) -> io::Result<()> {

@@ -5,10 +5,13 @@
 //! switches, and each worker issues the segments of a write concurrently.
 
 mod allocation;
+mod chunk_size;
 mod deallocation;
 mod directory;
+mod file_ranges;
 mod open_files;
 mod pinned_directory;
+mod removed_files;
 mod reserve;
 mod ring;
 mod workers;

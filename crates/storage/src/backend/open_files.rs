@@ -25,7 +25,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use super::deallocation::free_removed_file;
+use super::removed_files::free_removed_file;
 use crate::disk::FileId;
 
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -3,7 +3,7 @@
 use mirrorvol_core::{block::Extent, replica::ReplicaRecord};
 
 use super::Engine;
-use crate::{BlockStager, StagedBlocks, format::batch::LogEntry};
+use crate::{BlockStager, StagedBlocks, format::log_entry::LogEntry};
 
 impl Engine {
     pub fn create_stager(&self) -> BlockStager {

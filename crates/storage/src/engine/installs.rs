@@ -31,7 +31,7 @@ use crate::{
     config::StorageConfig,
     disk::{DiskError, FileId, Operation, Segment},
     format::{
-        batch::{InstallOutcome, LogEntry},
+        log_entry::{InstallOutcome, LogEntry},
         stamp::{build_install_watermark_write, locate_blocks},
     },
 };

@@ -45,7 +45,7 @@ use crate::{
     checkpoint::{SlotLineages, Step},
     config::StorageConfig,
     disk::{Completion, Disk, DiskBatch, DiskError, FileId, Operation},
-    format::{DiskLabel, batch::LogEntry},
+    format::{DiskLabel, log_entry::LogEntry},
     job::Job,
     log::LogWriter,
     overlay::AppliedBlocks,

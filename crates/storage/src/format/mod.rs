@@ -6,6 +6,7 @@
 pub mod batch;
 pub mod checkpoint;
 pub mod frame;
+pub mod log_entry;
 pub mod stamp;
 mod stored;
 #[cfg(test)]

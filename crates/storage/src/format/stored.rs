@@ -21,10 +21,10 @@ use mirrorvol_core::{
 };
 
 use super::{
-    batch::{InstallOutcome, LogEntry},
     conversion::{
         Pointee, StoredForm, define_conversion, define_stored_enum, define_stored_struct,
     },
+    log_entry::{InstallOutcome, LogEntry},
 };
 
 define_stored_enum!(StoredEntry for LogEntry {

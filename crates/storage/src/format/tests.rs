@@ -13,10 +13,11 @@ use mirrorvol_core::{
 
 use super::{
     DiskLabel, LogCursor, NodeIdentity, Stamp,
-    batch::{BatchBuilder, BatchHeader, LogEntry},
+    batch::{BatchBuilder, BatchHeader},
     checkpoint::{CheckpointHeader, StoredReplica},
     conversion::StoredForm,
     frame::{self, FrameError, UNKEYED_HASHER},
+    log_entry::LogEntry,
     stored::StoredEntry,
 };
 

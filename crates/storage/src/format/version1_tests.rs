@@ -11,9 +11,7 @@ use mirrorvol_core::{
 };
 
 use super::{
-    batch::{BatchHeader, LogEntry},
-    checkpoint::CheckpointHeader,
-    frame::UNKEYED_HASHER,
+    batch::BatchHeader, checkpoint::CheckpointHeader, frame::UNKEYED_HASHER, log_entry::LogEntry,
 };
 
 const VOLUME: VolumeId = VolumeId(1);

@@ -26,7 +26,7 @@ use super::{Fault, OpenError, Recovery, stamps::StampSurvey};
 use crate::{
     disk::{Disk, FileId, Operation},
     format::{
-        batch::{InstallOutcome, LogEntry},
+        log_entry::{InstallOutcome, LogEntry},
         stamp::locate_blocks,
     },
     job::Job,

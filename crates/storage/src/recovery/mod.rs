@@ -43,9 +43,10 @@ use crate::{
     engine::{Engine, Space},
     format::{
         DiskLabel, LogCursor, NodeIdentity, Stamp,
-        batch::{BatchHeader, LogEntry},
+        batch::BatchHeader,
         checkpoint::CheckpointHeader,
         frame::{FrameError, ignore_invalid},
+        log_entry::LogEntry,
         stamp::{WATERMARK_SLOT_COUNT, Watermark},
     },
     replicas::{ReplicaMap, StampPolicy},

@@ -12,7 +12,8 @@ use crate::{
     disk::{Disk, FileId},
     format::{
         LogCursor,
-        batch::{BatchHeader, LogEntry, upgrade_entries},
+        batch::{BatchHeader, upgrade_entries},
+        log_entry::LogEntry,
     },
     replicas::ReplicaMap,
 };

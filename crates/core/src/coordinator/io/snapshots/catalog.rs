@@ -7,7 +7,6 @@ use bytes::Bytes;
 use super::{
     operations::{build_trim, build_write},
     reclaimer::Goal,
-    revert_control::RevertChange,
 };
 use crate::{
     bitmap::BlockSet,
@@ -374,4 +373,11 @@ impl Catalog {
         };
         blocks.into_iter().map(build_request).collect()
     }
+}
+
+/// A change of the directory.
+#[derive(Clone, PartialEq, Hash)]
+pub enum RevertChange {
+    SetIntent(RevertIntent),
+    CommitImport(u64, ImportedSnapshot),
 }

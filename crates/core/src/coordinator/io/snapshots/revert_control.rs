@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::{
-    catalog::{Catalog, Source},
+    catalog::{Catalog, RevertChange, Source},
     held_writes::HeldWrites,
     operations::SnapshotIo,
     reclaimer::Reclaimer,
@@ -27,13 +27,6 @@ use crate::{
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each change of the progress writes to etcd.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-
-/// A change of the directory.
-#[derive(Clone, PartialEq, Hash)]
-pub enum RevertChange {
-    SetIntent(RevertIntent),
-    CommitImport(u64, ImportedSnapshot),
-}
 
 #[derive(Clone, Default, PartialEq, Hash)]
 enum Step {
