@@ -1,13 +1,19 @@
-//! Limits the task of a request to one volume.
+//! Limits the task of a request to the objects that its names first referred to.
 //!
 //! `Context` refuses every read or change of a record with another id, or with one that `If-Match` does
-//! not list.
+//! not list. Handlers check the other kinds of object.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
 
 use mirrorvol_api::ErrorCode;
-use mirrorvol_core::{id::VolumeId, record::VolumeRecord};
-use mirrorvol_metadata::{find_attempt, run_in_attempt};
+use mirrorvol_core::{
+    id::{AttachmentId, DiskId, Name, SnapshotId, VolumeId},
+    record::VolumeRecord,
+};
+use mirrorvol_metadata::{Attempt, find_attempt, run_in_attempt};
 
 use crate::failure::Failure;
 
@@ -17,9 +23,13 @@ pub struct VolumePin {
     id: OnceLock<VolumeId>,
 }
 
+type ResolvedVolumes = HashMap<Name, Option<VolumeId>>;
+
 tokio::task_local! {
     /// `None` or unset in a task that is not limited to one volume.
     static PIN: Option<Arc<VolumePin>>;
+    /// The volume of each name in a request with an `Idempotency-Key`, at its first attempt.
+    static RESOLVED_VOLUMES: Option<Arc<ResolvedVolumes>>;
 }
 
 fn get_pin() -> Option<Arc<VolumePin>> {
@@ -32,7 +42,8 @@ pub fn find_pinned_id() -> Option<VolumeId> {
 
 /// Shares the present request's pin and attempt with `future`, which will run in another task.
 pub fn inherit_pin<F: Future>(future: F) -> impl Future<Output = F::Output> {
-    PIN.scope(get_pin(), run_in_attempt(find_attempt(), future))
+    let volumes = RESOLVED_VOLUMES.try_with(Clone::clone).ok().flatten();
+    PIN.scope(get_pin(), RESOLVED_VOLUMES.scope(volumes, run_in_attempt(find_attempt(), future)))
 }
 
 /// Limits `future` to volume `id`, in a request that concerns several.
@@ -41,7 +52,73 @@ pub fn run_with_pin<F: Future>(id: VolumeId, future: F) -> impl Future<Output = 
 }
 
 pub fn check_pinned_id(record: &VolumeRecord) -> Result<(), Failure> {
-    get_pin().map_or(Ok(()), |pin| pin.check_record(record))
+    get_pin().map_or_else(|| check_resolved_volume(record), |pin| pin.check_record(record))
+}
+
+/// `volume_names` are the request's, in the order of its stored targets.
+pub fn run_with_targets<F: Future>(
+    attempt: Arc<Attempt>,
+    volume_names: Vec<Name>,
+    future: F,
+) -> impl Future<Output = F::Output> {
+    let ids = attempt.get_record().targets.volume_ids.iter().copied();
+    let volumes = Arc::new(volume_names.into_iter().zip(ids).collect());
+    RESOLVED_VOLUMES.scope(Some(volumes), run_in_attempt(Some(attempt), future))
+}
+
+/// Fails if the request has resolved the name of `record` to another volume, or to none.
+pub fn check_resolved_volume(record: &VolumeRecord) -> Result<(), Failure> {
+    let (name, id) = (&record.name, record.volume.id);
+    match RESOLVED_VOLUMES.try_with(|it| it.as_ref()?.get(name).copied()).ok().flatten() {
+        Some(resolved_id) if resolved_id != Some(id) => {
+            let message = format!(
+                "volume {name} with id {id} got that name after this request's first attempt, and \
+                 was not changed"
+            );
+            Err(Failure::new(ErrorCode::NotFound, message))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails unless `id` is the snapshot that the request's first attempt named. A pending one has no id.
+pub fn check_resolved_snapshot(name: &Name, id: Option<SnapshotId>) -> Result<(), Failure> {
+    let Some(attempt) = find_attempt() else { return Ok(()) };
+    match attempt.get_record().targets.snapshot_id {
+        Some(resolved_id) if id != Some(resolved_id) => {
+            let message = format!(
+                "snapshot {name} with id {resolved_id} no longer exists. The present snapshot of that \
+                 name was not used"
+            );
+            Err(Failure::new(ErrorCode::NotFound, message))
+        }
+        // The first attempt may wait until an owner lists the snapshot.
+        None if attempt.is_resumed() => {
+            let message = format!(
+                "snapshot {name} was not listed at this request's first attempt, and may be a later \
+                 one; check it, and use a new Idempotency-Key"
+            );
+            Err(Failure::new(ErrorCode::Conflict, message))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns false for an attachment that the snapshot got after the request's first attempt.
+pub fn is_resolved_attachment(id: AttachmentId) -> bool {
+    find_attempt().is_none_or(|it| it.get_record().targets.attachment_ids.contains(&id))
+}
+
+/// Fails if `node` has got `disk_id` after the request's first attempt.
+pub fn check_resolved_disk(node: &Name, disk_id: Option<DiskId>) -> Result<(), Failure> {
+    if find_attempt().is_none_or(|it| it.get_record().targets.disk_id == disk_id) {
+        return Ok(());
+    }
+    let message = format!(
+        "node {node} has another disk than at this request's first attempt; check it, and use a new \
+         Idempotency-Key"
+    );
+    Err(Failure::new(ErrorCode::Conflict, message))
 }
 
 impl VolumePin {
@@ -58,6 +135,9 @@ impl VolumePin {
     }
 
     pub fn check_record(&self, record: &VolumeRecord) -> Result<(), Failure> {
+        if self.get_id().is_none() {
+            check_resolved_volume(record)?;
+        }
         let (name, id) = (&record.name, record.volume.id);
         let (code, expected_id) = match &self.expected_tags {
             Some(tags) if !tags.iter().any(|tag| tag.eq_ignore_ascii_case(&id.to_string())) => {

@@ -9,7 +9,7 @@ use std::{
 use mirrorvol_api::{DaemonRole, ErrorCode};
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
-    id::Name,
+    id::{DiskId, Name},
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
@@ -191,6 +191,12 @@ impl WatchedState {
     /// Returns the lowest `latency_target` of the running nodes.
     pub fn find_latency_target_micros(&self) -> Option<u64> {
         self.node_registrations.values().filter_map(|node| node.latency_target_micros).min()
+    }
+
+    /// Returns the disk of the node's last registration, also if the node is down.
+    pub fn find_disk_id(&self, node: &Name) -> Option<DiskId> {
+        let recorded = self.node_records.get(node).map(|record| &record.last_registration);
+        Some(self.node_registrations.get(node).or(recorded)?.disk_id)
     }
 
     pub fn get_position(&self) -> ViewPosition {

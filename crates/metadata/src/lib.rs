@@ -51,8 +51,8 @@ pub use maintenance::EtcdHealth;
 pub use maintenance_queue::MaintenanceQueue;
 pub use registration::{Registered, Registration};
 pub use requests::{
-    Attempt, RequestExpiry, RequestId, RequestRecord, RequestRetention, RequestState, find_attempt,
-    run_in_attempt,
+    Attempt, RequestExpiry, RequestId, RequestRecord, RequestRetention, RequestState,
+    RequestTargets, find_attempt, run_in_attempt,
 };
 pub use schema::{
     ControllerRegistration, GatewayLoad, GatewayRegistration, NodeRecord, NodeRegistration,

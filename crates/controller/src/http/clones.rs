@@ -31,6 +31,7 @@ use crate::{
     allocation::{AllocationGuard, lock_allocations},
     context::Context,
     failure::Failure,
+    pin::check_resolved_snapshot,
     replicas::{MAX_CONCURRENT_NODES, list_replicas, query_replica, reject_reply},
     tombstone::{Tombstone, check_deletion},
 };
@@ -88,6 +89,7 @@ impl Source {
         let record = context.read_volume(&name.volume).await?.record;
         let snapshot = check_source(&context.watcher.read_state().view, &record, &name.snapshot);
         let snapshot = snapshot.map_err(|error| reject_source(&name, error))?;
+        check_resolved_snapshot(&name.snapshot, Some(snapshot.id))?;
         let (parent, area) = CloneParent::new(&record, snapshot, SnapshotArea::DEFAULT);
         let mut state = CloneState::new(parent);
         state.progress.cursor = Some(0);

@@ -34,7 +34,7 @@ use super::{
 use crate::{
     context::Context,
     failure::Failure,
-    pin::{find_pinned_id, run_with_pin},
+    pin::{check_resolved_volume, find_pinned_id, run_with_pin},
     reconciler::MAX_CONCURRENT_WRITES,
     tombstone::build_tombstone,
 };
@@ -83,14 +83,6 @@ impl VolumeReference {
     }
 }
 
-/// Returns whether `record` was created after the first attempt of a resumed request.
-fn is_newer_than_request(record: &VolumeRecord) -> bool {
-    let created_millis = record.specification.properties.as_ref().and_then(|it| it.created_millis);
-    find_attempt().is_some_and(|attempt| {
-        attempt.is_resumed() && created_millis > Some(attempt.get_record().started_millis)
-    })
-}
-
 /// Deletes each of the volumes that it can, and lists the failures of the others.
 #[utoipa::path(post, path = DELETE_VOLUMES.path, request_body = DeleteVolumes, responses((status = OK, body = DeletedVolumes)))]
 async fn delete_volumes(
@@ -115,10 +107,11 @@ async fn delete_volumes(
     let (context, request, mut seen_ids) = (&context, &DeleteVolume { force }, HashSet::new());
     let mut deletions = Vec::new();
     for (volume, reference) in volumes.into_iter().zip(references) {
-        let (deleted, present) =
-            (deleted.get(&reference).copied(), present.get(&reference).copied());
-        let is_name = matches!(reference, VolumeReference::Name(_));
-        let present = present.filter(|record| !(is_name && is_newer_than_request(record)));
+        let is_target = |record: &&VolumeRecord| {
+            matches!(reference, VolumeReference::Id(_)) || check_resolved_volume(record).is_ok()
+        };
+        let [deleted, present] =
+            [&deleted, &present].map(|records| records.get(&reference).copied().filter(is_target));
         if deleted.or(present).is_some_and(|record| !seen_ids.insert(record.volume.id)) {
             let message = format!("volume {volume} is named twice; name each volume once");
             return Err(Failure::new(ErrorCode::InvalidRequest, message));

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Bytes, to_bytes},
-    extract::{RawPathParams, Request, State},
+    extract::{MatchedPath, RawPathParams, Request, State},
     http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
@@ -16,21 +16,26 @@ use mirrorvol_api::{
     ApiError, ErrorCode,
     routes::{IDEMPOTENCY_KEY_HEADER, MAX_IDEMPOTENCY_KEY_BYTES, REPLAY_HEADER, VOLUME_ID_HEADER},
 };
-use mirrorvol_core::format::{Feature, Gated};
+use mirrorvol_core::{
+    format::{Feature, Gated},
+    id::Name,
+};
 use mirrorvol_metadata::{
-    Attempt, RequestId, RequestRecord, RequestState, find_attempt, get_unix_time_ms, run_in_attempt,
+    Attempt, RequestId, RequestRecord, RequestState, find_attempt, get_unix_time_ms,
 };
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::{Instant, sleep};
 
 use super::{
     failure_response::convert_rejection,
-    volume_pin::{RequestedTarget, find_requested_volume},
+    request_names::RequestNames,
+    volume_pin::{RequestedTarget, find_parameter},
 };
 use crate::{
     actor::{edit_effects, get_actor_name},
     context::Context,
     failure::Failure,
+    pin::run_with_targets,
 };
 
 /// How long a repetition waits for a running attempt. It covers the lease of a crashed controller.
@@ -110,6 +115,7 @@ fn compute_fingerprint(parts: &Parts, body: &[u8]) -> u128 {
 /// The view must show every write that preceded the request.
 pub async fn execute_once(
     State(context): State<Arc<Context>>,
+    route: MatchedPath,
     parameters: RawPathParams,
     request: Request,
     next: Next,
@@ -123,10 +129,16 @@ pub async fn execute_once(
     let Some(id) = parse_key(request.headers())? else { return Ok(next.run(request).await) };
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, usize::MAX).await.expect("`apply_limits` has read the body");
+    let names = RequestNames::parse(&parts.method, route.as_str(), &parameters, &body);
+    let targets = names.resolve_targets(&context).await?;
+    let path_id = parts.extensions.get::<RequestedTarget>().and_then(|target| target.volume_id);
+    let named_id =
+        find_parameter(&parameters, "volume").and_then(|_| *targets.volume_ids.first()?);
     let record = RequestRecord {
         fingerprint: compute_fingerprint(&parts, &body),
         started_millis: get_unix_time_ms(),
-        volume_id: find_requested_volume(&context, &parameters, &parts.extensions),
+        volume_id: path_id.or(named_id),
+        targets,
         state: build_running_state(&context),
     };
     let record =
@@ -134,7 +146,7 @@ pub async fn execute_once(
     let (mut response, is_replay) = match claim_request(&context, id, record).await {
         Ok(Claim::Granted { record, is_resumed }) => {
             let handler = next.run(Request::from_parts(parts, body.into()));
-            (run_attempt(&context, id, record, is_resumed, handler).await, false)
+            (run_attempt(&context, id, record, is_resumed, names.volumes, handler).await, false)
         }
         Ok(Claim::Finished(response)) => (response, true),
         Err(failure) => (failure.into_response(), false),
@@ -155,7 +167,12 @@ fn build_running_state(context: &Context) -> RequestState {
 }
 
 fn replace_state(record: &Gated<RequestRecord>, state: RequestState) -> Gated<RequestRecord> {
-    record.clone().map(|record| RequestRecord { state, ..record })
+    record.clone().map(|record| match state {
+        RequestState::Finished { .. } => {
+            RequestRecord { state, targets: Default::default(), ..record }
+        }
+        _ => RequestRecord { state, ..record },
+    })
 }
 
 enum Claim {
@@ -263,6 +280,7 @@ async fn run_attempt(
     id: RequestId,
     record: Gated<RequestRecord>,
     is_resumed: bool,
+    volume_names: Vec<Name>,
     handler: impl Future<Output = Response>,
 ) -> Response {
     let rebuilt_at_ms = context.watcher.read_state().view.continuity.terms.last.rebuilt_at_ms;
@@ -270,7 +288,7 @@ async fn run_attempt(
         context.metadata.start_attempt(id, record.clone(), is_resumed, rebuilt_at_ms).await;
     let response = match &attempt {
         Ok(attempt) => {
-            let response = run_in_attempt(Some(attempt.clone()), handler).await;
+            let response = run_with_targets(attempt.clone(), volume_names, handler).await;
             attempt.mark_ended();
             explain_interruption(attempt, convert_rejection(response).await)
         }

@@ -29,6 +29,7 @@ mod nodes;
 mod recovery;
 mod rename;
 mod replica_settings;
+mod request_names;
 mod resize;
 mod revert;
 mod snapshot_attachments;

@@ -25,7 +25,7 @@ use utoipa_axum::routes;
 use super::{ApiRouter, Reply};
 use crate::{
     allocation::lock_allocations, context::Context, failure::Failure, ownership::STEP_TIMEOUT,
-    replicas::list_replicas,
+    pin::check_resolved_disk, replicas::list_replicas,
 };
 
 /// A node that is registered, but silent for this long, counts as stopped.
@@ -147,6 +147,7 @@ async fn remove_node(
 ) -> Reply<RemovedNode> {
     context.metadata.check_cluster().await?;
     let node = describe_node(&context, &name)?;
+    check_resolved_disk(&name, context.watcher.read_state().find_disk_id(&name))?;
     // A registration outlasts a killed process by some seconds, and a running node can lack one.
     if node.replica_count > 0
         && !matches!(node.state, NodeState::DiskFailed | NodeState::Removed)
@@ -204,6 +205,7 @@ async fn remove_former_disk(
             );
             return Err(Failure::new(ErrorCode::Conflict, message));
         };
+        check_resolved_disk(&name, Some(disk_id))?;
         let records = view.volumes.values().map(|stored| &stored.record);
         let affected = records.filter(|record| record.has_former_disk(&name, disk_id));
         (disk_id, Vec::from_iter(affected.map(|record| record.name.clone())))

@@ -26,7 +26,10 @@ use super::{
     snapshot_requests::REQUEST_TIMEOUT,
     volume_state::{check_available, read_detached_volume, wait_for_record},
 };
-use crate::{actor::edit_effects, context::Context, failure::Failure, ownership::Ownership};
+use crate::{
+    actor::edit_effects, context::Context, failure::Failure, ownership::Ownership,
+    pin::check_resolved_snapshot,
+};
 
 /// A revert that takes longer continues after the response.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -130,6 +133,7 @@ async fn submit_revert(
     request: RevertSnapshot,
 ) -> Result<(), Failure> {
     let snapshot_id = context.read_volume(volume).await?.record.resolve_snapshot(name)?.id;
+    check_resolved_snapshot(name, Some(snapshot_id))?;
     let expected_id = request.snapshot_id.unwrap_or_else(|| snapshot_id.to_string());
     let build_goal = |record: &VolumeRecord| {
         let id = record.resolve_snapshot(name)?.id;

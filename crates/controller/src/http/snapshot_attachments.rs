@@ -25,7 +25,12 @@ use super::{
     attachment_requests::{SOCKET_TIMEOUT, build_attachment, check_socket, parse_id},
     idempotency::has_earlier_writes,
 };
-use crate::{context::Context, failure::Failure, watcher::WatchedState};
+use crate::{
+    context::Context,
+    failure::Failure,
+    pin::{check_resolved_snapshot, is_resolved_attachment},
+    watcher::WatchedState,
+};
 
 /// Bounds a gateway's listening sockets. Concurrent requests may exceed it by their number.
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
@@ -44,6 +49,7 @@ async fn attach_snapshot(
     context.metadata.read_snapshot_record(&volume).await?;
     let record = context.read_volume(&volume).await?.record;
     let snapshot_id = record.resolve_snapshot(&snapshot)?.id;
+    check_resolved_snapshot(&snapshot, Some(snapshot_id))?;
     let request = AttachVolume { is_read_only: true, ..request };
     let attachment = build_attachment(&context, request).await?;
     let (id, gateway) = (attachment.id, attachment.gateway.clone());
@@ -102,6 +108,7 @@ async fn detach_snapshot(
     let is_selected = |entry: &SnapshotAttachment| {
         (&entry.volume, &entry.snapshot) == (&volume, &snapshot)
             && id.is_none_or(|id| id == entry.attachment.id)
+            && is_resolved_attachment(entry.attachment.id)
     };
     let mut sockets = context.metadata.list_snapshot_sockets(None).await?;
     context.metadata.check_cluster().await?;

@@ -43,6 +43,7 @@ use crate::{
     actor::{edit_effects, run_until_client_exit},
     context::Context,
     failure::Failure,
+    pin::check_resolved_snapshot,
 };
 
 /// Follows an owner's refusal of a request.
@@ -290,6 +291,10 @@ async fn resolve_deletion(
 ) -> Result<Option<SnapshotId>, Failure> {
     let is_pending = |list: &SnapshotList| list.iterate_pending().any(|(other, _)| other == name);
     let withdraw = |record: &mut VolumeRecord| {
+        let id = record.snapshots.find_snapshot(name).ok().map(|snapshot| snapshot.id);
+        if id.is_some() || is_pending(&record.snapshots) {
+            check_resolved_snapshot(name, id)?;
+        }
         record.snapshots.withdraw_creation(name);
         Ok(())
     };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::{RawPathParams, Request, State},
-    http::{Extensions, HeaderMap, Uri, header},
+    http::{HeaderMap, Uri, header},
     middleware::Next,
     response::Response,
 };
@@ -29,7 +29,7 @@ use crate::{context::Context, failure::Failure, pin::VolumePin};
 #[derive(Clone)]
 pub struct RequestedTarget {
     pub uri: Uri,
-    volume_id: Option<VolumeId>,
+    pub volume_id: Option<VolumeId>,
 }
 
 pub fn parse_volume_id(text: &str) -> Option<VolumeId> {
@@ -66,20 +66,8 @@ pub async fn resolve_target(
     Ok(next.run(request).await)
 }
 
-fn find_volume_parameter(parameters: &RawPathParams) -> Option<&str> {
-    parameters.iter().find(|(key, _)| *key == "volume").map(|(_, value)| value)
-}
-
-/// Returns the id of the volume that the request's path names now.
-pub fn find_requested_volume(
-    context: &Context,
-    parameters: &RawPathParams,
-    extensions: &Extensions,
-) -> Option<VolumeId> {
-    extensions.get::<RequestedTarget>()?.volume_id.or_else(|| {
-        let name = find_volume_parameter(parameters)?.parse::<Name>().ok()?;
-        Some(context.watcher.read_state().view.volumes.get(&name)?.record.volume.id)
-    })
+pub fn find_parameter<'a>(parameters: &'a RawPathParams, key: &str) -> Option<&'a str> {
+    parameters.iter().find(|entry| entry.0 == key).map(|(_, value)| value)
 }
 
 /// Returns `None` without the header, and for `*`.
@@ -100,7 +88,7 @@ pub async fn pin_volume(
     next: Next,
 ) -> Result<Response, Failure> {
     let expected_tags = parse_if_match(request.headers());
-    let Some(name) = find_volume_parameter(&parameters) else {
+    let Some(name) = find_parameter(&parameters, "volume") else {
         if expected_tags.is_none() {
             return Ok(next.run(request).await);
         }

@@ -71,6 +71,8 @@ struct EarlierWrite {
 pub struct Attempt {
     id: RequestId,
     record: Gated<RequestRecord>,
+    /// They require `record`. A bulk request has a large record and many writes, so it is encoded once.
+    conditions: Gated<Vec<Compare>>,
     is_resumed: bool,
     rebuilt_at_ms: u64,
     random_id: u64,
@@ -96,6 +98,7 @@ impl Attempt {
     ) -> Self {
         Self {
             id,
+            conditions: record.clone().map(|_| build_record_conditions(id, &record)),
             record,
             is_resumed,
             rebuilt_at_ms,
@@ -239,7 +242,7 @@ impl TrackedWrite {
         conditions: &mut Vec<Compare>,
         puts: &mut Vec<RequestOp>,
     ) {
-        conditions.extend(build_record_conditions(self.attempt.id, &self.attempt.record));
+        conditions.extend(self.attempt.conditions.iter().cloned());
         puts.push(self.put.clone());
     }
 }
@@ -260,7 +263,7 @@ impl Client {
         self.replace_tracked_write(find_attempt().map(|attempt| {
             let Attempt { random_id, rebuilt_at_ms, .. } = *attempt;
             let write = WriteRecord { kind, value: encode_value(entry), random_id, rebuilt_at_ms };
-            let value = encode_value(&attempt.record.clone().map(|_| write));
+            let value = encode_value(&attempt.conditions.clone().map(|_| write));
             let number = write_number.unwrap_or_else(|| attempt.allocate_write_number());
             let key =
                 format!("{}{number:016x}", attempt.format_entry_prefix::<T>(entry.get_name()));
@@ -282,7 +285,7 @@ impl Client {
     pub async fn forget_writes<T: Entry>(&self, name: &Name) -> Result<(), Error> {
         let Some(attempt) = find_attempt() else { return Ok(()) };
         let txn = TxnRequest {
-            compare: build_record_conditions(attempt.id, &attempt.record),
+            compare: attempt.conditions.to_vec(),
             success: vec![RequestOp::new_prefix_deletion(&attempt.format_entry_prefix::<T>(name))],
             failure: Vec::new(),
         };

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mirrorvol_core::{
     format::Gated,
-    id::{Incarnation, Name, VolumeId},
+    id::{AttachmentId, DiskId, Incarnation, Name, SnapshotId, VolumeId},
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,21 @@ pub struct RequestRecord {
     pub started_millis: u64,
     /// The volume that the request's path named at the first attempt.
     pub volume_id: Option<VolumeId>,
+    /// Empty once the request has finished.
+    pub targets: RequestTargets,
     pub state: RequestState,
+}
+
+/// What the request's names referred to at its first attempt. `None` means that nothing had the name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestTargets {
+    /// One for each name of a volume, in the request's order. The names would exceed etcd's size limit.
+    pub volume_ids: Vec<Option<VolumeId>>,
+    pub snapshot_id: Option<SnapshotId>,
+    /// The attachments that the snapshot had.
+    pub attachment_ids: Vec<AttachmentId>,
+    /// The disk with which the node had last registered.
+    pub disk_id: Option<DiskId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

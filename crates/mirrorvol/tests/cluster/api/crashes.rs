@@ -48,6 +48,26 @@ impl Trigger {
     }
 }
 
+/// Returns a function that leaves a request unfinished: the controller crashes after its first write.
+pub fn install_interrupter(cluster: &TestCluster) -> impl Fn(&Request) {
+    let (trigger, api) = (Trigger::install(cluster), Api::new(cluster, CONTROLLER));
+    move |request| {
+        let count_records = || {
+            let arguments = ["get", "--prefix", "--keys-only", "/mirrorvol/requests/"];
+            cluster.run_etcdctl("etcd-0", &arguments).matches("/record").count()
+        };
+        let initial_count = count_records();
+        // Another daemon's write may fire the trigger before the request's.
+        while count_records() == initial_count {
+            trigger.arm(cluster, 1, Signal::KILL);
+            let result = api.try_send(request);
+            assert!(result.is_err() && trigger.disarm(), "{result:?}");
+            cluster.kill(&[CONTROLLER]);
+            cluster.start_processes(&[CONTROLLER]);
+        }
+    }
+}
+
 /// Each function gets the name of a new volume, which exists unless the request creates it.
 struct Scenario {
     prepare: fn(&Api, &str),

@@ -6,6 +6,7 @@ mod labels;
 mod preconditions;
 mod queries;
 mod rename;
+mod resolved_names;
 
 use std::fs;
 
