@@ -60,6 +60,7 @@ define_error_codes! {
     Contended = 409, true, "Concurrent changes have prevented the request.";
     RequestInProgress = 409, true, "Another attempt with this `Idempotency-Key` is running.";
     Interrupted = 409, false, "An earlier attempt has made changes, and cannot be completed. Check the state.";
+    IdempotencyKeyOutdated = 409, false, "etcd may have lost an earlier attempt with this key. This one has changed nothing. Check the state, and start a new key with the header `mirrorvol-key-prefix`.";
     PreconditionFailed = 412, false, "`If-Match` does not name the volume's id. Nothing was changed.";
     TooLarge = 413, false, "The body is too large.";
     IdempotencyKeyReused = 422, false, "The key belongs to another request or caller. Nothing was changed.";

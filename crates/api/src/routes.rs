@@ -20,6 +20,9 @@ pub const ACTIVE_FORMAT_HEADER: &str = "mirrorvol-active-format";
 pub const VOLUME_ID_PREFIX: &str = "id:";
 /// All changes with one value of this header have one effect and one response.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// Every response has this header. A key that starts with its value was created after the last loss or
+/// restore of etcd, so that the absence of its record shows that it is new.
+pub const KEY_PREFIX_HEADER: &str = "mirrorvol-key-prefix";
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// `true` in a stored response, and `false` in any other after the key was accepted.
 pub const REPLAY_HEADER: &str = "idempotent-replayed";

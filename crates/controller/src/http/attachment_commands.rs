@@ -9,7 +9,6 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     attachment::{Attachment, AttachmentList, Command, CommandError},
-    continuity::Continuity,
     coordinator::CloseReason,
     id::{Name, join_names},
     message::AdminRequest,
@@ -19,7 +18,10 @@ use mirrorvol_metadata::{find_attempt, run_in_attempt};
 use mirrorvol_policy::lineage::Answer;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::volume_state::{check_record_current, wait_for_record};
+use super::{
+    key_history::compute_history_id,
+    volume_state::{check_record_current, wait_for_record},
+};
 use crate::{
     actor::edit_effects,
     context::Context,
@@ -39,8 +41,7 @@ pub async fn execute_command(
     name: &Name,
     command: &Command,
 ) -> Result<(), Failure> {
-    let get_history_id = |it: Continuity| (it.etcd_restart_id, it.terms.last.rebuilt_at_ms);
-    let history_id = get_history_id(context.metadata.check_cluster().await?);
+    let history_id = compute_history_id(context.metadata.check_cluster().await?);
     write_command(context, name, command).await?;
     wait_for_stored_list(context, name).await?;
     // Absent nodes may have a later generation, and with it a list, that a restored record lacks.
@@ -48,7 +49,7 @@ pub async fn execute_command(
     let cause = loop {
         let record = context.read_volume(name).await?.record;
         let continuity = context.metadata.check_cluster().await?;
-        if get_history_id(continuity) != history_id {
+        if compute_history_id(continuity) != history_id {
             break "etcd was restarted or rebuilt meanwhile";
         } else if continuity.covers_record(&record) {
             return Ok(());

@@ -143,6 +143,10 @@ async fn attempt_rebuild(
         assume_fences(&mut survey);
     }
     let (steps, unchanged_count) = plan_rebuild(&survey);
+    // It precedes the writes that make the volumes usable again.
+    if !request.is_dry_run && (survey.is_outdated || steps.iter().any(|it| it.write.is_some())) {
+        context.metadata.mark_requests_lost().await?;
+    }
     let unchanged_volume_count = unchanged_count.saturating_sub(rebuilt.len());
     let apply = |step: RebuildStep| async move {
         let is_applied = request.is_dry_run || apply_step(context, metadata, &step).await?;

@@ -24,7 +24,9 @@ const IF_MATCH: (&str, &str) =
     ("If-Match", "The volume's id in double quotes. No other volume is read or changed.");
 const IDEMPOTENCY_KEY: (&str, &str) = (
     "Idempotency-Key",
-    "A unique value of up to 255 characters. All requests with it have one effect and one response.",
+    "A unique value of up to 255 characters. All requests with it have one effect and one response. \
+     Start it with the header `mirrorvol-key-prefix` of a recent response: for 24 hours after a \
+     rebuild, other keys are refused.",
 );
 
 /// Adds the security scheme, and each operation's error responses.

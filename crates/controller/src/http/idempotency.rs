@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     failure_response::convert_rejection,
+    key_history::{check_key_history, get_history_id},
     request_names::RequestNames,
     volume_pin::{RequestedTarget, find_parameter},
 };
@@ -83,7 +84,7 @@ fn hash_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> u128 {
 }
 
 /// The header's value may have the double quotes of a structured field.
-fn parse_key(headers: &HeaderMap) -> Result<Option<RequestId>, Failure> {
+fn parse_key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
     let mut values = headers.get_all(IDEMPOTENCY_KEY_HEADER).iter();
     let Some(value) = values.next() else { return Ok(None) };
     let key = value.to_str().unwrap_or_default();
@@ -95,7 +96,7 @@ fn parse_key(headers: &HeaderMap) -> Result<Option<RequestId>, Failure> {
         );
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
-    Ok(Some(RequestId(hash_fields([key.as_bytes()]))))
+    Ok(Some(key.into()))
 }
 
 /// A JSON body counts by its value, since a client may order the fields of each attempt differently.
@@ -126,7 +127,8 @@ pub async fn execute_once(
     if request.method().is_safe() || is_stream {
         return Ok(next.run(request).await);
     }
-    let Some(id) = parse_key(request.headers())? else { return Ok(next.run(request).await) };
+    let Some(key) = parse_key(request.headers())? else { return Ok(next.run(request).await) };
+    let id = RequestId(hash_fields([key.as_bytes()]));
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, usize::MAX).await.expect("`apply_limits` has read the body");
     let names = RequestNames::parse(&parts.method, route.as_str(), &parameters, &body);
@@ -137,6 +139,7 @@ pub async fn execute_once(
     let record = RequestRecord {
         fingerprint: compute_fingerprint(&parts, &body),
         started_millis: get_unix_time_ms(),
+        history_id: get_history_id(&context),
         volume_id: path_id.or(named_id),
         targets,
         state: build_running_state(&context),
@@ -145,7 +148,11 @@ pub async fn execute_once(
         context.metadata.get_active_format().gate_value(Feature::IdempotencyKeys, record)?;
     let (mut response, is_replay) = match claim_request(&context, id, record).await {
         Ok(Claim::Granted { record, is_resumed }) => {
-            let handler = next.run(Request::from_parts(parts, body.into()));
+            let handler = async {
+                let attempt = find_attempt().expect("`run_attempt` has started one");
+                check_key_history(&context, route.as_str(), &key, &attempt).await?;
+                Ok(next.run(Request::from_parts(parts, body.into())).await)
+            };
             (run_attempt(&context, id, record, is_resumed, names.volumes, handler).await, false)
         }
         Ok(Claim::Finished(response)) => (response, true),
@@ -281,16 +288,14 @@ async fn run_attempt(
     record: Gated<RequestRecord>,
     is_resumed: bool,
     volume_names: Vec<Name>,
-    handler: impl Future<Output = Response>,
+    handler: impl Future<Output = Result<Response, Failure>>,
 ) -> Response {
-    let rebuilt_at_ms = context.watcher.read_state().view.continuity.terms.last.rebuilt_at_ms;
-    let attempt =
-        context.metadata.start_attempt(id, record.clone(), is_resumed, rebuilt_at_ms).await;
+    let attempt = context.metadata.start_attempt(id, record.clone(), is_resumed).await;
     let response = match &attempt {
         Ok(attempt) => {
             let response = run_with_targets(attempt.clone(), volume_names, handler).await;
             attempt.mark_ended();
-            explain_interruption(attempt, convert_rejection(response).await)
+            explain_interruption(attempt, convert_rejection(response.into_response()).await)
         }
         Err(error) => Failure::from(error.clone()).into_response(),
     };

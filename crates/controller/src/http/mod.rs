@@ -21,6 +21,7 @@ mod export_parent;
 mod failure_response;
 mod idempotency;
 mod io_limits;
+mod key_history;
 mod labels;
 mod limits;
 mod load;
@@ -55,7 +56,9 @@ use axum::{
 };
 use mirrorvol_api::{
     ErrorCode,
-    routes::{ACTIVE_FORMAT_HEADER, MAX_BODY_BYTES, MAX_FORMAT_HEADER, VERSION_HEADER},
+    routes::{
+        ACTIVE_FORMAT_HEADER, KEY_PREFIX_HEADER, MAX_BODY_BYTES, MAX_FORMAT_HEADER, VERSION_HEADER,
+    },
 };
 use mirrorvol_core::format::Format;
 use mirrorvol_telemetry::serve_http;
@@ -70,6 +73,7 @@ pub use self::access::RunningChanges;
 use self::{
     description::{ApiDescription, complete_description},
     failure_response::convert_rejection,
+    key_history::{format_key_prefix, get_history_id},
     limits::{MAX_CONNECTIONS, apply_limits},
 };
 use crate::{context::Context, failure::Failure, web};
@@ -190,10 +194,10 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
         .layer(middleware::from_fn_with_state(access_state, volume_pin::resolve_target))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response(convert_rejection))
-        .layer(middleware::map_response_with_state(context, add_version_header))
+        .layer(middleware::map_response_with_state(context, add_common_headers))
 }
 
-async fn add_version_header(
+async fn add_common_headers(
     State(context): State<Arc<Context>>,
     mut response: Response,
 ) -> Response {
@@ -202,6 +206,8 @@ async fn add_version_header(
     response.headers_mut().insert(MAX_FORMAT_HEADER, u16::from(Format::NEWEST.0).into());
     let active_format = context.metadata.get_active_format().get_format();
     response.headers_mut().insert(ACTIVE_FORMAT_HEADER, u16::from(active_format.0).into());
+    let prefix = format_key_prefix(get_history_id(&context));
+    response.headers_mut().insert(KEY_PREFIX_HEADER, prefix.try_into().expect("it is ASCII"));
     response
 }
 

@@ -59,7 +59,6 @@ pub(super) struct WriteRecord {
     /// The encoded entry: after a creation, and before an update or a deletion.
     value: Bytes,
     random_id: u64,
-    rebuilt_at_ms: u64,
 }
 
 struct EarlierWrite {
@@ -74,7 +73,6 @@ pub struct Attempt {
     /// They require `record`. A bulk request has a large record and many writes, so it is encoded once.
     conditions: Gated<Vec<Compare>>,
     is_resumed: bool,
-    rebuilt_at_ms: u64,
     random_id: u64,
     has_earlier_writes: bool,
     /// Those that were not replayed, by the entry's prefix, oldest first.
@@ -90,18 +88,12 @@ pub(crate) struct TrackedWrite {
 }
 
 impl Attempt {
-    pub(super) fn new(
-        id: RequestId,
-        record: Gated<RequestRecord>,
-        is_resumed: bool,
-        rebuilt_at_ms: u64,
-    ) -> Self {
+    pub(super) fn new(id: RequestId, record: Gated<RequestRecord>, is_resumed: bool) -> Self {
         Self {
             id,
             conditions: record.clone().map(|_| build_record_conditions(id, &record)),
             record,
             is_resumed,
-            rebuilt_at_ms,
             random_id: fastrand::u64(..),
             has_earlier_writes: false,
             earlier_writes: Mutex::default(),
@@ -115,9 +107,6 @@ impl Attempt {
         pairs.sort_by_key(|pair| pair.mod_revision);
         for pair in pairs {
             let write = decode_value::<Gated<WriteRecord>>(&pair)?.value;
-            if write.rebuilt_at_ms != self.rebuilt_at_ms {
-                return Err(Error::Interrupted("a rebuild may have reverted its changes".into()));
-            }
             (self.random_id, self.has_earlier_writes) = (write.random_id, true);
             let prefix = pair.key.trim_end_matches(|last| last != '/').to_owned();
             let pair = KeyValue { value: write.value.clone(), ..pair };
@@ -261,8 +250,8 @@ impl Client {
         write_number: Option<u64>,
     ) -> Self {
         self.replace_tracked_write(find_attempt().map(|attempt| {
-            let Attempt { random_id, rebuilt_at_ms, .. } = *attempt;
-            let write = WriteRecord { kind, value: encode_value(entry), random_id, rebuilt_at_ms };
+            let write =
+                WriteRecord { kind, value: encode_value(entry), random_id: attempt.random_id };
             let value = encode_value(&attempt.conditions.clone().map(|_| write));
             let number = write_number.unwrap_or_else(|| attempt.allocate_write_number());
             let key =

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mirrorvol_core::{
-    format::Gated,
+    format::{Feature, Gated},
     id::{AttachmentId, DiskId, Incarnation, Name, SnapshotId, VolumeId},
 };
 use serde::{Deserialize, Serialize};
@@ -25,12 +25,14 @@ pub use self::{
 use crate::{
     Client, Error, WriteOutcome,
     entry::{HEADER_BYTES, encode_value, format_key},
-    etcd::messages::Compare,
+    etcd::messages::{Compare, RequestOp},
 };
 
 const TABLE: &str = "requests";
 /// Exists while the records that are too young to delete exceed their bound.
 const OVERFLOW_KEY: &str = "/mirrorvol/request-overflow";
+/// Exists from a rebuild until the records that etcd has lost would have expired. Its value is random.
+const LOSS_KEY: &str = "/mirrorvol/request-loss";
 
 /// The hash of an `Idempotency-Key`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,6 +54,8 @@ pub struct RequestRecord {
     pub fingerprint: u128,
     /// The Unix time of the first attempt.
     pub started_millis: u64,
+    /// Identifies the last rebuild and the last etcd restart before the first attempt.
+    pub history_id: u64,
     /// The volume that the request's path named at the first attempt.
     pub volume_id: Option<VolumeId>,
     /// Empty once the request has finished.
@@ -100,6 +104,20 @@ impl Client {
         Ok(self.read_value(&id.format_record_key()).await?.map(|stored| stored.value))
     }
 
+    /// Stores that etcd may have lost records. A format without records has lost none.
+    pub async fn mark_requests_lost(&self) -> Result<(), Error> {
+        if !self.get_active_format().is_enabled(Feature::IdempotencyKeys) {
+            return Ok(());
+        }
+        let value = Bytes::copy_from_slice(&fastrand::u64(..).to_le_bytes());
+        self.write_unconditionally(RequestOp::new_put(LOSS_KEY, value, 0)).await
+    }
+
+    /// Returns whether a request without a record may have been executed.
+    pub async fn has_lost_requests(&self) -> Result<bool, Error> {
+        Ok(self.read_key(LOSS_KEY).await?.0.is_some())
+    }
+
     /// Writes `record` if the stored one equals `previous`. Returns the stored one after that.
     pub async fn swap_request(
         &self,
@@ -120,15 +138,14 @@ impl Client {
     }
 
     /// `record` is the stored one, and names the new attempt. `is_resumed` means that it has replaced
-    /// another. `rebuilt_at_ms` is the time of the cluster's last rebuild.
+    /// another.
     pub async fn start_attempt(
         &self,
         id: RequestId,
         record: Gated<RequestRecord>,
         is_resumed: bool,
-        rebuilt_at_ms: u64,
     ) -> Result<Arc<Attempt>, Error> {
-        let mut attempt = Attempt::new(id, record, is_resumed, rebuilt_at_ms);
+        let mut attempt = Attempt::new(id, record, is_resumed);
         if is_resumed {
             attempt.load_writes(self).await?;
         }

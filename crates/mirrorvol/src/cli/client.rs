@@ -20,8 +20,8 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_api::{
     ApiError, Empty, ErrorCode,
     routes::{
-        self, ACTIVE_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_FORMAT_HEADER, Method,
-        REPLAY_HEADER, Route, VERSION_HEADER, VOLUME_ID_HEADER,
+        self, ACTIVE_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, KEY_PREFIX_HEADER, MAX_FORMAT_HEADER,
+        Method, REPLAY_HEADER, Route, VERSION_HEADER, VOLUME_ID_HEADER,
     },
 };
 use mirrorvol_core::{
@@ -46,6 +46,8 @@ const POLL_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A query goes to each further controller after this much more time.
 const FAILOVER_DELAY: Duration = Duration::from_millis(300);
+/// How often a change gets a new key because the controller's prefix was outdated.
+const MAX_KEY_RENEWAL_COUNT: usize = 5;
 
 const OWN_RELEASE: &str = env!("CARGO_PKG_VERSION");
 
@@ -179,24 +181,35 @@ impl ApiClient {
         if route.method == Method::Get {
             return Ok(self.query_controllers(&route, names, request).await?.1);
         }
-        let key = format!("{:032x}", u128::from_le_bytes(generate_random_bytes()));
+        let (mut key, mut renewal_count) = (None, 0);
         // It is part of the key's fingerprint, so no response to this change may alter it.
         let volume = route.find_volume(names);
         let if_match = volume.and_then(|volume| self.format_if_match(volume));
         let mut unknown_outcome: Option<(Instant, anyhow::Error)> = None;
         loop {
             let attempt = async {
-                let (url, has_keys) = self.select_controller().await?;
+                let (url, key_prefix) = self.select_controller().await?;
                 let mut request = self.build_request(url, &route, names, request);
-                if has_keys || unknown_outcome.is_some() {
-                    request = request.header(IDEMPOTENCY_KEY_HEADER, &key);
+                key = key.take().or_else(|| key_prefix.map(generate_key));
+                if let Some(key) = &key {
+                    request = request.header(IDEMPOTENCY_KEY_HEADER, key);
                 }
                 anyhow::Ok((
                     self.send_change(url, request, volume, if_match.as_deref()).await,
-                    has_keys,
+                    key.is_some(),
                 ))
             };
             match (attempt.await, &unknown_outcome) {
+                // No earlier attempt has had this key, so none can have taken effect.
+                (Ok((Outcome::Answered(Err(error)), _)), None)
+                    if is_key_outdated(&error) && renewal_count < MAX_KEY_RENEWAL_COUNT =>
+                {
+                    (key, renewal_count) = (None, renewal_count + 1);
+                }
+                (Ok((Outcome::Answered(Err(error)), _)), Some(_)) if is_key_outdated(&error) => {
+                    let error = anyhow!("etcd was restarted or rebuilt during the request");
+                    return Err(explain_unknown_outcome(error));
+                }
                 (Ok((Outcome::Answered(result), _)), _) => return result,
                 (Ok((Outcome::Unknown(error), true)), None) => {
                     eprintln!(
@@ -269,8 +282,8 @@ impl ApiClient {
         check_status(response.map_err(|error| describe_outage(&[(url, error.into())]))?).await
     }
 
-    /// Also returns whether the controller supports `Idempotency-Key`.
-    async fn select_controller(&self) -> Result<(&Url, bool)> {
+    /// Also returns the prefix for a new `Idempotency-Key`, if the controller supports those.
+    async fn select_controller(&self) -> Result<(&Url, Option<String>)> {
         let url = match self.controller_urls.as_slice() {
             [url] => url,
             _ => self.query_controllers(&routes::GET_CLUSTER, &[], &Empty {}).await?.0,
@@ -282,7 +295,9 @@ impl ApiClient {
         // A controller of another version must not get the change.
         check_version(&response)?;
         let format = parse_format(&response, ACTIVE_FORMAT_HEADER);
-        Ok((url, format >= Some(Feature::IdempotencyKeys.get_format())))
+        let has_keys = format >= Some(Feature::IdempotencyKeys.get_format());
+        let prefix = response.headers().get(KEY_PREFIX_HEADER).and_then(|it| it.to_str().ok());
+        Ok((url, has_keys.then(|| prefix.unwrap_or_default().into())))
     }
 
     async fn query_controllers<Request: Serialize, T: DeserializeOwned>(
@@ -342,6 +357,14 @@ impl ApiClient {
 pub fn is_transient(error: &anyhow::Error) -> bool {
     !error.is::<VersionMismatch>()
         && error.downcast_ref::<ApiError>().is_none_or(|error| error.code.get_http_status() == 503)
+}
+
+fn generate_key(prefix: String) -> String {
+    format!("{prefix}{:032x}", u128::from_le_bytes(generate_random_bytes()))
+}
+
+fn is_key_outdated(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<ApiError>().is_some_and(|it| it.code == ErrorCode::IdempotencyKeyOutdated)
 }
 
 fn explain_unknown_outcome(error: anyhow::Error) -> anyhow::Error {

@@ -3,6 +3,7 @@
 mod crashes;
 mod idempotency;
 mod labels;
+mod lost_keys;
 mod preconditions;
 mod queries;
 mod rename;
@@ -84,6 +85,15 @@ impl Api {
 
     /// Fails if the controller does not complete its response.
     fn try_send(&self, request: &Request) -> Result<Response, ureq::Error> {
+        let mut response = self.open_response(request)?;
+        let body = serde_json::from_str(&response.body_mut().read_to_string()?).unwrap();
+        Ok(Response { status: response.status().as_u16(), body })
+    }
+
+    fn open_response(
+        &self,
+        request: &Request,
+    ) -> Result<ureq::http::Response<ureq::Body>, ureq::Error> {
         let mut builder = ureq::http::Request::builder()
             .method(request.method.as_str())
             .uri(format!("{}{}", self.url, request.path))
@@ -95,9 +105,18 @@ impl Api {
         let body = if request.body.is_null() { String::new() } else { request.body.to_string() };
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
-        let mut response = agent.run(builder.body(body).unwrap())?;
-        let body = serde_json::from_str(&response.body_mut().read_to_string()?).unwrap();
-        Ok(Response { status: response.status().as_u16(), body })
+        agent.run(builder.body(body).unwrap())
+    }
+
+    /// Gives `request` a random key that starts with the controller's present prefix.
+    fn add_prefixed_key(&self, request: Request) -> Request {
+        let query = Request::new("GET", "/v1/cluster/upgrade", Value::Null);
+        let response = wait_until("the controller answers", || match self.open_response(&query) {
+            Ok(response) if response.status() == 200 => Ok(response),
+            other => Err(other),
+        });
+        let prefix = response.headers()["mirrorvol-key-prefix"].to_str().unwrap();
+        request.add_header("Idempotency-Key", &format!("{prefix}{}", fastrand::u128(..)))
     }
 
     #[track_caller]
