@@ -51,7 +51,7 @@ pub struct ExportBackup {
     /// An earlier snapshot. The stream then has only the blocks that have changed since.
     #[param(value_type = Option<String>)]
     pub since: Option<Name>,
-    /// Continues an interrupted stream after its last complete frame. `docs/backups.md` has the syntax.
+    /// Continues an interrupted stream after its last complete frame. `docs/internals/backups.md` has the syntax.
     pub position: Option<String>,
 }
 

@@ -1,4 +1,4 @@
-//! The backup stream. `docs/backups.md` specifies its bytes.
+//! The backup stream. `docs/internals/backups.md` specifies its bytes.
 //!
 //! Each frame's checksum covers the previous one, so a reader that verifies a frame has verified the
 //! whole stream up to it. Only a stream that ends with `BackupFrame::End` is complete.
