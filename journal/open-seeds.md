@@ -28,7 +28,7 @@ blocks only after their release is durable, so `cut_power` should also reduce `f
 
 A checkpoint needs 2,207,744 bytes for one allocating zero write, and shrinks the reserve from 3,355,648 to 1,082,368 bytes. Before the retry, less than
 0.2 ms later, `SetAvailableBytes` lowers the free space from 3,176,607 to 892,732 bytes. The remaining reserve raises it only to 1,975,100.
-The ledger's charge was sufficient, and the write stays in the log. This is the first limit in [space.md](../docs/space.md#limits).
+The ledger's charge was sufficient, and the write stays in the log. This is the first limit in [space.md](../docs/internals/space.md#limits).
 
 **Fix needed.** `SetAvailableBytes` should set `has_lost_reserve`, but only if it lowers the free space between a release and the retry of that step.
 The product could also split an allocating zero write into small steps, so that one such race costs one step's release.

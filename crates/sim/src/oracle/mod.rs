@@ -398,6 +398,7 @@ impl Oracle {
                 || self.is_affected_by_restore(head.epoch)
                 || self.follows_reset(head, previous_id)
                 || self.follows_kept_parent(head, previous)
+                || (self.is_rebuilt_by_reset() && self.lost_head == Some(previous_id))
                 || self.is_rebuilt_without_trace(previous),
             LostWrite,
             "{head:?} replaces {previous_id:?}"

@@ -4,6 +4,7 @@ use mirrorvol_core::{
     block::{BlockHasher, Blocks, Extent},
     coordinator::{IoReply, RequestId},
     message::{OwnerReply, OwnerRequest, SessionId},
+    rebuild::RebuildRefusal,
     replica::{Content, Replica, ReplicaRecord, ReplicaSummary, Write},
     snapshot::Snapshot,
     store::{LogIndex, Store},
@@ -19,7 +20,7 @@ use mirrorvol_sim::{
 };
 use mirrorvol_storage::FileId;
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 /// Returns the first check that fails within 20 s.
 fn find_failed_check(script: &mut Script) -> Option<Check> {
@@ -82,6 +83,41 @@ fn rebuilt_head_may_replace_a_promotion_whose_member_was_given_up() {
     script.host = script.simulation.cluster.find_owner(0).unwrap();
     script.write_block(BLOCKS[1]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
+/// From seed 150012859. Both members of the head are wiped, and C has only prepared a sibling of that
+/// head, from which a rebuild continues. Returns the check that fails.
+fn continue_from_sibling(named_nodes: &[NodeIndex]) -> Option<Check> {
+    let mut script = Script::start(1);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.attach_writer();
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    script.attach_writer();
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    [A, B].into_iter().for_each(|node| script.inject_fault(Fault::WipeDisk(node)));
+    script.start_nodes(&[A, B, C]);
+
+    let result = script.simulation.cluster.derive_record_of_node(&[A, B], C);
+    let Err(RebuildRefusal::UnfencedOwner { epoch }) = result else { panic!("{result:?}") };
+    script.simulation.cluster.send_fences(7, epoch);
+    script.run_for(SECOND);
+    let rebuilt = script.simulation.cluster.derive_record_of_node(&[A, B], C).unwrap();
+    script.simulation.cluster.get_oracle_mut(0).record_lost_nodes(named_nodes);
+    let result = script.simulation.update_record(0, "rebuild", |record| *record = rebuilt);
+    result.err().map(|violation| violation.check)
+}
+
+#[test]
+fn rebuild_continues_from_a_sibling_only_if_the_operator_names_every_member_of_the_head() {
+    assert_eq!(continue_from_sibling(&[A]), Some(Check::LostWrite));
+    assert_eq!(continue_from_sibling(&[A, B]), None);
 }
 
 /// From seed 132104973. Every member is rolled back to the head's parent, from which a rebuild
