@@ -6,6 +6,7 @@ use fastrand::Rng;
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS},
     clones::CloneConfig,
+    coordinator::IoError,
 };
 
 use super::{
@@ -50,34 +51,46 @@ pub fn generate_clones(
     }
 }
 
+fn names_block(error: &str, block: u64) -> bool {
+    error.ends_with(&IoError::Corrupt { block }.to_string())
+}
+
 impl Run {
-    /// Returns whether the status reports an unreadable block of a clone, and a fault explains that.
-    /// It then advises the deletion of the snapshots, without which that block can be overwritten.
+    /// Returns whether the status reports a stopped copy and a lost block of the clone or of its map,
+    /// and a fault explains that block. It then says that no overwrite succeeds beside a snapshot.
     pub(super) fn is_copy_stopped_by_lost_block(&self, volume: VolumeIndex) -> bool {
-        let (record, oracle) = (
-            self.simulation.cluster.get_record(volume),
-            self.simulation.cluster.get_oracle(volume),
-        );
+        let record = self.simulation.cluster.get_record(volume);
         let error = record.clone_state.as_ref().and_then(|state| state.progress.error.as_ref());
-        let is_reported =
-            |block| error.is_some_and(|it| it.contains(&format!("block {block} has")));
-        (0..record.volume.get_client_block_count())
-            .any(|it| is_reported(it) && oracle.may_be_lost(it))
+        // A lack of space replaces the error that would name the block.
+        let is_listed = |block| {
+            record.status.lost_blocks.extents.iter().any(|it| it.to_range().contains(&block))
+        };
+        error.is_some_and(|error| {
+            self.iterate_possibly_lost_blocks(volume)
+                .any(|it| names_block(error, it) || is_listed(it))
+        })
     }
 
-    /// The volume has an owner. Nothing but a lost block may keep it from becoming flat.
+    /// Yields the blocks of the clone and of its map whose loss the faults explain.
+    fn iterate_possibly_lost_blocks(&self, volume: VolumeIndex) -> impl Iterator<Item = u64> {
+        let cluster = &self.simulation.cluster;
+        let area = cluster.get_record(volume).volume.snapshot_area;
+        (0..area.map_or(0, |area| area.first_block))
+            .filter(move |&block| cluster.get_oracle(volume).may_be_lost(block))
+    }
+
+    /// The volume has an owner. Only a lost block that its status names may keep it from
+    /// becoming flat.
     pub(super) fn wait_until_flat(&mut self, volume: VolumeIndex) -> CheckResult {
         let deadline = self.simulation.get_time() + FLATTEN_TIMEOUT;
         loop {
-            let cluster = &self.simulation.cluster;
-            let record = cluster.get_record(volume);
+            let record = self.simulation.cluster.get_record(volume);
             let Some(state) = record.clone_state.as_ref().filter(|it| !it.is_flat()) else {
                 return Ok(());
             };
-            let mut blocks = 0..record.volume.snapshot_area.map_or(0, |area| area.first_block);
-            if state.progress.error.is_some()
-                && blocks.any(|it| cluster.get_oracle(volume).may_be_lost(it))
-            {
+            if state.progress.error.as_ref().is_some_and(|error| {
+                self.iterate_possibly_lost_blocks(volume).any(|block| names_block(error, block))
+            }) {
                 self.simulation.coverage.count_state("clone: a lost block stops the copy");
                 return Ok(());
             }

@@ -603,6 +603,13 @@ impl Run {
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;
             }
+            // The status advises the deletion of the snapshots only once a write has waited.
+            if matches!(result, None | Some(Err(IoError::Timeout)))
+                && self.is_pool_unreadable(volume)
+                && self.delete_named_snapshots(volume)?
+            {
+                result = self.simulation.execute_operation(host, operation.clone())?;
+            }
             let is_served = matches!(result, Some(Ok(_) | Err(IoError::Corrupt { .. })));
             ensure!(is_served, NoConvergence, "{operation:?} ended with {result:?}");
         }

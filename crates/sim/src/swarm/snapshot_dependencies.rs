@@ -132,7 +132,7 @@ impl Run {
             {
                 return run.may_have_unreadable_dependency(volume);
             }
-            if run.is_copy_stopped_by_lost_block(volume) {
+            if run.is_copy_stopped_by_lost_block(volume) || run.is_pool_unreadable(volume) {
                 return true;
             }
             if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
@@ -231,6 +231,19 @@ impl Run {
                 let pages = (0..area.slot_count).map(|slot| area.get_map_block(slot, page_index));
                 pages.chain([block]).any(|block| self.may_be_unreadable_on_sources(volume, block))
             })
+    }
+
+    /// Returns whether the status reports an unreadable pool, and faults explain that most of it is
+    /// lost together with a map page, so that no scan shows which of its blocks are free.
+    pub(super) fn is_pool_unreadable(&self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let Some(area) = record.volume.snapshot_area else { return false };
+        let (pool, is_lost) =
+            (area.get_pool(), |it: &u64| cluster.get_oracle(volume).may_be_lost(*it));
+        record.snapshots.is_pool_unreadable
+            && 2 * pool.clone().filter(is_lost).count() > pool.clone().count()
+            && (area.get_map(0).start..pool.start).any(|block| is_lost(&block))
     }
 
     /// Returns whether faults explain that the sources can read neither the directory nor its copy,

@@ -40,6 +40,22 @@ fn lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten() {
     assert!(script.wait_for_acknowledgement(write), "the lost block cannot be overwritten");
 }
 
+/// From seeds 180122884 and 180152419 of `--snapshots --clones`.
+#[test]
+#[should_panic(expected = "the lost block cannot be overwritten")]
+fn block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten() {
+    let mut script = start_unfinished_clone();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[1]);
+    script.remove_node(C);
+    script.simulation.parent.behavior = ParentBehavior::default();
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.write_block(0);
+    let write = script.submit_write(1);
+    assert!(script.wait_for_acknowledgement(write), "the lost block cannot be overwritten");
+}
+
 #[test]
 fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
     let mut script = start_unfinished_clone();
