@@ -378,6 +378,28 @@ fn revert_whose_directory_is_lost_waits_for_the_deletion_of_its_snapshot() {
     script.read_content();
 }
 
+/// From seed 511004984. The first owner's last swap is lost, and a read-only one lists the damage.
+#[test]
+fn revert_is_not_reported_as_cancelled_if_its_damaged_snapshot_is_deleted_at_once() {
+    let mut script = start_with_unfinished_revert();
+    let copies = AREA.get_directory_blocks().map(|block| [A, B, C].map(|node| (node, block)));
+    script.corrupt_idle_copies(copies.as_flattened(), Corruption::DataBit);
+    script.update_record(|record| {
+        let list = &mut record.snapshots;
+        list.revert.as_mut().unwrap().stage = RevertStage::Requested { is_replacement: false };
+        list.damaged = list.published.iter().map(|snapshot| snapshot.id).collect();
+    });
+    script.request_snapshot_deletion("first");
+    let head_id = script.get_record().get_head_id();
+    script.attach_writer();
+    script.wait_until("the commit", |script| script.get_record().get_head_id() != head_id);
+    script.inject_fault(Fault::BlockLinks(vec![(Process::Host(script.host), Process::Metadata)]));
+    script.run_for(SECOND / 10);
+    script.crash_writer();
+    script.attach_writer();
+    script.wait_for_revert(RevertOutcome::Abandoned);
+}
+
 /// Leaves every process idle, after an import has written the volume's partial last block, and a
 /// block past its end. Then loses the blocks that `list_lost_blocks` returns.
 fn start_with_unfinished_import(list_lost_blocks: fn() -> Vec<u64>) -> Script {

@@ -16,8 +16,9 @@ use crate::{
     id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{
-        Directory, DirectoryEntry, GroupRequest, ImportedSnapshot, IntentState, RevertIntent,
-        Snapshot, SnapshotArea, SnapshotList, SnapshotRequest, encode_header,
+        Directory, DirectoryEntry, GroupRequest, ImportedSnapshot, IntentState, Revert,
+        RevertIntent, RevertStage, Snapshot, SnapshotArea, SnapshotList, SnapshotRequest,
+        encode_header,
     },
 };
 
@@ -160,7 +161,15 @@ impl Catalog {
                 || (*request == SnapshotRequest::Delete(snapshot_id)
                     && self.directory.find_layers(snapshot_id).is_some())
         };
+        // Without its intent, a revert that is only requested counts as cancelled once its damaged
+        // snapshot is gone, although it may have changed blocks.
+        let hides_outcome = |revert: &Revert| {
+            matches!(revert.stage, RevertStage::Requested { .. })
+                && revert.goal.get_snapshot_id().map(SnapshotRequest::Delete).as_ref()
+                    == Some(request)
+        };
         list.conflicts_with_revert(request)
+            || list.find_active_revert().is_some_and(hides_outcome)
             || self.revert_intent.filter(RevertIntent::is_active).is_some_and(is_needed)
     }
 
