@@ -33,18 +33,23 @@ throttled or blocked requests. A test crashes the device before every store. The
 QEMU has no `werror=stop` for this device, so a timeout would reach the guest's file system. The device repeats the request instead.
 The fault runner then found a stale read: a timed-out write had taken effect, an overlapping one was answered, and the repetition undid it. Block devices promise no order for
 concurrent writes, but our history checker does. Removing the timeout would have blocked handovers, and serializing all overlapping writes would slow hot blocks.
-So only requests that overlap a repeated write are repeated behind it. Between two writers of one volume, such a write can still take effect twice before its answer.
+So only requests that overlap a repeated write are repeated behind it. Between the two writers of a migration, such a write [fails instead](bugs/repeated-write-in-a-migration.md).
 
 ## What QEMU does
 
 | behavior | consequence |
 | --- | --- |
 | It restarts the queues at a reconnection, even for a paused guest that has migrated away | **The returning gateway repeated the source's old requests.** The guest test reproduced it. A connection that begins with logging now starts nothing until the guest adds a request, or logging ends |
-| It discards the dirty log of a closed connection | Such a connection marks all pages. If the migration ends first, nothing on our side can help. This was read, and not reproduced |
+| It discards the dirty log of a closed connection | Such a connection marks all pages. If the migration ends first, [the destination refuses the guest](bugs/lost-dirty-page-log.md). The first guess was that no back end could detect that |
 | Before 9.1, a close while the device is stopped removes its event handlers | The connection stays open while the volume is refused. The guess that it never reconnects was wrong: the socket does, without a handshake |
 | With `CONFIGURE_MEM_SLOTS` it then sends no regions | The guest hung, and QEMU aborted at the next migration. Without that feature the guest continues. The price is a limit of 8 regions |
 
 The first guest test passed with the dirty log disabled: its guest's processor had touched every page that a read filled. The test now has a direct reader, and compares both memories.
+
+## Interrupts
+
+A `write` to a full, blocking eventfd blocks, and QEMU shares that file's flags and counter. An eventfd cannot be reopened, and a poll before the write races.
+So an interrupt is the completion of an empty Linux AIO read, for which the kernel increments the counter without blocking. In a loop on a loaded machine, that took 630 to 696 ns of CPU time, and `write` 263 to 315 ns.
 
 ## Speed
 
