@@ -214,17 +214,20 @@ impl Run {
             })
     }
 
-    /// Returns whether faults explain that no source can read the block of the service check or of
-    /// an unanswered write, or its map page.
+    /// Returns whether faults explain that no source can read the block of the service check, of
+    /// an unanswered write or of a running revert, or its map page.
     fn may_have_unreadable_dependency(&self, volume: VolumeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let descriptor = cluster.get_record(volume).volume;
         let Some(area) = descriptor.snapshot_area else { return false };
         let layout = cluster.get_oracle(volume).get_layout();
         let extents = layout.list_extents(descriptor.get_client_block_count());
+        let is_reverting = cluster.get_record(volume).snapshots.find_active_revert().is_some();
         iterate_blocks(&extents)
             .filter(|&block| {
-                block == layout.get_block(0) || cluster.get_oracle(volume).has_pending_write(block)
+                is_reverting
+                    || block == layout.get_block(0)
+                    || cluster.get_oracle(volume).has_pending_write(block)
             })
             .any(|block| {
                 let page_index = block * size_of::<u32>() as u64 / BLOCK_LENGTH;
