@@ -1,4 +1,24 @@
-# Root causes of six failing seeds
+# Failing seeds of the simulator
+
+[Open](#open) is the present state. The later sections are the history, oldest first, and "open" there means at the commit that they name. All causes are model-labelled.
+
+## Open
+
+No known seed loses a write or returns a wrong answer. These waits and errors remain, and each row but the last has an expected failure.
+
+| case | seeds, at their commits | test |
+| --- | --- | --- |
+| A lost block of an unfinished clone cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten`, `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
+| The same after the loss of the header of a clone's map, and its copy cannot finish | 100397, 180143820 | `clone_becomes_flat_after_the_loss_of_its_header` |
+| After a restart of etcd during a generation change, the failure of the replicas with the last write stops the volume | 90503917, 90951657, 94512606 | [three scenarios](bugs/gap-during-generation-change.md) |
+| With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
+| A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
+| A trim of a zero region does not repair undetected damage to the digests | 410000593 | `trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests` |
+| The oracle does not expect the damage mark of a blank replica whose log misdirected writes have truncated. No write is acknowledged, and the product is right | 132125269 | none; the oracle is not corrected |
+
+A write also waits while most of the snapshot pool and a map page are lost on every member (17034, 380). That is a documented limit.
+
+## Root causes of six failing seeds
 
 The restore faults below were fixed later, by [three rules](restore-rules.md).
 
@@ -14,7 +34,7 @@ commit `dbac4f4`. No check of the oracle was changed.
 | 3704984 | `SilentDiscard` | a rebuild reverts a forced promotion, and the oracle keeps the forced head | open |
 | 3875397 | `SilentDiscard` | product: the limit for unfinished resyncs, beyond its documented 20 ms | fixed |
 
-## 3432812: truncation kept preallocated pages
+### 3432812: truncation kept preallocated pages
 
 Node b deletes a replica with 1.1 MB of preallocated blocks, another program takes all free space, and b starts a new replica of the volume. A power loss
 reverts the unsynced unlink, so the simulated disk holds more than its size. The checkpoint truncates the old image, which frees that space on a real file
@@ -24,7 +44,7 @@ system. `SimulatedDisk::set_length` kept the preallocation, so releasing the who
 identical up to the former failure, and converges. The model can still exceed its size after a reverted unlink. A journaling file system reuses
 blocks only after their release is durable, so `cut_power` should also reduce `foreign_bytes` by the excess.
 
-## 3306286: another program takes the released reserve
+### 3306286: another program takes the released reserve
 
 A checkpoint needs 2,207,744 bytes for one allocating zero write, and shrinks the reserve from 3,355,648 to 1,082,368 bytes. Before the retry, less than
 0.2 ms later, `SetAvailableBytes` lowers the free space from 3,176,607 to 892,732 bytes. The remaining reserve raises it only to 1,975,100.
@@ -33,7 +53,7 @@ The ledger's charge was sufficient, and the write stays in the log. This is the 
 **Fix needed.** `SetAvailableBytes` should set `has_lost_reserve`, but only if it lowers the free space between a release and the retry of that step.
 The product could also split an allocating zero write into small steps, so that one such race costs one step's release.
 
-## 3567352 and 3962147: a displaced owner commits on a restored record
+### 3567352 and 3962147: a displaced owner commits on a restored record
 
 1. An owner prepares a generation, is partitioned from etcd, and retries the commit.
 2. A successor acquires the record. The first owner's swap can no longer match, and the protocol relies on that being permanent.
@@ -82,7 +102,7 @@ fn displaced_owner_acknowledges_no_write_after_a_restore() {
 
 Reading the record before each retry is no fix, since the restored record equals the expected one.
 
-## 3704984: a rebuild reverts a forced promotion
+### 3704984: a rebuild reverts a forced promotion
 
 The operator promotes b, which commits `1474b1b0 [b]` and quarantines a. The volume stays read-only. etcd is restored to a record that does not assign b,
 and b is down during the rebuild, which selects the earlier head `780348b1 [ace]`. The simulator treats a record with a formerly committed head as outdated,
@@ -92,7 +112,7 @@ No acknowledged write is discarded, but the operator's promotion is reverted wit
 **Fix needed.** The rebuild had evidence: a holds the selected head and is quarantined. `check_absent_nodes` should then refuse while any node is absent and not
 named as lost. A rule that counts absent nodes against `min_write_replicas` misses this seed, because a forced generation has one member.
 
-## 3875397: the last copy is on a damaged resync target
+### 3875397: the last copy is on a damaged resync target
 
 Node c is damaged and resyncing when it logs the streamed write 37, which the members a and d acknowledge. The owner crashes, and both members roll back
 to sequence 36. The next owner resyncs c, which overwrites the last copy of write 37. No `Advance` had told c of the acknowledgement.
@@ -102,7 +122,7 @@ This was the unfinished resync in the first limit of [promises.md](../docs/inter
 A quarantine was rejected, because every full power loss during a resync would cause one. `check_discarded_writes` no longer excuses an unfinished resync.
 This seed saves its write, and seeds 0 to 3,999 pass.
 
-## Wrong guesses
+### Wrong guesses
 
 - Both `MissingSpace` seeds looked like charges that were too small. Logging each resize of the reserve and each `NoSpace` showed that neither was.
 
@@ -436,7 +456,7 @@ Two stay open, and lose nothing:
 
 285,000 seeds from 170000000 on ran with those corrections, before clones, reverts and the new failure detector. One failed: 170244747 power-cut S, a refusal that waits for the dead node. It is not traced.
 
-Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are of other runs. Still [others](combined-features.md#open) had more damage to snapshots.
+Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are of other runs. Still [others](combined-features.md#seeds) had more damage to snapshots.
 
 | seed | check | cause |
 | --- | --- | --- |
@@ -448,3 +468,22 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | 180122884 general, 180143820 stale-metadata, 180152419 slow-targets; all S `--clones` | `Unavailable` | The working nodes serve no write or no read. Not traced |
 | 304001171 reverts S `--clones` | `WrongSnapshot` | An uncommitted member of a group is listed again after two promotions and a rebuild. Not confirmed as a fault of the oracle |
 | 302003951 restores S | `LostWrite` | With `min_write_replicas` 1 the sole member is wiped, and `--lost-node` returns to the parent. By its trace the check is wrong. It is not corrected |
+
+### The last traces
+
+| seeds | fault | cause | result |
+| --- | --- | --- | --- |
+| 302003951 | **product**, not the oracle | A takeover after a rebuild could drop an acknowledged write | [Fixed](bugs/rebuild-dropped-write-of-lost-successor.md) |
+| 511004984 reverts S `--clones` | **product** | An abandoned revert was reported as cancelled | [Fixed](bugs/abandoned-revert-reported-as-cancelled.md) |
+| 13875, 180066055, 23238 | **product** | A restore split a group, and an import left data past the size | [Fixed](combined-features.md#seeds) |
+| 180126292, 180123467, 304001171, 2778 | oracle | Wrong conclusions about snapshots | [Corrected](combined-features.md#seeds) |
+| 180023390, 160324656 and others | product | A blank replica blocked the confirmation | [Fixed](bugs/blank-replica-blocked-confirmation.md) |
+| 160085558 | product | A rebuild that kept the parent of a prepared entry did not fence its owner | Fixed: `rebuild_that_keeps_the_parent_of_a_prepared_head_fences_its_owner` |
+| 150012859, at 5d7f49a0 | oracle | Both members of the head were wiped and named with `--lost-node`. The oracle accepted a return to an ancestor, but not to a prepared sibling | Corrected: `rebuild_continues_from_a_sibling_only_if_the_operator_names_every_member_of_the_head`. 200000024 had that signature, and no longer reproduces |
+| 180122884, 180152419, 180143820, 100397 | known issue, and the operator | A write needs the fill of a clone's lost block. The operator ignored the advice if a lack of space had replaced the copy's error, or if the lost block was the header | It follows the advice |
+| 17034, 380 | limit, and the operator | The pool is unreadable. The operator followed that advice only for a revert | It follows it for a write too |
+| 514004983 reverts S `--clones` | known issue, and the operator | A revert's write needs a former disk. The operator checked only the blocks of clients' writes | It follows the advice |
+
+**Built and removed: overwriting a clone's lost block.** In 20d55ca2, a write of data skipped the failed fill and passed those blocks to the snapshots' copier, which never saved their zeros.
+The write waited for absent replicas. If one showed the block as unset it was filled, and otherwise the snapshots lost it, as in an ordinary volume. The four seeds passed with an operator that deleted nothing for a stopped copy.
+4a8412d4 removed it. After the loss of a map block, a guest's write made a snapshot's loss permanent, and the oracle needed a new exemption for that. Trims, and blocks that the parent has lost, would still have failed.

@@ -261,3 +261,20 @@ fn first_copy_that_the_owner_has_begun_counts_toward_its_confirmation() {
     script.wait_until_in_sync(&[A, B, C, D]);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
+
+/// Known issue, from seed 131101376: D may have continued alone, and have been rolled back since.
+#[test]
+#[should_panic(expected = "the sole member does not confirm the record")]
+fn sole_member_confirms_its_record_beside_a_blank_replica() {
+    let mut script = Script::start_with(1, 1, 4);
+    script.cut_power(&[B, C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.release_writer();
+    [B, C].into_iter().for_each(|node| script.remove_node(node));
+    script.assign_node(D);
+    script.run_for(SECOND);
+    script.simulation.cluster.restart_metadata();
+    script.attach_writer();
+    let result = script.read_block(BLOCKS[0]);
+    assert_eq!(result, Some(stamp), "the sole member does not confirm the record");
+}
