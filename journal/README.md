@@ -156,7 +156,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Liveness failures of the seeds, and the checks that had hidden others](simulator-liveness.md)
 - [Seven snapshot seeds that were faults of the simulator](snapshot-seeds.md)
 - [Three snapshot seeds at `58f2cf2`](unverified-pages.md)
-- [Root causes of six failing seeds](open-seeds.md)
+- [Failing seeds of the simulator](open-seeds.md)
 
 ### Checks on real processes, and reviews by other models
 

@@ -205,6 +205,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`--lost-node` hid the rollback of another member](lost-node-hid-rollback.md)
 - [`--lost-node` reverted a volume under its guest](lost-node-reverted-open-connection.md)
 - [`--lost-node` still reverted a volume under its guest](lost-node-trusted-equal-heads.md)
+- [A blank replica kept a record from being confirmed](blank-replica-blocked-confirmation.md)
 - [A deletion of a snapshot could succeed on an unconfirmed list](deletion-after-rebuild.md)
 - [A gateway treated a volume that had just been rebuilt as deleted](rebuilt-volume-counted-as-deleted.md)
 - [A loss of etcd reverted a successful resize](resize-lost-with-etcd.md)
@@ -243,6 +244,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restored tombstone deleted a revived volume](restored-tombstone-deleted-volume.md)
 - [A saved floor did not show a restore of etcd](restore-hid-saved-floor.md)
 - [A second loss of etcd renamed a volume](second-rebuild-renamed-volume.md)
+- [A takeover after a rebuild dropped a write that an intact replica held](rebuild-dropped-write-of-lost-successor.md)
 - [A test assumed that no commit is unsettled at a restore of etcd](restore-during-ejection.md)
 - [A volume that a rebuild refused was deleted under its guest](refused-volume-deleted.md)
 - [A volume that a saved floor refuses was `healthy` during each takeover](refused-volume-healthy-during-takeover.md)
@@ -347,6 +349,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restoration destroyed an unchanged map page whose checksum the members had lost](restoration-replaced-page-without-checksum.md)
 - [A restoration destroyed the last copy of an unchanged map page](restoration-replaced-unchanged-page.md)
 - [A resync destroyed the only intact snapshot directory](only-snapshot-directory.md)
+- [A revert that had changed blocks was reported as cancelled](abandoned-revert-reported-as-cancelled.md)
 - [A saved block without its checksum stopped a volume's writes](saved-block-without-checksum-stopped-writes.md)
 - [A snapshot of a replaced history was listed as damaged](snapshot-of-replaced-history-listed.md)
 - [A snapshot on full nodes stopped overwrites, or limited the size](snapshots-on-full-nodes.md)
