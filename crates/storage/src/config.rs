@@ -24,6 +24,9 @@ pub struct StorageConfig {
     /// The memory for blocks that are not yet in their images. A checkpoint applies a quarter of
     /// it, or up to half after it has yielded to commits.
     pub overlay_bytes: u64,
+    /// A checkpoint starts early only with this much work. A smaller one consists mostly of its
+    /// stamps and syncs, whose number does not fall with its size.
+    pub min_checkpoint_bytes: u64,
     /// The memory for checksums that are not yet in their table files. The more there are, the
     /// more of them share each write of a table page.
     pub table_backlog_bytes: u64,
@@ -65,6 +68,7 @@ impl Default for StorageConfig {
         Self {
             log_bytes: 512 << 20,
             overlay_bytes: 320 << 20,
+            min_checkpoint_bytes: 8 << 20,
             table_backlog_bytes: 96 << 20,
             max_excess_backlog_bytes: 32 << 20,
             table_cache_bytes: 32 << 20,
@@ -87,6 +91,7 @@ impl StorageConfig {
         Self {
             log_bytes: 512 << 10,
             overlay_bytes: 64 << 10,
+            min_checkpoint_bytes: 16 << 10,
             table_backlog_bytes: 128,
             active_format: ActiveFormat::new(Format::NEWEST),
             max_excess_backlog_bytes: 32 << 20,

@@ -24,8 +24,8 @@ use crate::{
     table::MergeQuota,
 };
 
-/// The fill level at which a checkpoint starts.
-const START_FILL: u64 = FULL / 2;
+/// The lowest fill level at which a checkpoint starts.
+const MIN_START_FILL: u64 = FULL / 2;
 /// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
 const MAX_LAG: u64 = FULL * 20 / 100;
 /// The lag at which a checkpoint runs at full speed, and a resync gets only its credit.
@@ -134,6 +134,13 @@ impl Engine {
         memory_level.max(log_level).max(reserved_level)
     }
 
+    /// Returns the fill level at which a checkpoint starts. A small log or overlay has no slack.
+    fn get_start_fill(&self) -> u64 {
+        let full_bytes =
+            (self.config.overlay_bytes / 2).min(self.config.get_checkpoint_log_bytes());
+        (self.config.min_checkpoint_bytes * FULL / full_bytes).clamp(MIN_START_FILL, FULL)
+    }
+
     pub(super) fn handle_step(&mut self, step: Step, result: OperationResult, now: Duration) {
         let running = self.running.as_mut().expect("a checkpoint outlives its operations");
         match result {
@@ -190,7 +197,7 @@ impl Engine {
                 self.config.log_bytes
             ));
         } else if self.running.is_none()
-            && (self.get_fill_level() >= START_FILL
+            && (self.get_fill_level() >= self.get_start_fill()
                 || self.replicas.new_replica_bytes >= MAX_NEW_REPLICA_BYTES
                 || is_idle
                 || self.is_checkpoint_requested
@@ -217,7 +224,7 @@ impl Engine {
         let end_fill = target_fill.saturating_sub(MAX_LAG);
         // A small checkpoint may still have much work on tables and trims.
         let target_fill =
-            end_fill.min(self.get_fill_level().max(START_FILL) * (FULL - MAX_LAG) / FULL);
+            end_fill.min(self.get_fill_level().max(MIN_START_FILL) * (FULL - MAX_LAG) / FULL);
         let stamp = Stamp { number: self.next_checkpoint_number, cursor: self.log.close_entries() };
         let anchor = self.log.append_anchor();
         let watermark =

@@ -130,3 +130,31 @@ fn installs_get_a_share_of_the_writes_while_a_checkpoint_is_behind_its_schedule(
         "{install_counts:?}"
     );
 }
+
+/// Returns the log bytes that steady writes use before the first image write of a checkpoint.
+fn measure_checkpoint_start_bytes(log_bytes: u64) -> u64 {
+    let config = StorageConfig { log_bytes, ..StorageConfig::default() };
+    let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+    store.create_replica(VOLUME, WRITE_BLOCKS);
+    store.write_blocks(VOLUME, 0..1);
+    // The first checkpoint of a replica starts early in any case.
+    while store.engine.get_statistics().checkpoint_count == 0 {
+        run_interval(&mut store, 0);
+    }
+    let old_statistics = store.engine.get_statistics();
+    while store.engine.get_statistics().applied_bytes == old_statistics.applied_bytes {
+        store.write_blocks(VOLUME, 0..WRITE_BLOCKS);
+        store.now += Duration::from_millis(20);
+        store.complete_operations();
+    }
+    store.engine.get_statistics().committed_bytes - old_statistics.committed_bytes
+}
+
+#[test]
+fn checkpoint_starts_early_only_if_it_is_large() {
+    // A full checkpoint covers three eighths of the log.
+    for (log_mib, expected_mib) in [(8, 3), (32, 8), (64, 12)] {
+        let start_mib = measure_checkpoint_start_bytes(log_mib << 20) >> 20;
+        assert_eq!(start_mib, expected_mib, "log_mib={log_mib}");
+    }
+}
