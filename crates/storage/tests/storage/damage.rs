@@ -272,7 +272,8 @@ fn file_from_before_the_latest_format_gives_no_blended_replica() {
 
 #[test]
 fn zeroed_range_of_any_length_is_not_taken_for_a_torn_tail() {
-    let (disk, config) = (SimulatedDisk::new(1), build_default_config(64 << 20));
+    // In a smaller log, a checkpoint would cover a part of the zeroed range.
+    let (disk, config) = (SimulatedDisk::new(1), build_default_config(128 << 20));
     let mut store = TestStore::open(disk, config.clone(), 1);
     store.create_replica(VOLUMES[0], 64);
     store.write_blocks(VOLUMES[0], 0..1);
