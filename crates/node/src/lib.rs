@@ -20,5 +20,5 @@ mod write_stages;
 
 pub use config::{Config, ConfigError};
 pub use daemon::{Error, run};
-pub use mirrorvol_storage::Backend;
+pub use mirrorvol_storage::{Backend, StorageConfig};
 pub use status::RECOVERY_REASON;

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use mirrorvol_core::format::Format;
+use mirrorvol_node::StorageConfig;
 use mirrorvol_wire::{
     Role,
     credentials::{CredentialsTree, DEFAULT_VALIDITY},
@@ -37,6 +38,7 @@ const MAX_SOCKET_PATH_BYTES: usize = 107 - ".d/0123456789abcdef.sock".len();
 /// The nodes divide these amounts, up to the production defaults.
 const TOTAL_LOG_BYTES: u64 = 8 << 30;
 const TOTAL_MEMORY_BYTES: u64 = 8 << 30;
+const MIN_SHARE_BYTES: u64 = 4 << 20;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -264,13 +266,9 @@ fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Resu
         listen_address: process.address.as_deref(),
         metrics_address: process.get_metrics_address(),
     })?;
-    let divide_mib = |total_bytes: u64, min_mib, max_mib| {
-        Value::from(format!("{}MiB", ((total_bytes / node_count) >> 20).clamp(min_mib, max_mib)))
-    };
     match process.role {
         Role::Node => {
-            config.insert("log_bytes".into(), divide_mib(TOTAL_LOG_BYTES, 4, 512));
-            config.insert("memory_bytes".into(), divide_mib(TOTAL_MEMORY_BYTES, 4, 192));
+            config.extend(choose_node_sizes(node_count));
             // A workstation's disk may be 95% full and still have room for a test cluster.
             config.insert("max_margin_bytes".into(), "1GiB".into());
         }
@@ -279,4 +277,31 @@ fn build_config(manifest: &Manifest, process: &Process, node_count: u64) -> Resu
         _ => {}
     }
     Ok(config)
+}
+
+fn choose_node_sizes(node_count: u64) -> [(String, Value); 2] {
+    let defaults = StorageConfig::default();
+    [
+        ("log_bytes", TOTAL_LOG_BYTES, defaults.log_bytes),
+        ("memory_bytes", TOTAL_MEMORY_BYTES, defaults.overlay_bytes),
+    ]
+    .map(|(key, total_bytes, default_bytes)| {
+        let share_bytes = (total_bytes / node_count).clamp(MIN_SHARE_BYTES, default_bytes);
+        (key.to_owned(), format!("{}MiB", share_bytes >> 20).into())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_have_the_production_sizes_or_their_share() {
+        for (node_count, expected) in
+            [(3, ["512MiB", "320MiB"]), (900, ["9MiB", "9MiB"]), (4096, ["4MiB", "4MiB"])]
+        {
+            let sizes = choose_node_sizes(node_count).map(|(_, size)| size);
+            assert_eq!(sizes, expected.map(Value::from), "node_count={node_count}");
+        }
+    }
 }
