@@ -2,7 +2,7 @@
 
 The failure detector, the pacers, the checkpoints' schedule and the node's default memory changed between 6142089b and cf613573. Both ran
 `scripts/measure-rack-outage fleet-tmpfs --healthy 6s --outage 15s --rate-steps 10000,12500,15000` three times, alternately, on an otherwise idle guest with 32 AMD EPYC vCPUs.
-[scale.md](../docs/scale.md#900-nodes-and-6000-volumes-on-tmpfs) has the later build's latencies.
+The write p99 of cf613573 was 27, 18 and 40 ms at the failure, and 5.3, 4.6 and 5.5 ms in the resync.
 
 The host stole up to 2.5 cores in the first run of 6142089b and up to 0.23 in the first of cf613573, so the cores below are those of the other two runs.
 
@@ -19,5 +19,20 @@ The host stole up to 2.5 cores in the first run of 6142089b and up to 0.23 in th
 
 Those runs took 1,210 and 1,228 s of CPU time with 6142089b, and 1,353 s each with cf613573: 11% more. Full redundancy took 3.2, 2.5 and 2.6 s with 6142089b.
 
-The cause is not profiled. 6142089b has a peak at 12,500 writes/s, above its cost at 15,000, which suggests that its nodes checkpoint in the same phase.
-The later build starts checkpoints earlier, so it may run more of them. A count of checkpoints for each phase would test that hypothesis.
+The later build starts checkpoints earlier, and 6142089b has a peak at 12,500 writes/s, above its cost at 15,000. Both suggested that the nodes checkpoint in the same phase, and now do so more often.
+
+## The cause
+
+With 900 nodes on one machine, each has a log of 9 MiB. A checkpoint at [half of the fill level](checkpoint-slack.md) then covers 1.7 MiB in 20 replicas, and consists mostly of their stamps and syncs.
+So twice the checkpoints cost twice the wake-ups. The first round of all nodes also moved from the resync into the failure's phase, whose p99 it raised.
+
+Three clusters of 30 such nodes ran at the same time on a loaded machine, each with 200 volumes and 17 writes/s on a node, for 80 s. Cells list three runs.
+
+| build | checkpoints | the nodes' wake-ups, thousands | their CPU time, s |
+| --- | --- | --- | --- |
+| shortly before 5344bc0e | 90, 89, 88 | 132, 130, 131 | 15.8, 15.6, 15.7 |
+| 6bbc9bbe | 179, 180, 178 | 152, 152, 152 | 17.9, 18.3, 17.8 |
+| that, with the early start only for large checkpoints | 89, 88, 89 | 133, 132, 131 | 16.6, 16.2, 16.4 |
+
+A checkpoint now starts early only with 8 MiB of work. The default sizes give it 80 MiB, so production nodes had no regression and get no change.
+The remaining 4% have no counter that differs, and the profile is flat: no function of ours has 2%.

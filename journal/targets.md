@@ -1,0 +1,3 @@
+# The speed targets
+
+[Performance](../docs/performance.md) and [scale](../docs/scale.md) have the methods.
