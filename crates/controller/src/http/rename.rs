@@ -1,7 +1,7 @@
 //! Renames a volume.
 //!
-//! Owners, gateways and clients follow a record by its name. So only a volume without any of them is
-//! renamed, and to them that is a deletion: a client whose attachment has ended is refused by every
+//! Owners, gateways and clients follow a record by its name. So only a volume that no gateway uses is
+//! renamed, and to them all that is a deletion: a client whose attachment has ended is refused by every
 //! later volume of the former name. The replicas then store the new name, for a rebuild.
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use mirrorvol_api::{ErrorCode, RenameVolume, VolumeState, VolumeStatus, routes::
 use mirrorvol_core::{
     format::Feature,
     id::Name,
-    record::{Availability, StoredRecord, VolumeRecord},
+    record::{Availability, OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::WriteOutcome;
 use utoipa_axum::routes;
@@ -76,8 +76,10 @@ async fn move_record(context: &Arc<Context>, name: &Name, new_name: &Name) -> Re
         }
         let stored = read_detached_volume(context, name).await?;
         check_renamable(context, &stored.record).await?;
-        // A clean release shows that no gateway has a later acked position under the former name.
-        if stored.record.membership.owner.is_some() || !stored.record.is_clean_release() {
+        // A gateway keeps its acked position under the former name. A controller has none, and takes
+        // a degraded volume again after each release, so its ownership must not prevent the move.
+        let owner = stored.record.membership.owner.as_ref().map(|owner| owner.kind);
+        if owner == Some(OwnerKind::Gateway) || stored.record.find_awaited_gateway().is_some() {
             release_cleanly(context, stored).await?;
             continue;
         }
@@ -86,6 +88,11 @@ async fn move_record(context: &Arc<Context>, name: &Name, new_name: &Name) -> Re
         if let WriteOutcome::Written { .. } =
             context.metadata.rename_record(&stored, record).await?
         {
+            // That owner follows the former name, and would not give the replicas the new one.
+            if owner.is_some() {
+                context.synchronize_view().await?;
+                release_cleanly(context, context.read_volume(new_name).await?).await?;
+            }
             return Ok(());
         }
     }

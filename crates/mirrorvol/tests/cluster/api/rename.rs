@@ -1,11 +1,23 @@
 //! A renamed volume keeps its data, and no client reaches another volume through its former name.
 
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use mirrorvol_api::ClusterStatus;
+use mirrorvol_core::record::VolumeRecord;
 use serde_json::{Value, json};
 
 use super::{Api, Request, list_fields};
 use crate::{
     harness::{
-        Disk, Guest, MIB, NODES, TestCluster, Topology, VolumeState, scenario::assert_contains,
+        Disk, Guest, MIB, NODES, ReplicaState, TestCluster, Topology, VolumeState,
+        scenario::assert_contains, wait_until,
     },
     metadata_loss::{back_up_etcd, rebuild_metadata},
 };
@@ -56,6 +68,51 @@ fn rename_keeps_data_snapshots_and_settings() {
     assert_eq!(api.query("/v1/volumes/old")["code"], "not_found");
     assert_eq!(["new@daily", "new"].map(|export| read_first_byte(&cluster, export)), [1, 2]);
     assert_contains(&cluster.run(&["volume", "events", "new"]), "renamed from old");
+}
+
+#[test]
+fn rename_succeeds_while_another_controller_resyncs_the_volume() {
+    let options = ["--controllers=2", "--set=node.resync_bytes_per_second=1MiB"];
+    let cluster = TestCluster::start_with_options(Topology::default(), &options);
+    // `controller-1` loses each race for the released volume against the elected controller.
+    let (etcd, is_delayed) = (cluster.connect_etcd(), Arc::new(AtomicBool::new(false)));
+    let endpoint = cluster.start_etcd_proxy({
+        let is_delayed = is_delayed.clone();
+        move || {
+            let list_records = || Disk::block_on(etcd.list_entries::<VolumeRecord>()).unwrap();
+            while is_delayed.load(Relaxed) && list_records()[0].value.membership.owner.is_none() {
+                thread::sleep(Duration::from_millis(10));
+            }
+            true
+        }
+    });
+    cluster.redirect_etcd_endpoint("controller-1", &endpoint);
+    wait_until("controller-0 is elected", || {
+        let status: ClusterStatus = cluster.query_json(&["cluster", "status"]).unwrap();
+        status.elected_controller.filter(|it| it.as_str() == "controller-0").ok_or(())
+    });
+    cluster.create_volume("old", 64 * MIB);
+    cluster.stop(&NODES[2..]);
+    let disk = cluster.attach("old");
+    disk.write(0..64 * MIB);
+    cluster.detach("old", disk);
+    cluster.start_processes(&NODES[2..]);
+    cluster.wait_for_replica_state("old", NODES[2], ReplicaState::Resyncing);
+
+    is_delayed.store(true, Relaxed);
+    let request = Request::for_volume("POST", "old", "/rename", json!({"name": "new"}));
+    let response = Api::new(&cluster, "controller-1").send(&request);
+    is_delayed.store(false, Relaxed);
+    assert_eq!(
+        (response.status, &response.body["state"]),
+        (200, &json!("degraded")),
+        "{response:?}"
+    );
+    cluster.wait_for_replica_state("new", NODES[2], ReplicaState::Resyncing);
+    cluster.stop(&NODES);
+    cluster.edit_config("node", |config| drop(config.remove("resync_bytes_per_second")));
+    cluster.start_processes(&NODES);
+    cluster.assert_images_converge(&["new"]);
 }
 
 #[test]
