@@ -34,6 +34,14 @@ pub fn describe_revert(record: &VolumeRecord) -> Option<RevertStatus> {
     Some(RevertStatus { id: format!("{:016x}", revert.id), is_import, snapshot, state, percent })
 }
 
+/// Returns whether the volume was created for a full backup whose import has not stored its snapshot.
+/// No other import gives a volume a snapshot area, which unlike its `Revert` survives a rebuild.
+pub fn lacks_backup_content(record: &VolumeRecord) -> bool {
+    record.specification.is_importing
+        && record.volume.snapshot_area.is_some()
+        && record.snapshots.published.is_empty()
+}
+
 pub fn find_obstacle(record: &VolumeRecord) -> Option<RevertObstacle> {
     match record.snapshots.find_active_revert()?.stage {
         RevertStage::Reverting(progress) => progress.obstacle,

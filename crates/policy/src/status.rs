@@ -8,7 +8,7 @@ use mirrorvol_core::{
     attachment::{Attachment, Principal, SocketState},
     id::Name,
     labels::has_labels,
-    record::{self, Assignment, IoLimits},
+    record::{self, Assignment, IoLimits, VolumeRecord},
 };
 use mirrorvol_storage::get_image_path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -134,26 +134,26 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     reverts::explain_revert(record, &mut status);
     explain_copy_error(&mut status);
     if record.specification.is_importing {
-        explain_import(&mut status);
+        explain_import(record, &mut status);
     }
     status
 }
 
-fn explain_import(status: &mut VolumeStatus) {
+fn explain_import(record: &VolumeRecord, status: &mut VolumeStatus) {
     let name = &status.name;
     let other_reason = status.reason.take().map(|reason| format!("; {reason}")).unwrap_or_default();
     status.state = VolumeState::Unavailable;
     status.reason = Some(format!("its import has not finished{other_reason}"));
-    status.options.extend([
-        "Wait for the import, if it is still running.".into(),
-        format!(
+    status.options.push("Wait for the import, if it is still running.".into());
+    if !reverts::lacks_backup_content(record) {
+        status.options.push(format!(
             "If the import succeeded and etcd was restored since, run `mirrorvol volume \
              confirm-import {name}`."
-        ),
-        format!(
-            "If it was interrupted, run `mirrorvol volume delete {name} --force`, and repeat it."
-        ),
-    ]);
+        ));
+    }
+    status.options.push(format!(
+        "If it was interrupted, run `mirrorvol volume delete {name} --force`, and repeat it."
+    ));
 }
 
 pub fn describe_limits(limits: IoLimits) -> VolumeLimits {

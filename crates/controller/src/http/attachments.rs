@@ -25,7 +25,7 @@ use super::{
     },
     idempotency::is_request_resumed,
     snapshot_attachments::end_gateway_attachments,
-    volume_state::{read_status, wait_for_record},
+    volume_state::{check_backup_complete, read_status, wait_for_record},
 };
 use crate::{context::Context, failure::Failure};
 
@@ -49,6 +49,7 @@ async fn attach_volume(
     Json(request): Json<AttachVolume>,
 ) -> Reply<AttachmentStatus> {
     let previous = context.read_volume(&name).await?.record;
+    check_backup_complete(&previous)?;
     let is_migration = request.is_migration;
     let attachment = build_attachment(&context, request).await?;
     let (id, gateway) = (attachment.id, attachment.gateway.clone());

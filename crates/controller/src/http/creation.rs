@@ -34,8 +34,13 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::{
-    ApiRouter, Reply, clones::Source, deletion::delete_record, idempotency::is_request_resumed,
-    io_limits::validate_limits, resize::check_size, volume_state::wait_for_record,
+    ApiRouter, Reply,
+    clones::Source,
+    deletion::delete_record,
+    idempotency::is_request_resumed,
+    io_limits::validate_limits,
+    resize::check_size,
+    volume_state::{check_backup_complete, wait_for_record},
 };
 use crate::{
     allocation::lock_allocations,
@@ -60,6 +65,7 @@ pub async fn confirm_import(
 ) -> Reply<VolumeStatus> {
     context.metadata.check_cluster().await?;
     let confirm = |record: &mut VolumeRecord| {
+        check_backup_complete(record)?;
         record.specification.is_importing = false;
         Ok(())
     };

@@ -9,7 +9,7 @@ use mirrorvol_core::{
     id::Name,
     record::{OwnerKind, StoredRecord, VolumeRecord},
 };
-use mirrorvol_policy::assessment::is_metadata_outdated;
+use mirrorvol_policy::{assessment::is_metadata_outdated, reverts::lacks_backup_content};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Reply;
@@ -56,6 +56,18 @@ pub fn check_available(context: &Context, record: &VolumeRecord) -> Result<(), F
         return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
     }
     Ok(())
+}
+
+pub fn check_backup_complete(record: &VolumeRecord) -> Result<(), Failure> {
+    if !lacks_backup_content(record) {
+        return Ok(());
+    }
+    let message = format!(
+        "volume {name} may lack a part of its backup, since the import has not finished; see \
+         `mirrorvol volume status {name}`",
+        name = record.name
+    );
+    Err(Failure::new(ErrorCode::Conflict, message))
 }
 
 /// Returns a record that has no attachment, and that no live gateway owns.

@@ -12,11 +12,11 @@ use mirrorvol_bench::local_cluster::LocalCluster;
 
 use crate::{
     harness::{
-        BINARY, MIB, TestCluster, Topology,
+        BINARY, MIB, ReplicaState, TestCluster, Topology, VolumeState,
         scenario::{VOLUME, assert_contains, assert_same_content},
         wait_until,
     },
-    metadata_loss::{REBUILD, replace_etcd, wait_for_nodes},
+    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_nodes},
 };
 
 /// Runs commands in the cluster's scratch directory. `$SOCKET` is that of `gateway-0`.
@@ -285,6 +285,44 @@ fn interrupted_imports_are_undone() {
 }
 
 #[test]
+fn full_import_that_a_crash_has_interrupted_cannot_be_used_or_confirmed() {
+    let cluster = start_with_chain();
+    let shell = Shell(&cluster);
+    let import = shell.start_partial_import("copy", "1", 1);
+    cluster.kill(&["controller"]);
+    assert!(!import.wait_with_output().unwrap().status.success());
+    cluster.start_processes(&["controller"]);
+    let assert_refusals = || {
+        let status = cluster.wait_for_status("copy", "has its import ended", |status| {
+            status.revert.as_ref().is_none_or(|revert| revert.state == RevertState::Abandoned)
+                && status.replicas.iter().all(|replica| replica.state == ReplicaState::InSync)
+        });
+        assert_eq!((status.state, status.is_importing), (VolumeState::Unavailable, true));
+        assert!(!status.options.concat().contains("confirm-import"), "{:?}", status.options);
+        for script in [
+            "write copy 'read 0 4k'",
+            "mirrorvol volume confirm-import copy --yes",
+            "mirrorvol volume attach copy --gateway gateway-0",
+            "mirrorvol volume export copy --output -",
+            "mirrorvol volume rename copy other",
+            "mirrorvol snapshot create copy@half",
+            "mirrorvol snapshot create copy@half vm@half",
+            "mirrorvol backup import copy --input 1",
+            "mirrorvol backup import copy --input 2",
+        ] {
+            shell.assert_failure(script, "has not finished");
+        }
+    };
+    assert_refusals();
+    rebuild_metadata(&cluster, None);
+    assert_refusals();
+    shell.run_script(
+        "mirrorvol volume delete copy --force --yes; mirrorvol backup import copy --input 1",
+    );
+    shell.assert_same_images("copy", "vm@monday");
+}
+
+#[test]
 fn export_continues_after_a_restart_of_its_controller_but_not_on_another_snapshot() {
     let cluster = TestCluster::start(Topology::default());
     let shell = Shell(&cluster);
@@ -294,13 +332,15 @@ fn export_continues_after_a_restart_of_its_controller_but_not_on_another_snapsho
     for script in
         ["true", "mirrorvol snapshot delete vm@monday --yes; mirrorvol snapshot create vm@monday"]
     {
-        let mut command = shell.build_command("mirrorvol backup export vm@monday --output -");
+        let mut command = shell.build_command("exec mirrorvol backup export vm@monday --output -");
         let mut export = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut prefix = [0; 4096];
         export.stdout.as_mut().unwrap().read_exact(&mut prefix).unwrap();
+        // Otherwise it may resume between the snapshot's deletion and its creation.
+        shell.run_script(&format!("kill -STOP {}", export.id()));
         cluster.kill(&["controller"]);
         cluster.start_processes(&["controller"]);
-        shell.run_script(script);
+        shell.run_script(&format!("{script}; kill -CONT {}", export.id()));
         let Output { status, stdout, stderr } = export.wait_with_output().unwrap();
         assert_eq!(status.success(), script == "true", "{}", String::from_utf8_lossy(&stderr));
         if status.success() {
