@@ -1,6 +1,6 @@
 //! What the request handlers and the background tasks share.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use mirrorvol_api::{ErrorCode, VolumeStatus};
 use mirrorvol_core::{
@@ -43,6 +43,8 @@ pub struct Context {
     pub allocation_lock: tokio::sync::Mutex<()>,
     /// The node processes without a clone that etcd has lost, and etcd's first term and last rebuild then.
     pub surveyed_nodes: Mutex<HashMap<Name, (Incarnation, Term, u64)>>,
+    /// The `etcd_restart_time` for which `silent_processes::survey_processes` has run.
+    pub surveyed_restart_time: tokio::sync::Mutex<Option<Instant>>,
     pub releases: TaskTracker,
     pub snapshot_space: SnapshotSpace,
 }
@@ -94,7 +96,12 @@ impl Context {
             self.watcher.edit_state(|state| state.view.waived_witnesses = waived_witnesses);
         }
         if self.watcher.read_state().view.continuity != continuity {
-            self.watcher.edit_state(|state| state.view.continuity = continuity);
+            self.watcher.edit_state(|state| {
+                if state.view.continuity.etcd_restart_id != continuity.etcd_restart_id {
+                    state.etcd_restart_time = (continuity.etcd_restart_id != 0).then(Instant::now);
+                }
+                state.view.continuity = continuity;
+            });
         }
         Ok(())
     }
@@ -149,7 +156,8 @@ impl Context {
     }
 
     pub fn describe_volume(&self, record: &VolumeRecord) -> VolumeStatus {
-        let view = &self.watcher.read_state().view;
+        let state = self.watcher.read_state();
+        let view = &state.build_status_view();
         describe_volume(view, &Assessment::new(view, record))
     }
 

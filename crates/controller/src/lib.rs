@@ -21,6 +21,7 @@ mod pin;
 mod reconciler;
 mod replicas;
 mod saved_files;
+mod silent_processes;
 mod snapshot_space;
 mod tombstone;
 mod watcher;
@@ -115,6 +116,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         counters: Counters::new(own_registry),
         claims: Default::default(),
         snapshot_space,
+        surveyed_restart_time: Default::default(),
         surveyed_nodes: Default::default(),
         allocation_lock: Default::default(),
         releases: TaskTracker::new(),

@@ -53,7 +53,7 @@ impl Collector for FleetGauges {
         if !state.is_loaded() || !state.is_etcd_available {
             return Ok(());
         }
-        let view = &state.view;
+        let view = &state.build_status_view();
         let cluster = summarize_cluster(view, ResyncRates::default());
         let records = view.volumes.values().map(|stored| &stored.record);
 

@@ -1,6 +1,7 @@
 //! Keeps the `View` up to date from one watch of etcd, so that it always shows one revision.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
@@ -9,7 +10,7 @@ use std::{
 use mirrorvol_api::{DaemonRole, ErrorCode};
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
-    id::{DiskId, Name},
+    id::{DiskId, Incarnation, Name},
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
@@ -45,6 +46,10 @@ pub struct WatchedState {
     pub certificate_warning: Option<String>,
     /// By `ROLE/NAME`.
     pub daemon_versions: BTreeMap<String, Version>,
+    /// When this controller has noticed the last etcd restart.
+    pub etcd_restart_time: Option<Instant>,
+    /// The nodes and gateways that are registered, but have not answered since that restart.
+    pub silent_processes: HashSet<Incarnation>,
     /// 0 until the view is loaded.
     revision: i64,
     /// How often the view was loaded.
@@ -188,6 +193,20 @@ pub async fn follow_etcd_health(watcher: Arc<Watcher>, metadata: Client) {
 }
 
 impl WatchedState {
+    /// Returns the view without the registrations of `silent_processes`. Repairs rely on leases alone,
+    /// since only this controller may be unable to reach those processes.
+    pub fn build_status_view(&self) -> Cow<'_, View> {
+        if self.silent_processes.is_empty() {
+            return Cow::Borrowed(&self.view);
+        }
+        let mut view = self.view.clone();
+        for node in view.nodes.values_mut() {
+            node.process.take_if(|it| self.silent_processes.contains(&it.incarnation));
+        }
+        view.gateways.retain(|_, it| !self.silent_processes.contains(&it.incarnation));
+        Cow::Owned(view)
+    }
+
     /// Returns the lowest `latency_target` of the running nodes.
     pub fn find_latency_target_micros(&self) -> Option<u64> {
         self.node_registrations.values().filter_map(|node| node.latency_target_micros).min()

@@ -9,7 +9,8 @@ use std::{
 };
 
 use mirrorvol_api::{
-    RecoveryOutcome, RecoveryReport, RecoveryRisk, RiskKind, VolumeRecovery, VolumeState,
+    DaemonRole, RecoveryOutcome, RecoveryReport, RecoveryRisk, RiskKind, VolumeRecovery,
+    VolumeState,
 };
 use mirrorvol_core::{
     continuity::Continuity,
@@ -61,13 +62,15 @@ impl Machines {
         for name in names {
             let nodes = view.find_target_nodes(name);
             let gateway = view.gateways.get(name);
-            let is_gateway_absent = records().any(|record| match gateway {
-                Some(process) => {
-                    record.find_awaited_gateway() == Some(name)
-                        && !record.matches_acked_position_file(process.acked_position_file_id)
-                }
-                None => is_gateway_of(record, name),
-            });
+            let is_recorded = view.recorded_daemons.contains(&(DaemonRole::Gateway, name.clone()));
+            let is_gateway_absent = (is_recorded && gateway.is_none())
+                || records().any(|record| match gateway {
+                    Some(process) => {
+                        record.find_awaited_gateway() == Some(name)
+                            && !record.matches_acked_position_file(process.acked_position_file_id)
+                    }
+                    None => is_gateway_of(record, name),
+                });
             let absent_nodes = Vec::from_iter(nodes.iter().filter(|node| is_node_absent(node)));
             if absent_nodes.is_empty() && !is_gateway_absent {
                 return Err(match nodes.is_empty() && gateway.is_none() {
@@ -100,7 +103,7 @@ impl Machines {
     }
 }
 
-/// etcd has no entry for a gateway that is down, apart from the records of its volumes.
+/// In format 5, etcd has no entry for a gateway that is down, apart from the records of its volumes.
 fn is_gateway_of(record: &VolumeRecord, name: &Name) -> bool {
     record.membership.head.as_ref().is_some_and(|head| head.gateway.as_ref() == Some(name))
         || record.membership.owner.as_ref().is_some_and(|owner| owner.get_gateway() == Some(name))

@@ -53,7 +53,7 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let elected_controller = context.leadership.get_leader();
     let state = context.watcher.read_state();
     let rates = state.resync_meter.get_rates(context.watcher.get_time());
-    let mut status = summarize_cluster(&state.view, rates);
+    let mut status = summarize_cluster(&state.build_status_view(), rates);
     let planned_count = count_planned_moves(&state.view, context.policy.overcommit_ratio);
     status.moves = state.move_meter.summarize_moves(planned_count, context.watcher.get_time());
     status.warnings.splice(..0, state.etcd_health.list_warnings());

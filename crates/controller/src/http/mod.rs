@@ -76,7 +76,7 @@ use self::{
     key_history::{format_key_prefix, get_history_id},
     limits::{MAX_CONNECTIONS, apply_limits},
 };
-use crate::{context::Context, failure::Failure, web};
+use crate::{context::Context, failure::Failure, silent_processes::survey_processes, web};
 
 type ApiRouter = OpenApiRouter<Arc<Context>>;
 type Reply<T> = Result<Json<T>, Failure>;
@@ -222,5 +222,8 @@ async fn refresh_view(
     next: Next,
 ) -> Result<Response, Failure> {
     context.refresh_view().await?;
+    if request.method().is_safe() {
+        survey_processes(&context).await;
+    }
     Ok(next.run(request).await)
 }

@@ -56,7 +56,7 @@ async fn list_nodes(
 
 fn describe_nodes(context: &Context) -> Vec<NodeStatus> {
     let (ratio, now) = (context.policy.overcommit_ratio, context.watcher.get_time());
-    summary::list_nodes(&context.watcher.read_state().view, ratio, now)
+    summary::list_nodes(&context.watcher.read_state().build_status_view(), ratio, now)
 }
 
 fn describe_node(context: &Context, name: &Name) -> Result<NodeStatus, Failure> {

@@ -9,7 +9,7 @@ use std::{
 use axum::{Json, extract::State};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{
-    ErrorCode, RecoverCluster, RecoveryOutcome, RecoveryReport,
+    DaemonRole, ErrorCode, RecoverCluster, RecoveryOutcome, RecoveryReport,
     routes::{GET_RECOVERY_PLAN, RECOVER_CLUSTER},
 };
 use mirrorvol_core::{
@@ -46,7 +46,8 @@ pub fn build_routes() -> ApiRouter {
 #[utoipa::path(get, path = GET_RECOVERY_PLAN.path, responses((status = OK, body = RecoveryReport)))]
 async fn get_recovery_plan(State(context): State<Arc<Context>>) -> Reply<RecoveryReport> {
     context.metadata.check_cluster().await?;
-    let view = &context.watcher.read_state().view;
+    let state = context.watcher.read_state();
+    let view = &state.build_status_view();
     let plan = plan_recovery(view, None);
     Ok(Json(build_report(view, &plan.counts, plan.volumes)))
 }
@@ -119,8 +120,12 @@ impl Selection {
         let mut selection = Self { machines: Machines::default(), silent_processes };
         // A gateway answers no probe, so only the expiry of its lease shows that it has stopped.
         let deadline = Instant::now() + REGISTRATION_TIMEOUT;
+        let gateways = context.watcher.read_state().view.gateways.clone();
         loop {
-            let view = selection.read_view(context);
+            let mut view = selection.read_view(context);
+            // Format 5 has no record of a gateway whose registration has expired.
+            view.recorded_daemons
+                .extend(gateways.keys().map(|it| (DaemonRole::Gateway, it.clone())));
             match Machines::resolve_names(&view, names) {
                 Ok(machines) => {
                     selection.machines = machines;

@@ -66,12 +66,20 @@ async fn list_volumes(
     check_selectors(&query.label)?;
     survey_members(&context, |_| true).await;
     let _permit = LIST_PERMITS.acquire().await;
-    block_in_place(|| build_volume_list(&context, &query))
+    block_in_place(|| {
+        // Serialization takes longest, and must not delay updates of the view.
+        let (volumes, total_count) = build_volume_list(&context, &query)?;
+        Ok(([("x-total-count", total_count)], Json(volumes)).into_response())
+    })
 }
 
-fn build_volume_list(context: &Context, query: &VolumeQuery) -> Result<Response, Failure> {
+/// Also returns their number without `limit`.
+fn build_volume_list(
+    context: &Context,
+    query: &VolumeQuery,
+) -> Result<(Vec<VolumeStatus>, usize), Failure> {
     let state = context.watcher.read_state();
-    let view = &state.view;
+    let view = &state.build_status_view();
     // An empty list would pass for the truth.
     if let Some(reason) = view.outdated_reason.as_ref().filter(|_| view.volumes.is_empty()) {
         return Err(Failure::new(ErrorCode::NeedsRebuild, reason));
@@ -82,10 +90,7 @@ fn build_volume_list(context: &Context, query: &VolumeQuery) -> Result<Response,
     {
         return Err(super::nodes::explain_unknown_target(node));
     }
-    let (volumes, total_count) = status::list_volumes(view, query);
-    // Serialization takes longest, and must not delay updates of the view.
-    drop(state);
-    Ok(([("x-total-count", total_count)], Json(volumes)).into_response())
+    Ok(status::list_volumes(view, query))
 }
 
 /// Returns the status of one volume.
@@ -105,7 +110,8 @@ async fn get_lineage(
 ) -> Reply<VolumeLineage> {
     survey_members(&context, |record| record.name == name).await;
     let (stored, answers) = survey_volume(&context, &name).await?;
-    let assessment = Assessment::new(&context.watcher.read_state().view, &stored.record);
+    let assessment =
+        Assessment::new(&context.watcher.read_state().build_status_view(), &stored.record);
     Ok(Json(describe_lineage(&Survey::new(&stored.record, answers), &assessment)))
 }
 

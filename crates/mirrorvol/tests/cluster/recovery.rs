@@ -85,11 +85,6 @@ fn assert_return_without_quarantine(cluster: &TestCluster, selector: &str) {
 #[test]
 fn volumes_proceed_without_a_dead_node_which_later_gets_only_the_missed_writes() {
     let (cluster, affected) = start_after_power_cut(&[NODE_A]);
-    // Until its lease expires, the node counts as up, and the status need not name it.
-    wait_until("the node's lease has expired", || {
-        let status = cluster.run(&["cluster", "status"]);
-        status.contains("5 of 6 up").then_some(()).ok_or(status)
-    });
     wait_for_awaited(&cluster, &[(NODE_A, AwaitedKind::Node, affected.len())]);
     assert!((1..VOLUMES.len()).contains(&affected.len()), "affected={affected:?}");
     for volume in VOLUMES.iter().filter(|volume| !affected.contains(*volume)) {
@@ -136,6 +131,22 @@ fn one_command_ends_the_waits_for_a_dead_rack_and_a_dead_gateway() {
     cluster.start_processes(&["gateway-1"]);
     assert_return_without_quarantine(&cluster, "rack-2");
     cluster.assert_images_converge(&VOLUMES);
+}
+
+#[test]
+fn first_status_after_a_power_cut_trusts_no_dead_registration_and_an_idle_gateway_can_be_named() {
+    let dead = ["rack-2", "gateway-0", "gateway-1"];
+    let (cluster, affected) = start_after_power_cut(&dead);
+    let status: ClusterStatus = cluster.query_json(&["cluster", "status"]).unwrap();
+    assert_eq!((status.volumes.unavailable, status.volumes.degraded), (VOLUMES.len(), 0));
+    let awaited = BTreeSet::from_iter(status.awaited.iter().map(|it| it.name.as_str()));
+    assert_eq!(awaited, BTreeSet::from(["gateway-1", "node-2-0", "node-2-1"]));
+    assert_eq!(cluster.get_status(VOLUMES[0]).state, VolumeState::Unavailable);
+
+    // No volume's record names `gateway-0`. Its registration has expired by the second command.
+    let report = proceed_without(&cluster, &dead);
+    assert_eq!(list_volumes(&report, RecoveryOutcome::Recovered), affected, "{report:#?}");
+    assert_eq!(proceed_without(&cluster, &dead), RecoveryReport::default());
 }
 
 #[test]
