@@ -213,6 +213,11 @@ impl CloneMap {
         Ok(is_known)
     }
 
+    /// Fails if a write of the mark of one of `blocks` has failed in this pass.
+    pub fn check_marks(&self, blocks: &BlockSet) -> Result<(), IoError> {
+        self.check_failures(|failed| failed.is_marking(blocks))
+    }
+
     /// Returns whether `blocks` may be made zero, and otherwise requests their marks for this pass.
     pub fn poll_marks(
         &mut self,
@@ -223,7 +228,6 @@ impl CloneMap {
         unmarked.remove_range(0..self.cursor.unwrap_or(0));
         unmarked.remove_range(self.layout.block_count..u64::MAX);
         unmarked.remove_all(&self.marks);
-        self.check_failures(|failed| failed.is_marking(&unmarked))?;
         if !unmarked.is_empty() && self.poll_pages(host, &unmarked)? {
             self.requested_marks.insert_all(&unmarked);
         }

@@ -356,3 +356,16 @@ fn read_sees_a_mark_that_an_earlier_owner_wrote_after_the_page_was_cached() {
         .note_inherited_write(&mut fixture.host, Extent::from_block(LAYOUT.get_page_block(0)));
     assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 1), [0]);
 }
+
+#[test]
+fn trim_does_not_inherit_the_failure_of_an_earlier_trim_of_its_block() {
+    let mut fixture = Fixture::new();
+    let trim = build_trim(FIRST_BLOCK..FIRST_BLOCK + 1);
+    fixture.start_held_write(Handle(1), trim.clone(), CopyMode::Stopped);
+    fixture.layer.submit_request(Handle(2), trim);
+    fixture.finish_held_writes(Err(IoError::NoSpace));
+    fixture.run_pass(CopyMode::Stopped);
+    assert_eq!(fixture.host.client_result.take(), Some(Err(IoError::NoSpace)));
+    fixture.run_passes(CopyMode::Stopped);
+    assert_eq!(fixture.host.client_result, Some(Ok(IoReply::Written)));
+}

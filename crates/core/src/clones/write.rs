@@ -122,7 +122,10 @@ impl ClientWrite {
         if io.writes.has_running_write(&unset_blocks) {
             return Ok(false);
         }
-        self.has_requested_marks = true;
+        // Before its first request, a failure is that of an earlier write to these blocks.
+        if std::mem::replace(&mut self.has_requested_marks, true) {
+            io.map.check_marks(&self.zeroed_blocks)?;
+        }
         io.map.poll_marks(io.host, &self.zeroed_blocks)
     }
 
