@@ -32,6 +32,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_asset!("overview.js", SCRIPT),
     embed_asset!("rack-map.js", SCRIPT),
     embed_asset!("selection.js", SCRIPT),
+    embed_asset!("snapshots.js", SCRIPT),
     embed_asset!("volume-detail.js", SCRIPT),
     embed_asset!("volume-table.js", SCRIPT),
 ];

@@ -16,6 +16,14 @@ export function setToken(token) {
 }
 
 /**
+ * Returns a request body, which carries its own content type.
+ * @param {object} value
+ */
+export function encodeJson(value) {
+  return new Blob([JSON.stringify(value)], { type: "application/json" });
+}
+
+/**
  * @template T
  * @param {string} path
  * @returns {Promise<T>}

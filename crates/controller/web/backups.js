@@ -1,7 +1,7 @@
 // Reverts a volume, and downloads and uploads backup streams.
 
 import { runAction } from "./actions.js";
-import { sendRequest } from "./api.js";
+import { encodeJson, sendRequest } from "./api.js";
 import { createElement, createProgressBar, getElement, updateContent } from "./dom.js";
 import { formatBytes } from "./format.js";
 import { getSelected } from "./selection.js";
@@ -65,9 +65,7 @@ function buildPath(...segments) {
  * @param {string} snapshotId
  */
 async function revertVolume(volume, snapshot, snapshotId) {
-  const body = new Blob([JSON.stringify({ snapshot_id: snapshotId })], {
-    type: "application/json",
-  });
+  const body = encodeJson({ snapshot_id: snapshotId });
   const path = buildPath(volume, "snapshots", snapshot, "revert");
   /** @type {RevertStatus} */
   const { state } = await (await sendRequest(path, {}, { method: "POST", body })).json();

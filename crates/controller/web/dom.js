@@ -61,6 +61,8 @@ function patchChildren(target, source) {
       for (const { name, value } of node.attributes) {
         if (old.getAttribute(name) !== value) old.setAttribute(name, value);
       }
+      // After a click, the attribute no longer determines the state.
+      if (old instanceof HTMLInputElement) old.checked = node.hasAttribute("checked");
       patchChildren(old, node);
     } else if (!old.isEqualNode(node)) {
       old.replaceWith(node);

@@ -1,7 +1,7 @@
 // The tables of gateways and controllers, and the selected nodes with their maintenance and drain.
 
 import { runAction } from "./actions.js";
-import { sendRequest } from "./api.js";
+import { encodeJson, sendRequest } from "./api.js";
 import { createBadge, createElement, createMutedText, createTable, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatLatency, formatNumber } from "./format.js";
 import { buildFragment, getSelected } from "./selection.js";
@@ -118,7 +118,7 @@ function describeStopSafety(
  * @param {boolean} isEnabled
  */
 async function changeTarget(route, target, isEnabled) {
-  const body = new Blob([JSON.stringify({ is_enabled: isEnabled })], { type: "application/json" });
+  const body = encodeJson({ is_enabled: isEnabled });
   const path = `${route}/${encodeURIComponent(target)}`;
   const result = await (await sendRequest(path, {}, { method: "PUT", body, signal: null })).json();
   if (route === "drains") return `The drain of ${target} has ${isEnabled ? "started" : "ended"}.`;

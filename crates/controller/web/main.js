@@ -8,6 +8,7 @@ import { installNodeActions, renderDaemonTable, renderSelectedNodes } from "./ma
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getSelected } from "./selection.js";
+import { clearCheckedVolumes, installSnapshotActions } from "./snapshots.js";
 import {
   loadVolumeEvents,
   loadVolumeLineage,
@@ -172,6 +173,7 @@ function refreshPage() {
 function changeToken(token) {
   setToken(token);
   tokenInput.value = "";
+  clearCheckedVolumes();
   setErrorMessage("");
   refreshPage();
 }
@@ -199,4 +201,5 @@ window.addEventListener("hashchange", refreshPage);
 document.addEventListener("visibilitychange", refreshPage);
 installBackupActions();
 installNodeActions();
+installSnapshotActions();
 refreshPage();

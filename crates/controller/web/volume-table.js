@@ -10,6 +10,7 @@ import {
 } from "./dom.js";
 import { formatBytes, formatCount, formatNumber, formatState } from "./format.js";
 import { buildFragment, getSelected } from "./selection.js";
+import { createVolumeCheckbox } from "./snapshots.js";
 
 const PAGE_ROW_COUNT = 100;
 
@@ -60,6 +61,7 @@ export function renderVolumeTable({ volumes, totalCount }) {
     createElement(
       "div",
       {},
+      createVolumeCheckbox(volume),
       createElement("a", { href: buildFragment("volume", volume.name) }, volume.name),
       createLabelLinks(volume),
     ),

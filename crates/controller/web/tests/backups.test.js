@@ -1,10 +1,10 @@
-// Reverts, downloads and uploads on the page. The tests run in order.
+// Snapshots, reverts, downloads and uploads on the page. The tests run in order.
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { cluster, page, waitForText } from "./browser.js";
+import { cluster, page, waitForCount, waitForText } from "./browser.js";
 import { accessVolume, runCommand } from "./cluster.js";
 
 /** @param {string} name */
@@ -83,4 +83,65 @@ test("a browser with a file picker streams the backup into the chosen file", asy
     headers: { authorization: `Bearer ${cluster.token.trim()}` },
   });
   assert.equal(fileBytes, (await response.arrayBuffer()).byteLength);
+});
+
+/** @param {string} volume */
+function selectCheckbox(volume) {
+  return page.getByRole("checkbox", { name: `Include ${volume} in a snapshot` });
+}
+
+/**
+ * @param {string} name
+ * @param {string} buttonName
+ */
+async function submitSnapshot(name, buttonName) {
+  await page.getByLabel("Snapshot name").fill(name);
+  await clickButton(buttonName);
+}
+
+/**
+ * Returns the name of each snapshot, and the other members of its group.
+ * @param {string} volume
+ */
+async function listSnapshots(volume) {
+  /** @type {SnapshotStatus[]} */
+  const snapshots = JSON.parse((await runCommand("snapshot", "list", volume, "--json")).stdout);
+  return snapshots.map(({ name, group_snapshots }) => [name, ...group_snapshots]);
+}
+
+test("checked volumes get a group snapshot, also across filters", async () => {
+  await selectCheckbox("vm-2").check();
+  // The row of vm-2 is then reused for vm-3.
+  await page.getByLabel("Filter by name").fill("vm-");
+  await waitForCount("#volume-table tbody tr", 3);
+  assert.deepEqual(
+    await Promise.all(["vm-1", "vm-2", "vm-3"].map((name) => selectCheckbox(name).isChecked())),
+    [false, true, false],
+  );
+  await page.getByLabel("Filter by name").fill("vm-3");
+  await waitForCount("#volume-table tbody tr", 1);
+  await selectCheckbox("vm-3").check();
+  await submitSnapshot("<b>", "Create group snapshot");
+  await waitForText("#actions .notice", 'invalid name "<b>"');
+  await submitSnapshot("pair", "Create group snapshot");
+  await waitForText("#actions", "Created vm-2@pair, vm-3@pair, at one point in time.");
+  assert.equal(await page.locator("#snapshot-form").isVisible(), false);
+
+  await selectCheckbox("vm-3").check();
+  await submitSnapshot("single", "Create snapshot");
+  await waitForText("#actions", "Created vm-3@single.");
+  assert.deepEqual(await listSnapshots("vm-2"), [["pair", "vm-3@pair"]]);
+  assert.deepEqual(await listSnapshots("vm-3"), [["pair", "vm-2@pair"], ["single"]]);
+});
+
+test("a group snapshot is refused if a checked volume was replaced", async () => {
+  await selectCheckbox("vm-2").check();
+  await selectCheckbox("vm-3").check();
+  await runCommand("volume", "delete", "vm-3", "--force", "--yes");
+  await runCommand("volume", "create", "vm-3", "--size=1MiB");
+  await submitSnapshot("late", "Create group snapshot");
+  await waitForText("#actions .notice", "volume vm-3 has id");
+  assert.deepEqual([await listSnapshots("vm-2"), await listSnapshots("vm-3")], [[["pair"]], []]);
+  await clickButton("Clear");
+  assert.equal(await selectCheckbox("vm-2").isChecked(), false);
 });
