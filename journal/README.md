@@ -171,6 +171,8 @@ The records of single bugs have [their own index](bugs/README.md).
 
 ### Measurements
 
+- [The speed targets](targets.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [The baseline](baseline.md)
 - [Runs of release 0.1.0](results-0.1.0.md)
 - [Measuring the tail](measuring-the-tail.md)
