@@ -64,17 +64,20 @@ impl Run {
                 self.wait_until_deleted(volume)?;
                 continue;
             }
-            if self.profile.converges_detached {
-                self.detach_volume(volume)?;
-            }
-            let is_attached = !self.profile.converges_detached;
-            if !self.wait_until_healthy(volume, is_attached)? {
+            if !self.recover_volume(volume)? {
                 if self.simulation.cluster.get_oracle(volume).get_record().membership.head.is_some()
                 {
                     outcome = Outcome::AllReplicasLost;
                 }
                 self.delete_lost_volume(volume)?;
                 continue;
+            }
+            // A revert that waits for the operator repeats its trims, so no overlay would be empty.
+            for other in self.simulation.cluster.list_existing_volumes() {
+                let list = &self.simulation.cluster.get_record(other).snapshots;
+                if list.find_active_revert().is_some() {
+                    self.recover_volume(other)?;
+                }
             }
             self.wait_until_healthy(volume, true)?;
             if self.simulation.cluster.get_oracle(volume).has_corruption() {
@@ -99,6 +102,14 @@ impl Run {
             }
         }
         Ok(outcome)
+    }
+
+    /// Returns `false` if no replica with a history is left.
+    fn recover_volume(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+        if self.profile.converges_detached {
+            self.detach_volume(volume)?;
+        }
+        self.wait_until_healthy(volume, !self.profile.converges_detached)
     }
 
     /// Deletes a volume that has lost every replica, or that a rebuild refuses because it has never
