@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use axum::{Json, extract::State};
@@ -40,7 +41,9 @@ use crate::{
     tombstone::Tombstone,
 };
 
-const MAX_REBUILD_ATTEMPTS: usize = 5;
+/// A failed rebuild leaves the cluster unusable, so conflicts end it only after both of these.
+const MIN_ATTEMPT_COUNT: usize = 5;
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_cluster)).routes(routes!(rebuild_cluster))
@@ -78,7 +81,8 @@ async fn rebuild_cluster(
         context.metadata.mark_outdated("an operator reported a restore".into()).await?;
     }
     let mut rebuilt = Vec::new();
-    for _ in 0..MAX_REBUILD_ATTEMPTS {
+    let deadline = Instant::now() + CONFLICT_TIMEOUT;
+    for _ in (0..).take_while(|&count| count < MIN_ATTEMPT_COUNT || Instant::now() < deadline) {
         // Each attempt derives its writes from the replicas, so none is replayed.
         let rebuild = attempt_rebuild(&context, &request, &kept_generations, &mut rebuilt);
         if let Some(report) = run_in_attempt(None, rebuild).await? {

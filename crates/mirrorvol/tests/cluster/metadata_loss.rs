@@ -309,7 +309,7 @@ fn rebuild_is_repeated_if_a_record_changes_after_its_survey() {
     });
     cluster.redirect_etcd_endpoint("controller-0", &endpoint);
     wait_for_detection(&cluster, 3);
-    let limit = cluster.read_metric("controller-0", LISTING_METRIC) + 3 * LISTINGS_PER_SURVEY;
+    let limit = cluster.read_metric("controller-0", LISTING_METRIC) + 12 * LISTINGS_PER_SURVEY;
     listing_limit.store(limit, Ordering::SeqCst);
 
     let report: RebuildReport = cluster.query_json(&REBUILD).unwrap();
