@@ -109,7 +109,7 @@ export async function loadVolumeStatus(name) {
       replica.is_quarantined && replica.state !== "quarantined" && createBadge("quarantined"),
       createResyncBar([replica]),
     ),
-    replica.reason,
+    replica.reason !== null && createMessage("span", {}, replica.reason),
   ]);
   const details = [
     `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)} used`,
