@@ -26,15 +26,56 @@ The two that pass take snapshots, which their request's time identifies.
 - Recording and replay are in `update_entry`, `create_entry` and the deletions, through a task-local. A takeover's first swap runs on another task, so it gets a client that carries the write.
   It uses that client only if the swap has the change: a takeover omits it after an etcd restart, and a recorded detach that never happened would be reported as done.
 - A failed handler that has undone its write calls `forget_writes`. The first design lacked that, and a retryable error would have been replayed for a day.
-- A rebuild can revert a write whose record survives, so a request from before it ends as `interrupted`.
 - Final errors are stored too. Otherwise a delayed duplicate of a refused deletion succeeds later.
 - Ages come from the elected controller's monotonic clock. A lease for each record was rejected: an expired lease fails every other operation of a batch.
 
 A handler that starts a takeover with a change must ask `has_earlier_writes`, since no closure can be replayed there. If it does not, the takeover omits the change.
 
+## Names
+
+The first design stored only the id of the path's volume. Every other name was resolved again by each attempt, until its write was recorded.
+
+| design | result |
+| --- | --- |
+| A resumed bulk deletion spares volumes that are newer than the request | Built and removed. It deleted an older volume that was renamed to one of the names, and it compared two controllers' clocks |
+| Each handler stores its ids with its own first write | A crash before that write leaves the names open, and the client cannot tell which write a crash has followed |
+| **The request's record has the ids from its creation** | chosen. They are listed in the request's order, since 20,000 names exceed a transaction |
+
+The audit of all routes found the same fault in a group's members, a clone's source, a path whose volume did not exist at first, a snapshot's deletion, revert, attachment and detachment,
+and both removals of a node's disk. With the comparisons disabled, a resumed request reverted, cloned and deleted a later snapshot, and removed a node with a new disk.
+An evacuation still ends attachments that its gateway got between two attempts, as its result promises.
+
+## Lost records
+
+After a loss or restore of etcd, a repetition found no record and ran again.
+
+| route | what a repetition could do |
+| --- | --- |
+| deletion or rename by name, revert, removal of a node or disk | destroy or misname later data |
+| detachment, takeover, evacuation, revocation of sharing | fence a later guest |
+| attachment | add a second one, or readmit a fenced client under its id |
+| creation of a volume, clone or snapshot | duplicate one that was renamed, or recreate a deleted one |
+| settings, drain, maintenance, recovery | revert a later change, or waive a later outage |
+| rebuild, revocations, finalization | nothing that a first execution does not; they stay allowed |
+
+| design | why not |
+| --- | --- |
+| Allow the routes that an id makes harmless | Only deletion and growth qualify, so a client still needs another mechanism for the rest |
+| Log the keys on the controllers' disks | It adds a sync to each request, and controllers often share etcd's machines. So it needs the chosen design as a fallback |
+| Store the keys on the volume's replicas | A deleted volume has none, and nor have nodes and bulk requests |
+| Read a time from the key, as in UUIDv7 | It trusts the client's clock |
+| A request header that names etcd's history | A client's middleware would update it between two attempts, which defeats it |
+| **The key starts with an id of etcd's history** | chosen. Another prefix is another key. Keys without one are refused after a rebuild, until the lost records would have expired |
+
+The rejected ones were not built. The price is that a client which ignores the prefix must omit its keys for a day after a rebuild, and that no request resumes across an etcd restart.
+
+One case is undecidable. A restore that nobody reports or detects equals a restart, and a lost key without a prefix equals a new one.
+Refusing it would stop such clients for a day after each power cut, so it runs. A test asserts that.
+
 ## Cost
 
-A key adds two sequential writes. These are medians of 30 alternating requests, on 10 nodes and 3 etcd members on tmpfs, with a release build without LTO.
+A key adds two sequential writes. The check of its history adds one read, or two without a prefix, which the table does not include.
+These are medians of 30 alternating requests, on 10 nodes and 3 etcd members on tmpfs, with a release build without LTO.
 The 32 cores had a load average of about 50, so only the differences mean much.
 
 | request | without a key | with one |

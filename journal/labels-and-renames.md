@@ -27,8 +27,11 @@ The record's key, the gateways' indexes, each host's table of processes and the 
 The wrong guess was that the replicas' name would suffice for a rebuild. A restored record kept its former name, so a client of that name reached the wrong volume,
 and the name's new holder got its id appended. The rebuild now repeats the renames first, through unique names, since volumes may have exchanged theirs.
 
-A gateway also keeps its saved acked positions by name. A rename needs a clean release, so none is pending, unless an operator has given up a dead gateway's.
+A gateway also keeps its saved acked positions by name. A rename releases a volume that awaits one, so none is pending, unless an operator has given up a dead gateway's.
 That gateway, on its return, found neither a record nor a tombstone, and the rolled-back volume stayed in service. It now searches the records for the id.
+
+The first version required a record without any owner. The elected controller takes a degraded volume again after each release, so another controller could lose all ten attempts.
+A controller has no saved acked position, so the record now moves under it. A delay in the elected controller would only have made the race rarer.
 
 ## Open
 
