@@ -295,6 +295,11 @@ fn interrupted_group_snapshot_is_taken_once() {
             Request::new("POST", "/v1/snapshot-groups", json!({"snapshots": members}))
         },
         read_state: |api, volume| {
+            // After the commit, each owner lists its snapshot without the controller.
+            wait_until("no snapshot is pending", || {
+                let states = list_fields(&api.query("/v1/snapshots"), "/snapshot/creation");
+                if states.contains(&json!("pending")) { Err(states) } else { Ok(()) }
+            });
             let snapshots = api.query(&format!("/v1/volumes/{volume}/snapshots"));
             list_fields(&snapshots, "/group_snapshots").into()
         },
