@@ -55,10 +55,11 @@ impl Register {
         });
     }
 
-    /// For a write that several replicas show.
-    pub fn start_write_once(&mut self, write: Stamp, value: Stamp, now: Instant) {
+    /// For a write that began at `start`, and that several replicas show from `now` on.
+    pub fn start_write_once(&mut self, write: Stamp, value: Stamp, start: Instant, now: Instant) {
         if self.versions.iter().all(|version| (version.write, version.value) != (write, value)) {
             self.start_write(write, value, now);
+            self.versions.last_mut().expect("a version was just added").write_start = start;
         }
     }
 
@@ -175,6 +176,18 @@ mod tests {
         register.start_write(fourth, fourth, 8);
         register.acknowledge_write(fourth, 8, 9);
         assert_eq!([SECOND, third, fourth].map(|it| register.is_stale(it)), [true, true, false]);
+    }
+
+    #[test]
+    fn abandoned_write_may_follow_only_a_revert_that_began_before_its_abandonment() {
+        let is_stale_after_revert = |revert_start| {
+            let mut register = create_register_with_pending_write();
+            register.abandon_write(FIRST, 3);
+            register.start_write_once(SECOND, SECOND, revert_start, 5);
+            register.acknowledge_write(SECOND, 0, 6);
+            register.is_stale(FIRST)
+        };
+        assert_eq!([2, 4].map(is_stale_after_revert), [false, true]);
     }
 
     #[test]

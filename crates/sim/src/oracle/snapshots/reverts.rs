@@ -5,6 +5,8 @@
 //! registers, a revert is one write of every sector. The volume is zero past its size whenever its
 //! directory is written without an active intent or a damaged snapshot.
 
+use std::collections::BTreeMap;
+
 use mirrorvol_core::{
     block::Extent,
     counter::{Epoch, Sequence},
@@ -20,6 +22,7 @@ use mirrorvol_core::{
 use super::{DIRECTORY_ENTRY_BYTES, Oracle, ReplicaSnapshot};
 use crate::{
     content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp},
+    oracle::register::Instant,
     violation::{CheckResult, ensure},
 };
 
@@ -44,6 +47,9 @@ pub struct RevertModel {
     events: Vec<(Sequence, Fence, Event)>,
     /// The write of each `Event::Change`.
     changed_extents: Vec<(Sequence, Extent)>,
+    /// When a replica first stored the intent of each revert. An owner executes the clients' later
+    /// requests after the revert, also those of a client that has left unnoticed.
+    start_times: BTreeMap<u64, Instant>,
 }
 
 fn get_stamp(revert_id: u64) -> Stamp {
@@ -119,6 +125,9 @@ impl Oracle {
                 return Ok(());
             }
         };
+        if let Some(intent) = event.find_active_intent() {
+            self.snapshots.reverts.start_times.entry(intent.revert_id).or_insert(self.clock);
+        }
         if is_directory && !is_mixed && event.find_active_intent().is_none() {
             self.check_zero_tail(write, after)?;
         }
@@ -218,6 +227,7 @@ impl Oracle {
             self.snapshots.requests.remove(&created_millis);
         }
         let now = self.advance_clock();
+        let start = self.snapshots.reverts.start_times[&intent.revert_id] + 1;
         let (stamp, image) =
             (get_stamp(intent.revert_id), &self.snapshots.creations[&intent.snapshot_id].1);
         for index in indexes {
@@ -234,7 +244,7 @@ impl Oracle {
             };
             values
                 .into_iter()
-                .for_each(|it| self.registers[index].start_write_once(stamp, it, now));
+                .for_each(|it| self.registers[index].start_write_once(stamp, it, start, now));
         }
     }
 
