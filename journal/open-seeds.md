@@ -485,6 +485,7 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | 514004983 reverts S `--clones` | known issue, and the operator | A revert's write needs a former disk. The operator checked only the blocks of clients' writes | It follows the advice |
 | 410059106 reverts S | simulator | A second volume's revert waited for the operator, and repeated its trims each second, while the check of the first waited for idle nodes | The operator ends every revert first |
 | 410089357 reverts `--clones` | oracle | A client sent a write to the owner that undid an import, and left unnoticed. That write rightly followed the undo, which the oracle took to begin with its first change | A revert begins when its intent is stored: `abandoned_write_may_follow_only_a_revert_that_began_before_its_abandonment` |
+| 187 reverts `--clones` | limit, and the operator | A resync that writes need waits for a snapshot's last copy. A read-only owner still listed that snapshot as damaged after it had repaired the directory, so the operator ignored the advice | It follows the advice |
 
 **Built and removed: overwriting a clone's lost block.** In 20d55ca2, a write of data skipped the failed fill and passed those blocks to the snapshots' copier, which never saved their zeros.
 The write waited for absent replicas. If one showed the block as unset it was filled, and otherwise the snapshots lost it, as in an ordinary volume. The four seeds passed with an operator that deleted nothing for a stopped copy.

@@ -138,7 +138,9 @@ impl Run {
             if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
                 return run.may_have_lost_directory(volume);
             }
-            !run.simulation.cluster.get_record(volume).snapshots.is_damaged(it)
+            // A read-only owner keeps listing the damage after it has repaired the directory.
+            let list = &run.simulation.cluster.get_record(volume).snapshots;
+            (!list.is_damaged(it) || (list.is_provisional && run.may_have_lost_directory(volume)))
                 && run.has_replica_reason(volume, &format!("@{})", it.name))
                 && run.may_have_lost_entry(volume)
         })
