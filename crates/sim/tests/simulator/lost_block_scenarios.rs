@@ -248,6 +248,9 @@ fn bitmap_of_a_rebuilt_replica_covers_the_streamed_writes() {
     script.write_block(BLOCKS[1]);
     script.release_messages();
     script.wait_until_in_sync(&[B, C, D]);
+    // The region of `BLOCK` was only copied, and the next one has the streamed write.
+    let regions = script.get_replica(C).bitmap.get_regions();
+    assert_eq!([regions.contains(0), regions.contains(1)], [false, true]);
 
     script.cut_power(&[B, D]);
     restart_with_read_errors(&mut script);
