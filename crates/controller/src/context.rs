@@ -158,7 +158,7 @@ impl Context {
     pub fn describe_volume(&self, record: &VolumeRecord) -> VolumeStatus {
         let state = self.watcher.read_state();
         let view = &state.build_status_view();
-        describe_volume(view, &Assessment::new(view, record))
+        describe_volume(view, &Assessment::new(view, &state.build_status_record(record)))
     }
 
     /// Logs `message`, and adds it to the volume's history.

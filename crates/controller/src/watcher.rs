@@ -11,7 +11,7 @@ use mirrorvol_api::{DaemonRole, ErrorCode};
 use mirrorvol_core::{
     continuity::is_record_rolled_back,
     id::{DiskId, Incarnation, Name},
-    record::{StoredRecord, VolumeRecord},
+    record::{OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{
     Change, Client, ControllerRecord, ControllerRegistration, Entry, EtcdHealth, GatewayRecord,
@@ -204,7 +204,25 @@ impl WatchedState {
             node.process.take_if(|it| self.silent_processes.contains(&it.incarnation));
         }
         view.gateways.retain(|_, it| !self.silent_processes.contains(&it.incarnation));
+        for stored in view.volumes.values_mut() {
+            if let Cow::Owned(record) = self.build_status_record(&stored.record) {
+                Arc::make_mut(stored).record = record;
+            }
+        }
         Cow::Owned(view)
+    }
+
+    /// No probe reaches another controller. So while any process is silent, a controller counts as the
+    /// owner only of a record that was confirmed since the etcd restart.
+    pub fn build_status_record<'a>(&self, record: &'a VolumeRecord) -> Cow<'a, VolumeRecord> {
+        let mut record = Cow::Borrowed(record);
+        if !self.silent_processes.is_empty()
+            && record.membership.owner.as_ref().is_some_and(|it| it.kind == OwnerKind::Controller)
+            && !self.view.continuity.covers_record(&record)
+        {
+            record.to_mut().membership.owner = None;
+        }
+        record
     }
 
     /// Returns the lowest `latency_target` of the running nodes.

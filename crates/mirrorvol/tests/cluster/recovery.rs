@@ -150,6 +150,21 @@ fn first_status_after_a_power_cut_trusts_no_dead_registration_and_an_idle_gatewa
 }
 
 #[test]
+fn first_status_after_a_power_cut_trusts_no_report_of_a_dead_controller() {
+    let options = ["--controllers=2", "--set=node.resync_bytes_per_second=1MiB"];
+    let cluster = TestCluster::start_with_options(Topology::default(), &options);
+    cluster.create_volume(VOLUME, 64 * MIB);
+    cluster.stop(&[NODE_C]);
+    cluster.write_detached(0..64 * MIB);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_replica_state(VOLUME, NODE_C, ReplicaState::Resyncing);
+    let status: ClusterStatus = cluster.query_json(&["cluster", "status"]).unwrap();
+    cut_power(&cluster, &[status.elected_controller.unwrap().as_str(), NODE_B]);
+    let status = cluster.get_status(VOLUME);
+    assert_eq!(status.state, VolumeState::Unavailable, "{status:#?}");
+}
+
+#[test]
 fn dead_gateway_is_named_by_each_of_its_volumes() {
     let (cluster, _) = start_after_power_cut(&["gateway-1"]);
     wait_for_awaited(&cluster, &[("gateway-1", AwaitedKind::Gateway, VOLUMES.len())]);
