@@ -385,6 +385,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A partly resynced replica was offered as merely behind](mixed-replica-offered-as-behind.md)
 - [A refused deletion advised `--force` for a live successor](deletion-advised-force.md)
 - [Advice and previews hid a loss of data](advice-that-lost-data.md)
+- [After a power cut, the status trusted renewed leases](dead-registration-shown-as-up.md)
 - [Changes left no event](operator-events-lost.md)
 - [`cluster status` omitted a stopped gateway that blocked new TCP clients](status-omits-awaited-gateway.md)
 - [`GatewayWithoutEtcd` fired after a short outage had ended](gateway-alert-after-outage.md)
