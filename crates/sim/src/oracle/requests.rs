@@ -92,8 +92,10 @@ impl Oracle {
     /// The client has disconnected and will get no reply. Returns what it has to resend.
     pub fn abandon_request(&mut self, id: RequestId) -> Operation {
         let stamp = Stamp::from_request(id);
-        let operation = self.requests.remove(&stamp).expect("the request is pending").operation;
+        let request = self.requests.remove(&stamp).expect("the request is pending");
         let now = self.advance_clock();
+        self.record_abandoned_write(&request, now);
+        let operation = request.operation;
         for register in &mut self.registers[self.layout.find_indexes(operation.sectors.clone())] {
             register.abandon_write(stamp, now);
         }

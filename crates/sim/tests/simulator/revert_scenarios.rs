@@ -10,20 +10,21 @@ use mirrorvol_core::{
     id::SnapshotId,
     message::{OwnerRequest, Request},
     snapshot::{
-        ImportedSnapshot, MAP_PAGE_ENTRIES, RevertGoal, RevertObstacle, RevertOutcome, RevertStage,
-        SnapshotArea, SnapshotError, SnapshotRequest, request_creation, request_deletion,
+        ImportedSnapshot, MAP_PAGE_ENTRIES, RevertGoal, RevertObstacle, RevertOutcome,
+        RevertProgress, RevertStage, SnapshotArea, SnapshotError, SnapshotRequest,
+        request_creation, request_deletion,
     },
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
     content::{BLOCK_SECTORS, Layout, SECTOR_BYTES, Stamp},
     oracle::{Operation, OperationKind},
-    simulation::{Corruption, DISK_BYTES, Fault, Query},
+    simulation::{Corruption, DISK_BYTES, Fault, Query, SCRIPT_CLIENT},
     swarm::{Focus, Workload, run_seeds},
 };
 use rayon::prelude::*;
 
-use crate::script::{A, B, C, SECOND, Script, expect_no_violation};
+use crate::script::{A, B, C, SECOND, Script, expect_no_violation, get_owner_request};
 
 /// Two map pages of the volume, and one that only a larger import has.
 const BLOCKS: [u64; 5] = [0, 1, 2, 1500, 2500];
@@ -146,6 +147,40 @@ fn oracle_lets_a_diff_list_an_equal_block_only_if_a_revert_between_its_snapshots
     assert!(is_accepted(0, 2, BLOCKS[0]));
     assert!(!is_accepted(0, 2, BLOCKS[2]));
     assert!(!is_accepted(2, 3, BLOCKS[0]));
+}
+
+#[test]
+fn oracle_lets_a_diff_list_a_block_that_an_interrupted_revert_has_only_saved() {
+    let (mut script, _) = start_with_two_snapshots();
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[A, B, C]);
+        matches!(request, Some(OwnerRequest::Write { write, .. }) if write.extent.first_block < VOLUME_BLOCKS)
+    });
+    script.request_first_snapshot(false);
+    script.run_for(SECOND / 10);
+    script.abandon_writer();
+    script.update_record(|record| {
+        let revert = record.snapshots.revert.as_deref_mut().unwrap();
+        revert.stage = RevertStage::Reverting(RevertProgress::default());
+    });
+    let second_id = script.get_snapshot(1).id;
+    script.request_revert(RevertGoal::Snapshot { id: second_id, skips_lost_blocks: false });
+    script.wait_for_revert(RevertOutcome::Completed);
+    script.take_snapshot("third", AREA);
+    let query = Query::FindChanges(script.get_snapshot(1), script.get_snapshot(2));
+    assert_eq!(script.run_query(query, None), Ok(()));
+}
+
+#[test]
+fn oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left() {
+    let (mut script, _) = start_with_two_snapshots();
+    script.request_first_snapshot(false);
+    let id = script.submit_write(BLOCKS[0]);
+    script.simulation.cluster.disconnect_client(script.host, SCRIPT_CLIENT);
+    script.wait_for_revert(RevertOutcome::Completed);
+    script.run_for(SECOND);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::from_request(id)));
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,7 @@
 //! registers, a revert is one write of every sector. The volume is zero past its size whenever its
 //! directory is written without an active intent or a damaged snapshot.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use mirrorvol_core::{
     block::Extent,
@@ -19,10 +19,10 @@ use mirrorvol_core::{
     },
 };
 
-use super::{DIRECTORY_ENTRY_BYTES, Oracle, ReplicaSnapshot};
+use super::{DIRECTORY_ENTRY_BYTES, Oracle, PAGE_BLOCKS, ReplicaSnapshot};
 use crate::{
     content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp},
-    oracle::register::Instant,
+    oracle::{OperationKind, register::Instant, requests::PendingRequest},
     violation::{CheckResult, ensure},
 };
 
@@ -45,11 +45,20 @@ enum Event {
 pub struct RevertModel {
     /// Empty until the first intent. A replayed write has an item for each fence.
     events: Vec<(Sequence, Fence, Event)>,
-    /// The write of each `Event::Change`.
+    /// The write of each `Event::Change`, and each block that was saved for one.
     changed_extents: Vec<(Sequence, Extent)>,
-    /// When a replica first stored the intent of each revert. An owner executes the clients' later
-    /// requests after the revert, also those of a client that has left unnoticed.
-    start_times: BTreeMap<u64, Instant>,
+    /// The owner's epoch, the image indexes and the time of each write that its client has abandoned.
+    abandoned_writes: Vec<(Epoch, Range<usize>, Instant)>,
+}
+
+impl RevertModel {
+    /// An owner defers its clients' writes until its revert has ended. So the revert of the owner of
+    /// `epoch` counts as started when such a write of the sector `index` was abandoned.
+    fn find_start_time(&self, epoch: Epoch, index: usize, now: Instant) -> Instant {
+        let deferred =
+            self.abandoned_writes.iter().filter(|it| it.0 == epoch && it.1.contains(&index));
+        deferred.map(|it| it.2).fold(now, Instant::min)
+    }
 }
 
 fn get_stamp(revert_id: u64) -> Stamp {
@@ -68,12 +77,48 @@ impl Event {
 }
 
 impl Oracle {
-    /// Returns whether a revert or an import has written `block` between the creations of `old` and `new`.
+    /// Returns whether a revert or an import has written or saved `block` between the creations of `old` and `new`.
     pub(super) fn is_reverted_between(&self, block: u64, old: SnapshotId, new: SnapshotId) -> bool {
         let [start, end] = [old, new].map(|id| self.snapshots.creations[&id].0);
         self.snapshots.reverts.changed_extents.iter().any(|(sequence, extent)| {
             (start..end).contains(sequence) && extent.to_range().contains(&block)
         })
+    }
+
+    pub(in crate::oracle) fn record_abandoned_write(
+        &mut self,
+        request: &PendingRequest,
+        now: Instant,
+    ) {
+        let is_write = matches!(
+            request.operation.kind,
+            OperationKind::Write | OperationKind::WriteZeros { .. }
+        );
+        if is_write && self.snapshots.has_creations() {
+            let indexes = self.layout.find_indexes(request.operation.sectors.clone());
+            self.snapshots.reverts.abandoned_writes.push((request.epoch, indexes, now));
+        }
+    }
+
+    /// `write` stores the map page `page_index` under `intent`. The blocks that it has saved for the
+    /// revert stay marked, even if their own writes never follow.
+    fn record_saved_blocks(
+        &mut self,
+        write: &Write,
+        page_index: u64,
+        intent: RevertIntent,
+        after: &ReplicaSnapshot,
+    ) {
+        let Content::Data(page) = &write.content else { return };
+        for (block, entry) in (page_index * PAGE_BLOCKS..).zip(page.to_data().as_chunks::<4>().0) {
+            if *entry != [0; 4]
+                && self.layout.get_block_stamps(&after.image, block)
+                    != self.get_snapshot_block(intent.snapshot_id, block)
+            {
+                let saved = (write.sequence, Extent::from_block(block));
+                self.snapshots.reverts.changed_extents.push(saved);
+            }
+        }
     }
 
     /// Returns the events in the history of `head` before `end`, newest first.
@@ -101,8 +146,11 @@ impl Oracle {
             Content::ConflictMark => return Ok(()),
             _ => None,
         };
+        let page_index = area.find_page_index(write.extent.first_block);
         if (self.snapshots.reverts.events.is_empty() && stored.is_none())
-            || (write.extent.first_block >= area.first_block && !is_directory)
+            || (write.extent.first_block >= area.first_block
+                && !is_directory
+                && page_index.is_none())
         {
             return Ok(());
         }
@@ -114,6 +162,10 @@ impl Oracle {
             earlier.iter().filter(|(_, event)| matches!(event, Event::Directory(_)));
         let previous =
             directories.next().and_then(|&(epoch, it)| Some((epoch, it.find_active_intent()?)));
+        if let Some(page_index) = page_index {
+            previous.inspect(|it| self.record_saved_blocks(write, page_index, it.1, after));
+            return Ok(());
+        }
         let event = match (is_directory, previous) {
             (true, _) => Event::Directory(stored),
             (false, Some((epoch, intent))) => {
@@ -125,9 +177,6 @@ impl Oracle {
                 return Ok(());
             }
         };
-        if let Some(intent) = event.find_active_intent() {
-            self.snapshots.reverts.start_times.entry(intent.revert_id).or_insert(self.clock);
-        }
         if is_directory && !is_mixed && event.find_active_intent().is_none() {
             self.check_zero_tail(write, after)?;
         }
@@ -165,7 +214,7 @@ impl Oracle {
     }
 
     /// Returns the image indexes of the sectors past the volume's size.
-    fn find_tail_indexes(&self, after: &ReplicaSnapshot) -> std::ops::Range<usize> {
+    fn find_tail_indexes(&self, after: &ReplicaSnapshot) -> Range<usize> {
         let size_bytes = self.record.volume.size_bytes.max(after.replica.volume.size_bytes);
         self.layout.find_indexes(size_bytes / SECTOR_BYTES..u64::MAX)
     }
@@ -209,7 +258,7 @@ impl Oracle {
         &mut self,
         intent: RevertIntent,
         after: &ReplicaSnapshot,
-        indexes: std::ops::Range<usize>,
+        indexes: Range<usize>,
     ) {
         // A rebuilt record accepts a creation before it shows the revert, which then precedes that.
         for request in &self.record.snapshots.requests {
@@ -227,7 +276,6 @@ impl Oracle {
             self.snapshots.requests.remove(&created_millis);
         }
         let now = self.advance_clock();
-        let start = self.snapshots.reverts.start_times[&intent.revert_id] + 1;
         let (stamp, image) =
             (get_stamp(intent.revert_id), &self.snapshots.creations[&intent.snapshot_id].1);
         for index in indexes {
@@ -242,9 +290,11 @@ impl Oracle {
                 true => vec![image[index]],
                 false => vec![stored],
             };
-            values
-                .into_iter()
-                .for_each(|it| self.registers[index].start_write_once(stamp, it, start, now));
+            let start =
+                self.snapshots.reverts.find_start_time(after.replica.fence.epoch, index, now);
+            for value in values {
+                self.registers[index].start_write_once(stamp, value, start, now);
+            }
         }
     }
 
