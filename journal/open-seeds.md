@@ -480,12 +480,14 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | 180023390, 160324656 and others | product | A blank replica blocked the confirmation | [Fixed](bugs/blank-replica-blocked-confirmation.md) |
 | 160085558 | product | A rebuild that kept the parent of a prepared entry did not fence its owner | Fixed: `rebuild_that_keeps_the_parent_of_a_prepared_head_fences_its_owner` |
 | 150012859, at 5d7f49a0 | oracle | Both members of the head were wiped and named with `--lost-node`. The oracle accepted a return to an ancestor, but not to a prepared sibling | Corrected: `rebuild_continues_from_a_sibling_only_if_the_operator_names_every_member_of_the_head`. 200000024 had that signature, and no longer reproduces |
-| 180122884, 180152419, 180143820, 100397 | known issue, and the operator | A write needs the fill of a clone's lost block. The operator ignored the advice if a lack of space had replaced the copy's error, or if the lost block was the header | It follows the advice |
+| 180122884, 180152419, 180143820, 100397, 410102569, 410104891 | known issue, and the operator | A write needs the fill of a clone's lost block. The operator ignored the advice if a lack of space had replaced the copy's error, or if the lost block was the header | It follows the advice |
 | 17034, 380, 410057025 | limit, and the operator | The pool is unreadable. The operator followed that advice only for a revert | It follows it for a write too |
 | 514004983 reverts S `--clones` | known issue, and the operator | A revert's write needs a former disk. The operator checked only the blocks of clients' writes | It follows the advice |
 | 410059106 reverts S | simulator | A second volume's revert waited for the operator, and repeated its trims each second, while the check of the first waited for idle nodes | The operator ends every revert first |
-| 410089357 reverts `--clones` | oracle | A client sent a write to the owner that undid an import, and left unnoticed. That write rightly followed the undo, which the oracle took to begin with its first change | A revert begins when its intent is stored: `abandoned_write_may_follow_only_a_revert_that_began_before_its_abandonment` |
+| 410089357 reverts `--clones` | oracle | A client sent a write to the owner that undid an import, and left unnoticed. That write rightly followed the undo, which the oracle took to begin with its first change | A write that was abandoned at the reverting owner may follow its revert: `oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left`. The first correction also freed the importer's writes, and was narrowed |
 | 187 reverts `--clones` | limit, and the operator | A resync that writes need waits for a snapshot's last copy. A read-only owner still listed that snapshot as damaged after it had repaired the directory, so the operator ignored the advice | It follows the advice |
+
+`--attachments` passes the 200,000 seeds from 500000000 on at 6bbc9bbe, and the 200,000 from 520000000 on at f0fef874.
 
 **Built and removed: overwriting a clone's lost block.** In 20d55ca2, a write of data skipped the failed fill and passed those blocks to the snapshots' copier, which never saved their zeros.
 The write waited for absent replicas. If one showed the block as unset it was filled, and otherwise the snapshots lost it, as in an ordinary volume. The four seeds passed with an operator that deleted nothing for a stopped copy.
