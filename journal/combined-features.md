@@ -18,7 +18,7 @@ The first test at first stopped one node of the clone. An absent node makes the 
 
 ## Seeds
 
-With the damage restored, 4 of the first 24,000 seeds of `--profile reverts --snapshots` failed, and 2 of the first 8,000 with `--clones`. Later runs added four.
+With the damage restored, 4 of the first 24,000 seeds of `--profile reverts --snapshots` failed, and 2 of the first 8,000 with `--clones`. Later runs added the others.
 The trace did not show a record's snapshots, so three of them stayed unexplained until it did. All have `--snapshots`, and C means `--clones`.
 
 | seed | fault | cause | test |
@@ -30,12 +30,15 @@ The trace did not show a record's snapshots, so three of them stayed unexplained
 | 304001171 reverts C | oracle | A read-only owner hid a snapshot whose deletion was requested. The request was unanswered, so no command had reported that deletion | `oracle_counts_a_deletion_once_its_request_is_answered` |
 | 2778 reverts C | oracle | The last snapshot was deleted, and the directory was lost before the record showed that. Its zero copy equals one that format 2 never wrote, so the snapshot is listed as damaged until its deletion is answered or repeated | `oracle_lets_a_lost_directory_damage_a_snapshot_only_if_its_deletion_has_zeroed_the_copy` |
 | 16683 reverts | oracle | Reverts ran between two attempts of one group command. Since e338a709, each attempt is checked from its own start | |
+| 430008607 reverts | oracle | A revert saved a block, and its owner crashed before the write. The diff lists that block, like one of a client's failed write | `oracle_lets_a_diff_list_a_block_that_an_interrupted_revert_has_only_saved` |
+| 430000765 reverts | oracle | An owner deferred a write during its undo, and the client left unnoticed. That write rightly followed the undo | `oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left` |
+| 420003758 reverts C | product | A queued trim got the ENOSPC of the trim before it, without an attempt of its own | `trim_does_not_inherit_the_failure_of_an_earlier_trim_of_its_block` |
 | 17034 reverts, 380 reverts C | `NoConvergence` | A write waits while map pages have no intact copy. This looks like the documented limit of an unreadable pool, and was not traced further | |
 
 At 6bbc9bbe with only the oracle's corrections, 180126292, 180123467 and 2778 converge, and the product's three seeds still fail. 304001171 fails only at 8f5acf60, whose trace shows the cause.
 
 The first fix of 2778 let the loader drop a listed snapshot whose header is zero. The seed then converged, but only because another change had shifted its random numbers: the new test also passed without the fix.
-A node never reads a zero block, so the directory is lost only with its page of checksums, which has the headers too. That change was removed.
+In the seed, the directory was lost with its page of checksums, which has the headers too, so that rule could not apply. It was removed.
 
 ## Data past the size
 
