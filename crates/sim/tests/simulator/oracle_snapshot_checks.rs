@@ -1,4 +1,4 @@
-//! What the oracle concludes about snapshots that several histories share.
+//! Snapshots that several histories share, and what the oracle concludes about them.
 
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
@@ -23,6 +23,17 @@ const AREA: SnapshotArea =
 
 fn check_list(script: &Script) -> CheckResult {
     script.simulation.cluster.get_oracle(0).check_snapshot_list()
+}
+
+/// Starts C, whose resync then gets only the stream.
+fn start_stalled_resync(script: &mut Script) {
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { .. }, .. }))
+    });
+    script.start_nodes(&[C]);
+    script.wait_until("the resync", |script| {
+        script.simulation.cluster.get_replica(C, 0).is_some_and(|it| !it.summary.is_intact())
+    });
 }
 
 /// C lists the second snapshot as damaged, in a write that has the sequence of its creation.
@@ -50,13 +61,7 @@ fn oracle_takes_no_content_of_a_snapshot_from_another_history() {
     script.write_block(0);
     script.request_snapshot("second");
     script.wait_for_snapshot_count(2);
-    script.hold_messages(|_, message| {
-        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { .. }, .. }))
-    });
-    script.start_nodes(&[C]);
-    script.wait_until("the resync", |script| {
-        script.simulation.cluster.get_replica(C, 0).is_some_and(|it| !it.summary.is_intact())
-    });
+    start_stalled_resync(&mut script);
     script.simulation.parent.behavior.corrupt_block = None;
     let stamp = script.write_block(1);
     script.wait_until("the stream", |script| script.get_stored_stamp(C, 1) == stamp);
@@ -86,8 +91,8 @@ fn oracle_counts_a_deletion_once_its_request_is_answered() {
     assert_eq!([false, true].map(check_return), [true, false]);
 }
 
-#[test]
-fn oracle_requires_an_aborted_snapshot_only_in_the_history_that_has_listed_it() {
+/// Stops before the commit of a group that has only this volume.
+fn start_with_taken_group() -> (Script, GroupCreation) {
     let mut script = Script::start_with(1, 1, 3);
     let group_id =
         ActiveFormat::new(Format::NEWEST).gate_value(Feature::GroupSnapshots, 1).unwrap();
@@ -100,6 +105,25 @@ fn oracle_requires_an_aborted_snapshot_only_in_the_history_that_has_listed_it() 
         let phase = find_phase(&script);
         script.wait_until("the owner's answer", |script| find_phase(script) != phase);
     }
+    (script, creation)
+}
+
+#[test]
+fn promotion_of_a_partly_resynced_replica_lists_no_uncommitted_snapshot_of_a_group() {
+    let (mut script, _) = start_with_taken_group();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.write_block(0);
+    start_stalled_resync(&mut script);
+    script.cut_power(&[A, B]);
+    script.abandon_writer();
+    script.force_promote(C);
+    script.wait_for_snapshot_count(0);
+}
+
+#[test]
+fn oracle_requires_an_aborted_snapshot_only_in_the_history_that_has_listed_it() {
+    let (mut script, creation) = start_with_taken_group();
     script.inject_fault(Fault::ShutDownNode(C));
     script.wait_until_in_sync(&[A, B]);
     script.update_record(|record| creation.abort_request(record));
