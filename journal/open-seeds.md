@@ -4,7 +4,7 @@
 
 ## Open
 
-No known seed loses a write or returns a wrong answer. These waits and errors remain, and all but the last two rows have an expected failure.
+No known seed returns a wrong answer, or loses a block that is undamaged on any replica. These waits and errors remain, and each row but the last has an expected failure.
 
 | case | seeds, at their commits | test |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ No known seed loses a write or returns a wrong answer. These waits and errors re
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
 | A trim of a zero region does not repair undetected damage to the digests | 410000593 | `trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests` |
-| A trimmed block fails with EIO after faults on every replica. One has corrupt data and checksums there, reads it as zeros directly after a recovery that replays its log, and as corrupt within a second. The cause in the storage engine is not found | 430000460 general S, which fails at 84f2caeb | none |
+| An unlogged install overwrites a block from which the target could have rebuilt a corrupt page of checksums. The resync then copies that page's other blocks, so one that every source has lost too stays unreadable. Verifying the page before the write would fix that, for one more read in each region; it is not built | 430000460 general S, at 84f2caeb | `unlogged_install_lets_a_corrupt_page_of_checksums_be_rebuilt` |
 | Misdirected writes truncate the log of a blank replica, and only its second recovery marks it as damaged. The oracle does not expect that mark. No write is acknowledged | 132125269, at 6f56f883 | none; the oracle is not corrected |
 
 A write also waits while most of the snapshot pool and a map page are lost on every member (17034, 380). That is a documented limit.
@@ -485,7 +485,7 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | 17034, 380, 410057025 | limit, and the operator | The pool is unreadable. The operator followed that advice only for a revert | It follows it for a write too |
 | 514004983 reverts S `--clones` | known issue, and the operator | A revert's write needs a former disk. The operator checked only the blocks of clients' writes | It follows the advice |
 | 410059106 reverts S | simulator | A second volume's revert waited for the operator, and repeated its trims each second, while the check of the first waited for idle nodes | The operator ends every revert first |
-| 410089357 reverts `--clones` | oracle | A client sent a write to the owner that undid an import, and left unnoticed. That write rightly followed the undo, which the oracle took to begin with its first change | A write that was abandoned at the reverting owner may follow its revert: `oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left`. The first correction also freed the importer's writes, and was narrowed |
+| 410089357, 410118354 reverts `--clones` | oracle | A client sent a write to the owner that undid an import, and left unnoticed. That write rightly followed the undo, which the oracle took to begin with its first change | A write that was abandoned at the reverting owner may follow its revert: `oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left`. The first correction also freed the importer's writes, and was narrowed |
 | 187 reverts `--clones` | limit, and the operator | A resync that writes need waits for a snapshot's last copy. A read-only owner still listed that snapshot as damaged after it had repaired the directory, so the operator ignored the advice | It follows the advice |
 
 `--attachments` passes the 200,000 seeds from 500000000 on at 6bbc9bbe, and the 200,000 from 520000000 on at f0fef874.

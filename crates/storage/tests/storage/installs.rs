@@ -2,7 +2,7 @@
 
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
-    block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     counter::Sequence,
     format::Format,
     id::VolumeId,
@@ -254,4 +254,43 @@ fn installs_bypass_the_log_only_in_their_format() {
         }
         store.recover_copy().verify_shutdown();
     }
+}
+
+/// Corrupts the stored checksums of blocks 0 and 1, and installs block 0. The image could supply
+/// both checksums until then.
+fn install_beside_corrupt_checksums(config: StorageConfig) {
+    let config = StorageConfig { table_backlog_bytes: 0, ..config };
+    let mut store = TestStore::open(SimulatedDisk::new(0), config, 0);
+    store.create_replica(VOLUME, 2 * REGION_BLOCKS);
+    for first_block in [0, REGION_BLOCKS] {
+        store.write_blocks(VOLUME, first_block..first_block + USED_BLOCKS);
+        store.run_checkpoint();
+    }
+    begin_resync(&mut store);
+    store.engine.shut_down(&mut store.disk).unwrap();
+    let extents = vec![Extent::from_block(0)];
+    let blocks = store.generate_blocks(VOLUME, &extents, 0);
+    // A verified recovery would cache the page.
+    let mut store = TestStore::open(store.crash_copy(), store.config.clone(), 0);
+    store.disk.overwrite_bytes(FileId::Table(VOLUME), BLOCK_BYTES as u64, &[7; 2 * CHECKSUM_BYTES]);
+    store.engine.append_record(VOLUME, ReplicaRecord::Install { extents, blocks });
+    store.engine.poll_install_durability(VOLUME);
+    store.complete_operations();
+    store.engine.shut_down(&mut store.disk).unwrap();
+
+    let mut store = TestStore::open(store.crash_copy(), store.config.clone(), 0);
+    let corrupt_blocks = store.list_corrupt_blocks(VOLUME, &[Extent::from_block(1)]);
+    assert_eq!(corrupt_blocks, [], "the install has made a corrupt page of checksums permanent");
+}
+
+#[test]
+fn logged_install_lets_a_corrupt_page_of_checksums_be_rebuilt() {
+    install_beside_corrupt_checksums(build_small_config());
+}
+
+/// Known issue, from seed 430000460: the resync must then copy the page's other blocks too.
+#[test]
+#[should_panic(expected = "the install has made a corrupt page of checksums permanent")]
+fn unlogged_install_lets_a_corrupt_page_of_checksums_be_rebuilt() {
+    install_beside_corrupt_checksums(enable_unlogged_installs(build_small_config()));
 }
