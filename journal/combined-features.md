@@ -32,7 +32,7 @@ The trace did not show a record's snapshots, so three of them stayed unexplained
 | 16683 reverts | oracle | Reverts ran between two attempts of one group command. Since e338a709, each attempt is checked from its own start | |
 | 430008607 reverts | oracle | A revert saved a block, and its owner crashed before the write. The diff lists that block, like one of a client's failed write | `oracle_lets_a_diff_list_a_block_that_an_interrupted_revert_has_only_saved` |
 | 430000765 reverts | oracle | An owner deferred a write during its undo, and the client left unnoticed. That write rightly followed the undo | `oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left` |
-| 430009419 general C | product | After the promotion of a partly resynced replica, its owner listed an aborted group's snapshot as damaged, from the header. It vanished when the operator returned to an intact history | `promotion_of_a_partly_resynced_replica_lists_no_uncommitted_snapshot_of_a_group` |
+| 430010735 restores C, 430009419 general C | **product** | A promotion aborted the record's group. After a restore of etcd, that deleted a listed snapshot, whose tentative flag the promoted replica still had. Without one, it deleted a snapshot that an earlier promotion had listed as damaged. A promotion now drops the request, as a rebuild does | `promotion_keeps_a_listed_snapshot_whose_request_a_restore_has_brought_back` |
 | 420003758 reverts C | product | A queued trim got the ENOSPC of the trim before it, without an attempt of its own | `trim_does_not_inherit_the_failure_of_an_earlier_trim_of_its_block` |
 | 17034 reverts, 380 reverts C | `NoConvergence` | A write waits while map pages have no intact copy. This looks like the documented limit of an unreadable pool, and was not traced further | |
 

@@ -30,7 +30,7 @@ etcd is the log of this two-phase commit, and an owner cannot tell a restored re
 | **The commit makes the snapshots pending. Each owner clears a tentative flag and lists its own, and the requester confirms once all have** | Built. It needs no new field in etcd, and ends like a single snapshot's creation |
 
 It costs one write of the directory and two of etcd, all after the hold. A requester that dies after the commit leaves unconfirmed snapshots on all volumes, until its request is resumed.
-A restore between the commit and the last owner's write can still leave a group on only some volumes. Those snapshots are all unconfirmed, and the command fails.
+A restore between the commit and the last owner's write can still leave a group on only some volumes. So can a promotion during the command, since the promoted replica's flag proves nothing. Those snapshots are all unconfirmed, and the command fails.
 
 ## What the tests found
 
@@ -42,6 +42,7 @@ A restore between the commit and the last owner's write can still leave a group 
 | test | commands | groups | inconsistent or partial |
 | --- | --- | --- | --- |
 | Simulator, 3,000 seeds with one fault in each command (`GROUP_SEED_COUNT`) | 15,000 | 12,564 | 0 |
+| The same with the tentative flag, 1,000 seeds | 5,000 | 4,215 | 0 |
 | Real processes, with SIGKILL to the command, a gateway or the controller (`GROUP_CRASH_COUNT`) | 60 | 48 | 0 |
 
-These ran before the tentative flag. The model that wrote the feature also wrote these checks.
+The first and last rows ran before that flag. The model that wrote the feature also wrote these checks.

@@ -11,8 +11,8 @@
 //!   each record, so any process may abort the request in any single one.
 //! - A listed snapshot survives a restore of etcd. An owner deletes only a snapshot that is tentative
 //!   in the directory, for a stored `Aborted`, and clears that flag before it lists the snapshot.
-//! - No snapshot of a group is complete before every volume has listed its own. So a restore or a
-//!   loss of etcd can split only a group whose snapshots are all shown as unconfirmed.
+//! - No snapshot of a group is complete before every volume has listed its own. So a promotion,
+//!   or a restore or loss of etcd, can split only a group whose snapshots are all unconfirmed.
 
 use super::{
     Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotRequest, request_creation,

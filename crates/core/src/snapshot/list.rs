@@ -204,7 +204,9 @@ impl SnapshotList {
         &mut self,
         ReplicaSummary { lineage, resync_epoch, .. }: &ReplicaSummary,
     ) {
+        // The replica may lack the write that kept a listed snapshot, so no abort may delete that.
         self.abort_group();
+        self.group = None;
         if resync_epoch.is_some() {
             self.damaged = self.published.iter().map(|snapshot| snapshot.id).collect();
         }

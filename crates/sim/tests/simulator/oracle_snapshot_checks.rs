@@ -109,16 +109,20 @@ fn start_with_taken_group() -> (Script, GroupCreation) {
 }
 
 #[test]
-fn promotion_of_a_partly_resynced_replica_lists_no_uncommitted_snapshot_of_a_group() {
-    let (mut script, _) = start_with_taken_group();
+fn promotion_keeps_a_listed_snapshot_whose_request_a_restore_has_brought_back() {
+    let (mut script, mut creation) = start_with_taken_group();
+    let backup = script.get_record().snapshots.clone();
     script.inject_fault(Fault::ShutDownNode(C));
     script.wait_until_in_sync(&[A, B]);
-    script.write_block(0);
-    start_stalled_resync(&mut script);
+    script.update_record(|it| _ = creation.advance_records(std::slice::from_mut(it), AREA));
+    script.wait_for_snapshot_count(1);
+
     script.cut_power(&[A, B]);
-    script.abandon_writer();
+    script.crash_writer();
+    script.update_record(|record| record.snapshots = backup);
+    script.start_nodes(&[C]);
     script.force_promote(C);
-    script.wait_for_snapshot_count(0);
+    script.wait_for_snapshot_count(1);
 }
 
 #[test]

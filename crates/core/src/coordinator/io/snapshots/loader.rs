@@ -171,11 +171,7 @@ fn list_damaged_snapshots(
         snapshots.retain(|it| has_header(it.id) || list.is_damaged(it));
     }
     // Format 2 left the header of a deleted snapshot in place, so a confirmed list is preferred.
-    // A promotion aborts the record's group, so no client has learned of its snapshot.
-    let is_hidden = |header: &Snapshot| {
-        !is_consistent && list.group.iter().any(|group| group.matches_snapshot(header))
-    };
-    for header in headers.iter().flatten().filter(|it| list.is_unconfirmed && !is_hidden(it)) {
+    for header in headers.iter().flatten().filter(|_| list.is_unconfirmed) {
         if snapshots.len() < headers.len() && snapshots.iter().all(|it| it.name != header.name) {
             snapshots.push(header.clone());
         }
