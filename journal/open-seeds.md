@@ -4,7 +4,7 @@
 
 ## Open
 
-No known seed returns a wrong answer, or loses a block that is undamaged on any replica. These waits and errors remain, and each row but the last has an expected failure.
+No known seed loses data or returns a wrong answer. These waits and errors remain, and each row but the last has an expected failure.
 
 | case | seeds, at their commits | test |
 | --- | --- | --- |
@@ -14,7 +14,6 @@ No known seed returns a wrong answer, or loses a block that is undamaged on any 
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
 | A trim of a zero region does not repair undetected damage to the digests | 410000593 | `trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests` |
-| An unlogged install overwrites a block from which the target could have rebuilt a corrupt page of checksums. The resync then copies that page's other blocks, so one that every source has lost too stays unreadable. Verifying the page before the write would fix that, for one more read in each region; it is not built | 430000460 general S, at 84f2caeb | `unlogged_install_lets_a_corrupt_page_of_checksums_be_rebuilt` |
 | Misdirected writes truncate the log of a blank replica, and only its second recovery marks it as damaged. The oracle does not expect that mark. No write is acknowledged | 132125269, at 6f56f883 | none; the oracle is not corrected |
 
 A write also waits while most of the snapshot pool and a map page are lost on every member (17034, 380). That is a documented limit.
@@ -476,6 +475,7 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | --- | --- | --- | --- |
 | 302003951 | **product**, not the oracle | A takeover after a rebuild could drop an acknowledged write | [Fixed](bugs/rebuild-dropped-write-of-lost-successor.md) |
 | 511004984 reverts S `--clones` | **product** | An abandoned revert was reported as cancelled | [Fixed](bugs/abandoned-revert-reported-as-cancelled.md) |
+| 430000460 general S | **product** | An unlogged install destroyed a block's last readable copy | [Fixed](bugs/install-destroyed-rebuildable-page.md) |
 | 13875, 180066055, 23238 | **product** | A restore split a group, and an import left data past the size | [Fixed](combined-features.md#seeds) |
 | 180126292, 180123467, 304001171, 2778 | oracle | Wrong conclusions about snapshots | [Corrected](combined-features.md#seeds) |
 | 180023390, 160324656 and others | product | A blank replica blocked the confirmation | [Fixed](bugs/blank-replica-blocked-confirmation.md) |

@@ -114,6 +114,16 @@ pub fn start_checksum_read(state: &ReplicaState, extents: &[Extent]) -> ReadJob 
     })
 }
 
+/// Verifies the stored table pages of `extents`. The result is one `Checksum::LOST` if any of them is
+/// wrong or unreadable, and otherwise empty.
+pub fn start_page_verification(state: &ReplicaState, extents: Vec<Extent>) -> ReadJob {
+    let view = TableView::for_extents(state.access_table(), &extents);
+    Job::new(view.access.disk.clone(), async move {
+        let is_valid = view.verify_stored_pages(&extents).await;
+        ReadResult::Checksums((!is_valid).then_some(Checksum::LOST).into_iter().collect())
+    })
+}
+
 /// Like `start_checksum_read`, but gives `Checksum::ZERO` for each block that may be a hole. The
 /// checksums of a damaged replica can outlast its image's blocks, so its image is searched too.
 pub fn start_allocation_read(state: &ReplicaState, extents: &[Extent]) -> ReadJob {

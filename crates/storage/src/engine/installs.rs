@@ -2,7 +2,8 @@
 //!
 //! The installs of one replica collect in a batch. Each step of a batch waits for the one before it:
 //!
-//! 1. Its `UnloggedInstall` entries are durable, and the earlier reads have completed.
+//! 1. Its `UnloggedInstall` entries are durable, and the earlier reads have completed. Those include
+//!    the verification of its blocks' table pages.
 //! 2. The install watermark covers those entries, so that an old copy of the log is detected.
 //! 3. Its blocks are written in place, and the image is synced.
 //! 4. An `InstallEnd` entry is appended, and the overlay drops the data.
@@ -13,6 +14,7 @@
 //! Invariants:
 //! - An install's checksums are durable only through an entry or a checkpoint that follows its data.
 //! - A replica with an unfinished install is resyncing, so nothing relies on those blocks.
+//! - No install overwrites a block from which a wrong table page could still be rebuilt.
 //! - No other write to a block of an unfinished install is in flight.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -22,7 +24,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, BLOCK_LENGTH, Blocks, Checksum, Extent, iterate_blocks},
     id::VolumeId,
     replica::{Content, ReplicaRecord},
-    store::{LogIndex, StoreHealth},
+    store::{LogIndex, ReadResult, StoreHealth},
 };
 
 use super::{Engine, Purpose};
@@ -34,6 +36,7 @@ use crate::{
         log_entry::{InstallOutcome, LogEntry},
         stamp::{build_install_watermark_write, locate_blocks},
     },
+    read::start_page_verification,
 };
 
 /// The open batches are closed after this time. Each takes a flush of the device.
@@ -83,6 +86,8 @@ pub(super) struct Installs {
     /// The unfinished batches by number. Those from `first_open_number` on take further installs.
     batches: BTreeMap<u64, InstallBatch>,
     first_open_number: u64,
+    /// The batch of each running verification of table pages, by the number of that read.
+    page_verifications: BTreeMap<u64, u64>,
     next_number: u64,
     open_bytes: u64,
     pub close_deadline: Option<Duration>,
@@ -102,6 +107,7 @@ impl Installs {
             arena: BlockArena::new(config.overlay_bytes),
             batches: BTreeMap::new(),
             first_open_number: 0,
+            page_verifications: BTreeMap::new(),
             next_number: 0,
             open_bytes: 0,
             close_deadline: None,
@@ -231,14 +237,28 @@ impl Engine {
             is_cancelled: false,
         });
         let data_bytes: u64 = runs.iter().map(|run| run.data.len() as u64).sum();
+        let extents = runs.iter().map(Run::get_extent).collect();
         batch.runs.append(&mut runs);
         batch.data_bytes += data_bytes;
         batch.last_index = self.log.get_appended_index();
-        batch.first_read_number = self.next_read_number;
+        batch.first_read_number = self.next_read_number + 1;
+        installs.page_verifications.insert(self.next_read_number, number);
         installs.unfinished_bytes += data_bytes;
         installs.open_bytes += data_bytes;
         if installs.open_bytes >= self.config.get_install_window_bytes() / BATCHES_PER_WINDOW {
             self.close_install_batches();
+        }
+        self.begin_read(None, start_page_verification(&self.replicas.states[&volume], extents));
+    }
+
+    /// Logs the batch of the read `read_number` if that has found a wrong page. A checkpoint stores
+    /// the rebuilt page before it overwrites any of that page's blocks.
+    pub(super) fn finish_page_verification(&mut self, read_number: u64, result: &ReadResult) {
+        if let Some(number) = self.installs.page_verifications.remove(&read_number)
+            && matches!(result, ReadResult::Checksums(lost) if lost.iter().next().is_some())
+            && self.installs.batches.get(&number).is_some_and(|batch| !batch.is_cancelled)
+        {
+            self.log_batch_data(number);
         }
     }
 

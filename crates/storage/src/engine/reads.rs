@@ -13,7 +13,7 @@ use crate::{
 const MAX_FOREGROUND_OPERATIONS: usize = 8;
 
 pub(super) struct RunningRead {
-    /// A read without a token serves a reservation.
+    /// A read without a token serves a reservation or an unlogged install.
     token: Option<ReadToken>,
     job: ReadJob,
 }

@@ -230,6 +230,7 @@ impl Engine {
         if let Some(token) = token {
             return self.completed_reads.push_back((token, result));
         }
+        self.finish_page_verification(number, &result);
         if let Some((key, extents, zero_blocks)) = self.space.reservations.find_reader(number)
             && let ReadResult::Checksums(checksums) = result
         {

@@ -109,6 +109,19 @@ impl GroupReader<'_> {
         pages.into_iter().flatten().collect()
     }
 
+    /// Returns whether each of the ascending `regions` is blank or has its digest in the table file.
+    /// A cached page does not count, since it may be gone before the next update.
+    pub async fn verify_stored_pages(&self, merged_digests: &Page, regions: &[u8]) -> bool {
+        let is_stored = |region: &u8| !self.is_blank(merged_digests, *region);
+        let regions = Vec::from_iter(regions.iter().copied().filter(is_stored));
+        for (&region, stored) in regions.iter().zip(self.read_stored_pages(&regions).await) {
+            if self.verify_page(merged_digests, region, stored).await.source != PageSource::Stored {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Returns the blocks of the consecutive `regions`, also those past the end of the volume.
     pub fn get_blocks(&self, regions: &[u8]) -> Range<u64> {
         let first_block = self.index * GROUP_BLOCKS + u64::from(regions[0]) * REGION_BLOCKS;
@@ -146,16 +159,21 @@ impl GroupReader<'_> {
         backlog.map_or_else(|| merged_digests.get_entry(region.into()), |found| found.get_digest())
     }
 
-    fn find_in_memory(&self, merged_digests: &Page, region: u8) -> Option<LoadedPage> {
-        let digest = self.get_digest(merged_digests, region);
-        if [digest, merged_digests.get_entry(region.into())].contains(&Checksum::ZERO)
+    /// Returns whether the backlog alone determines the page.
+    fn is_blank(&self, merged_digests: &Page, region: u8) -> bool {
+        let digests =
+            [self.get_digest(merged_digests, region), merged_digests.get_entry(region.into())];
+        digests.contains(&Checksum::ZERO)
             || self.group.find_region(region).is_some_and(|found| found.is_blank())
-        {
+    }
+
+    fn find_in_memory(&self, merged_digests: &Page, region: u8) -> Option<LoadedPage> {
+        if self.is_blank(merged_digests, region) {
             let mut loaded = LoadedPage::new(Page::ZERO, PageSource::Blank);
             self.group.apply_backlog(region, Arc::make_mut(&mut loaded.page));
             return Some(loaded);
         }
-        let page = self.access.find_cached_page(digest.0)?;
+        let page = self.access.find_cached_page(self.get_digest(merged_digests, region).0)?;
         Some(LoadedPage { page, source: PageSource::Stored, replacement: None })
     }
 

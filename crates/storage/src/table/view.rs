@@ -90,6 +90,22 @@ impl TableView {
         entries
     }
 
+    /// Returns whether the table file has a valid page for each region of `extents` that needs one.
+    pub async fn verify_stored_pages(&self, extents: &[Extent]) -> bool {
+        let parts: Vec<_> = extents.iter().flat_map(|it| split_blocks(it.to_range())).collect();
+        for parts in parts.chunk_by(|first, second| first.group == second.group) {
+            let Some(group) = self.find_group(parts[0].group) else { continue };
+            let reader = self.access.build_reader(parts[0].group, group);
+            let mut regions: Vec<_> = parts.iter().map(|part| part.region).collect();
+            regions.dedup();
+            let merged = reader.load_merged_digests().await;
+            if !reader.verify_stored_pages(&merged.page, &regions).await {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Returns the first block from `first_block` on whose region has an entry that is not zero.
     pub async fn find_entry(&self, first_block: u64) -> Option<u64> {
         for (index, group) in &self.groups {

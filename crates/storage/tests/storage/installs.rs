@@ -283,14 +283,9 @@ fn install_beside_corrupt_checksums(config: StorageConfig) {
     assert_eq!(corrupt_blocks, [], "the install has made a corrupt page of checksums permanent");
 }
 
+/// From seed 430000460.
 #[test]
-fn logged_install_lets_a_corrupt_page_of_checksums_be_rebuilt() {
+fn install_lets_a_corrupt_page_of_checksums_be_rebuilt() {
     install_beside_corrupt_checksums(build_small_config());
-}
-
-/// Known issue, from seed 430000460: the resync must then copy the page's other blocks too.
-#[test]
-#[should_panic(expected = "the install has made a corrupt page of checksums permanent")]
-fn unlogged_install_lets_a_corrupt_page_of_checksums_be_rebuilt() {
     install_beside_corrupt_checksums(enable_unlogged_installs(build_small_config()));
 }
