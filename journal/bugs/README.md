@@ -171,6 +171,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A sparse copy of the log failed the disk](sparse-log-failed-disk.md)
 - [A start on an empty directory cost the real disk its current blocks](late-mount-dropped-departure.md)
 - [An idle node with a failed disk stayed up](idle-failed-disk.md)
+- [An unlogged install made a corrupt page of checksums permanent](install-destroyed-rebuildable-page.md)
 - [An unmounted disk ended its replica's quarantine](unmounted-disk-ended-quarantine.md)
 - [Deleting a volume failed its nodes](slow-removal-failed-nodes.md)
 - [EIO while every disk stalled](stall-of-every-disk.md)
@@ -254,7 +255,6 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An ejected member served old data after two restores of etcd](old-data-after-two-restores.md)
 - [An election after a restart of etcd's followers counted as a gap](election-taken-for-gap.md)
 - [An owner that a restore had erased replaced an entry during its commit](erased-owner-replaced-entry.md)
-- [An unlogged install made a corrupt page of checksums permanent](install-destroyed-rebuildable-page.md)
 - [No option selected the later of two promotions](rebuild-could-not-select-promotion.md)
 - [Nodes polled a full etcd in a busy loop after its restart](full-etcd-repeated-gap.md)
 - [Old data after two restores of etcd](two-restores-served-old-data.md)
