@@ -13,6 +13,7 @@ No known seed loses data or returns a wrong answer. These waits and errors remai
 | After a restart of etcd during a generation change, the failure of the replicas with the last write stops the volume | 90503917, 90951657, 94512606 | [three scenarios](bugs/gap-during-generation-change.md) |
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
+| A restore of etcd erases a rebuild, whose owner then reaches the replicas after a `volume attach`. A rebuilt list has no [ancestors](list-ancestry.md), so they accept it, and the next rebuild ends that attachment | 530072720 `--attachments` | `list_of_an_erased_rebuild_does_not_end_a_later_attachment` |
 | A trim of a zero region does not repair undetected damage to the digests | 410000593 | `trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests` |
 | A write fails with ENOSPC 2 ms after its node's full disk has space again. The ledger still releases its reserve for a checkpoint's retry, cannot grow it meanwhile, and refuses where it could wait. The write has no effect | 517002337 space S | none |
 | Misdirected writes truncate the log of a blank replica, and only its second recovery marks it as damaged. The oracle does not expect that mark. No write is acknowledged | 132125269, at 6f56f883 | none; the oracle is not corrected |
@@ -489,7 +490,7 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | 410089357, 410118354 reverts `--clones` | oracle | A client sent a write to the owner that undid an import, and left unnoticed. That write rightly followed the undo, which the oracle took to begin with its first change | A write that was abandoned at the reverting owner may follow its revert: `oracle_lets_a_deferred_write_follow_the_revert_although_its_client_has_left`. The first correction also freed the importer's writes, and was narrowed |
 | 187 reverts `--clones` | limit, and the operator | A resync that writes need waits for a snapshot's last copy. A read-only owner still listed that snapshot as damaged after it had repaired the directory, so the operator ignored the advice | It follows the advice |
 
-`--attachments` passes the 200,000 seeds from 500000000 on at 6bbc9bbe, and the 200,000 from 520000000 on at f0fef874.
+`--attachments` passes the 200,000 seeds from 500000000 on at 6bbc9bbe, and the 200,000 from 520000000 on at f0fef874. Of the 200,000 from 530000000 on, one fails at fbf5f52b and at both of those commits.
 
 **Built and removed: overwriting a clone's lost block.** In 20d55ca2, a write of data skipped the failed fill and passed those blocks to the snapshots' copier, which never saved their zeros.
 The write waited for absent replicas. If one showed the block as unset it was filled, and otherwise the snapshots lost it, as in an ordinary volume. The four seeds passed with an operator that deleted nothing for a stopped copy.

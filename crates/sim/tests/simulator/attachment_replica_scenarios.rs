@@ -211,6 +211,24 @@ fn erased_list_on_a_node_that_missed_an_attach_does_not_end_that_attachment() {
     assert_eq!(list_ids(&rebuilt), [1, 2, 3], "the attachment is lost");
 }
 
+/// Known issue, from seed 530072720: a rebuilt list has no ancestors, so it follows any earlier one.
+#[test]
+#[should_panic(expected = "the attachment is lost")]
+fn list_of_an_erased_rebuild_does_not_end_a_later_attachment() {
+    let mut script = Script::start_with_attachments();
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record = script.simulation.cluster.derive_record(&[]).unwrap();
+    script.run_command(build_attach_command(3, Access::ReadOnly));
+    script.crash_writer();
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    assert_eq!(list_ids(&rebuilt), [1, 2, 3]);
+    script.simulation.cluster.restore_record(0, erased);
+    script.attach_writer();
+    script.run_for(SECOND);
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    assert_eq!(list_ids(&rebuilt), [1, 2, 3], "the attachment is lost");
+}
+
 /// The erased owner enabled sharing, and reaches only nodes that have missed the later change.
 #[test]
 fn rebuild_does_not_take_sharing_from_an_erased_history() {
