@@ -54,6 +54,7 @@ A larger delta writes past the volume's size, and grows the volume last. The und
 | **Sweep before an intent ends, and while the directory has a damaged snapshot** | Built. It asks a replica for the allocated blocks, and replaces the undo's own trims there |
 
 The sweep follows the replacement of a lost directory. Before it, an absent replica could still bring the directory back, and the import could commit without its trimmed blocks.
+The exception is a replacement without any snapshot, after the headers and the record were lost too. The first version missed that (seed 440058622 of `reverts`), and the sweep now precedes it.
 A growth before the sweep makes those blocks part of the volume, whose content is then already a declared mixture.
 
 ## Bulk deletions

@@ -471,6 +471,20 @@ fn growth_after_an_abandoned_import_adds_zeros() {
 }
 
 #[test]
+fn growth_after_an_import_of_which_no_record_or_header_remains_adds_zeros() {
+    let list_lost_blocks = || {
+        AREA.get_directory_blocks()
+            .into_iter()
+            .chain((0..2).map(|it| AREA.get_header_block(it)))
+            .collect()
+    };
+    let mut script = start_with_unfinished_import(list_lost_blocks);
+    script.rebuild_lost_record();
+    script.wait_for_snapshot_count(0);
+    assert_growth_adds_zeros(&mut script);
+}
+
+#[test]
 fn growth_after_an_import_that_was_undone_without_its_last_map_page_adds_zeros() {
     let list_lost_blocks = || vec![AREA.get_map_block(1, BLOCKS[4] / MAP_PAGE_ENTRIES)];
     let mut script = start_with_unfinished_import(list_lost_blocks);

@@ -7,7 +7,7 @@
 //! - If a write's old content cannot be saved, the write waits until every replica was asked for it.
 //!   The snapshots' loss is then sequenced before the write, so no later recovery gives wrong data.
 //! - A block that a disk has failed to read is not lost: only a successful read shows a loss.
-//! - The volume is zero past its size before an intent ends, or a damaged snapshot is deleted.
+//! - The volume is zero past its size before an intent ends, or the last sign of damage is removed.
 //! - A slot is freed only after each write to its map was merged.
 
 mod block_read;
@@ -340,18 +340,20 @@ impl Snapshots {
                 revert.get_change(),
             )
         });
-        // A damaged directory may have lost the intent of an import.
+        // A damaged directory may have lost the intent of an import. If not even the name of a snapshot
+        // remains, its replacement is empty, and no longer shows that damage.
         let ends_intent = matches!(change, Some(Change::SetRevertIntent(it)) if !it.is_active());
+        let hides_damage = !is_stored && catalog.directory.0.is_empty();
+        let has_damage = hides_damage || (is_stored && catalog.list_damaged().next().is_some());
         if revert.may_continue_import() {
             *tail_sweep = TailSweep::default();
         }
-        let needs_zero_tail = is_stored
-            && !revert.may_continue_import()
-            && (ends_intent || catalog.list_damaged().next().is_some());
-        tail_sweep.advance_sweep(io, may_start && needs_zero_tail);
+        let needs_zero_tail = (ends_intent || has_damage) && !revert.may_continue_import();
+        tail_sweep
+            .advance_sweep(io, needs_zero_tail && (may_start || (is_writable && hides_damage)));
         let awaits_sweep = needs_zero_tail
             && !tail_sweep.is_finished()
-            && (ends_intent || matches!(change, Some(Change::Delete(_))));
+            && (ends_intent || hides_damage || matches!(change, Some(Change::Delete(_))));
         let record = io.volume.get_record();
         if let Some(change) = change.filter(|_| !awaits_sweep)
             // A snapshot is read from one replica, so every conflict must have its mark first.
