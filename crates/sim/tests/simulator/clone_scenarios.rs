@@ -74,6 +74,20 @@ fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
     assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
 }
 
+#[test]
+fn clone_needs_its_parent_again_after_the_promotion_of_a_replica_that_missed_the_copy() {
+    let mut script = start_unfinished_clone();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.simulation.parent.behavior.error_percent = 0;
+    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    script.cut_power(&[A, B]);
+    script.crash_writer();
+    script.start_nodes(&[C]);
+
+    script.force_promote(C);
+    assert!(script.get_record().needs_parent());
+}
+
 /// Seed 100397 of `--snapshots --clones` reaches this state too.
 #[test]
 #[should_panic(expected = "the copy cannot finish without its cursor")]
