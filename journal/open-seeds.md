@@ -478,7 +478,7 @@ Eight of 164,000 seeds from 180000000 on fail at 8f5acf60. The last two rows are
 | 302003951 | **product**, not the oracle | A takeover after a rebuild could drop an acknowledged write | [Fixed](bugs/rebuild-dropped-write-of-lost-successor.md) |
 | 511004984 reverts S `--clones` | **product** | An abandoned revert was reported as cancelled | [Fixed](bugs/abandoned-revert-reported-as-cancelled.md) |
 | 430000460 general S | **product** | An unlogged install destroyed a block's last readable copy | [Fixed](bugs/install-destroyed-rebuildable-page.md) |
-| 13875, 180066055, 23238 | **product** | A restore split a group, and an import left data past the size | [Fixed](combined-features.md#seeds) |
+| 13875, 180066055, 23238, 440058622 | **product** | A restore split a group, and an import left data past the size | [Fixed](combined-features.md#seeds) |
 | 180126292, 180123467, 304001171, 2778 | oracle | Wrong conclusions about snapshots | [Corrected](combined-features.md#seeds) |
 | 180023390, 160324656 and others | product | A blank replica blocked the confirmation | [Fixed](bugs/blank-replica-blocked-confirmation.md) |
 | 160085558 | product | A rebuild that kept the parent of a prepared entry did not fence its owner | Fixed: `rebuild_that_keeps_the_parent_of_a_prepared_head_fences_its_owner` |
