@@ -24,7 +24,7 @@ The later build starts checkpoints earlier, and 6142089b has a peak at 12,500 wr
 ## The cause
 
 With 900 nodes on one machine, each has a log of 9 MiB. A checkpoint at [half of the fill level](checkpoint-slack.md) then covers 1.7 MiB in 20 replicas, and consists mostly of their stamps and syncs.
-So twice the checkpoints cost twice the wake-ups. The first round of all nodes also moved from the resync into the failure's phase, whose p99 it raised.
+So twice the checkpoints cost twice the wake-ups.
 
 Three clusters of 30 such nodes ran at the same time on a loaded machine, each with 200 volumes and 17 writes/s on a node, for 80 s. Cells list three runs.
 
@@ -36,3 +36,21 @@ Three clusters of 30 such nodes ran at the same time on a loaded machine, each w
 
 A checkpoint now starts early only with 8 MiB of work. The default sizes give it 80 MiB, so production nodes had no regression and get no change.
 The remaining 4% have no counter that differs, and the profile is flat: no function of ours has 2%.
+
+## With 900 nodes
+
+6bbc9bbe and the fix alternated on an idle machine, with the command above.
+
+| | 6bbc9bbe | the fix |
+| --- | --- | --- |
+| the machine's CPU time, s | 1,430, 1,239, 1,284 | 1,249, 1,190, 1,184 |
+| the nodes' cores: failure | 7.6, 6.3, 6.9 | 4.5, 4.3, 4.4 |
+| at 15,000 writes/s | 13.6, 12.2, 12.4 | 10.1, 9.8, 9.9 |
+| in the resync | 12.6, 10.5, 10.2 | 14.2, 12.6, 12.8 |
+| write p99, ms: failure | 14, 18, 26 | 34, 22, 22 |
+| resync | 9.6, 5.2, 4.5 | 9.3, 6.5, 5.6 |
+
+The cores are those of 6142089b again, in every phase. The nodes' first round of checkpoints has moved from the failure back into the resync.
+
+**A wrong guess:** I expected that round to explain the higher p99 at the failure. It does not: 6bbc9bbe had 14 to 26 ms here, against 18 to 40 before, and the fix is no better.
+That phase has about 1,000 writes of affected volumes, so its p99 is the tenth slowest of them. These runs show no regression of it.
