@@ -54,3 +54,6 @@ The cores are those of 6142089b again, in every phase. The nodes' first round of
 
 **A wrong guess:** I expected that round to explain the higher p99 at the failure. It does not: 6bbc9bbe had 14 to 26 ms here, against 18 to 40 before, and the fix is no better.
 That phase has about 1,000 writes of affected volumes, so its p99 is the tenth slowest of them. These runs show no regression of it.
+
+At 6d7faaf8, on another machine, the failure had 20, 18 and 17 ms, **the resync 12.0, 7.3 and 6.2, and the step of 12,500 writes/s 24, 19 and 6.2.** So the fix saves CPU time, but a round of checkpoints now
+shares the cores with this scenario's resync, and each round is twice as long. Starting each node's first checkpoint at a random fill level should spread the rounds. It was not tried.

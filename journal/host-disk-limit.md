@@ -37,6 +37,11 @@ and `--bssplit=8k/50:12k/15:20k/10:36k/5:68k/12:132k/8`. 30 more wrote the same 
 
 These figures flatter the disk: they are of one write instead of the slowest of three, without skew or bursts, and a late job queues nothing.
 
+## mirrorvol without the host's disk
+
+6d7faaf8 ran once on ext4 without a journal, on a loop device backed by 35 GiB of tmpfs. The p99 was 3.5 ms when healthy and **8.6 ms in the resync, with full redundancy in 8.5 s**, at 614 MiB/s.
+That meets both targets, but it is one run of the five.
+
 ## Decision
 
 No pacing was changed. Three durable copies, each written once, already have seconds above 10 ms on this disk, so no design would pass five consecutive runs reliably.
@@ -47,5 +52,6 @@ Checkpoints that read their blocks back from the log would extend that slack. Th
 ## What else was found
 
 - Local clusters limited a node's memory to 192 MiB, so the measurements of the "overlay of 320 MiB" in [checkpoint-slack.md](checkpoint-slack.md) never had it. The limit is now the default. Runs 2 and 4 show no gain from it.
-- A loop device in memory should separate the product from the host. A first run with 40 GiB timed out, while the host withheld 804 s of CPU time. Two with 21 GiB, one of them capped at 410 MiB/s, had a healthy p99 of 3.3 and 3.7 ms.
+- Three earlier runs on the loop device failed. One with 40 GiB timed out, while the host withheld 804 s of CPU time. Two with 21 GiB, one of them capped at 410 MiB/s, had a healthy p99 of 3.3 and 3.7 ms.
   Their resyncs never finished, 77,000 requests failed, and the p99 was 0.6 to 10 s before that. By calculation that file system was full; I did not keep the errors.
+- In the [release's comparison](../docs/performance.md#a-racks-outage-on-one-disk), 6e9e929 had a lower resync p99 in each of the three rounds, within a spread of 25 times. It ejected 15 to 179 replicas in the resync, and 6d7faaf8 none. These runs show no gain in that p99.
