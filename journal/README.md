@@ -166,6 +166,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Check of the allow list](allow-list-check.md)
 - [An independent check of reloads, handoffs and unlogged installs](check-of-restarts-and-installs.md)
 - [An independent check of clones, reverts, groups and backups](check-of-clones-and-backups.md)
+- [The check of release 0.2.0](release-check.md)
 - [Review against the specifications](specification-review.md)
 - [Check of the changed tests and oracle verdicts](checked-test-changes.md)
 
