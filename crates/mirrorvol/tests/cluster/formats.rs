@@ -30,6 +30,8 @@ use crate::{
 };
 
 const PATTERN_BYTES: usize = 64 << 10;
+/// The largest `raft_index - revision` of a fixture's cluster record.
+const MAX_FIXTURE_ENTRIES_WITHOUT_REVISION: usize = 11;
 const COPIED_BYTES_METRIC: &str = "mirrorvol_resync_copied_bytes_total";
 
 /// Leaves only etcd running.
@@ -47,13 +49,23 @@ fn replace_cluster_state(cluster: &TestCluster, fixture: &str) {
         let key = Path::new("/").join(path.strip_prefix(&records).unwrap());
         store_value(cluster, key.to_str().unwrap(), &fs::read(path).unwrap());
     }
+    // With fewer such entries than the fixture's etcd had, this etcd would count as restored.
+    for _ in 0..MAX_FIXTURE_ENTRIES_WITHOUT_REVISION {
+        let output = build_etcdctl_command(cluster).args(["del", "absent"]).output().unwrap();
+        assert!(output.status.success(), "cannot append an entry: {output:?}");
+    }
 }
 
-fn store_value(cluster: &TestCluster, key: &str, value: &[u8]) {
+fn build_etcdctl_command(cluster: &TestCluster) -> Command {
     let mut command = Command::new("etcdctl");
     command.current_dir(cluster.get_credentials_dir("operator/admin"));
     command.args(["--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem", "--endpoints"]);
     command.arg(format!("https://{}", cluster.read_manifest_field("etcd-0", "address")));
+    command
+}
+
+fn store_value(cluster: &TestCluster, key: &str, value: &[u8]) {
+    let mut command = build_etcdctl_command(cluster);
     command.args(["put", key]).args(value.is_empty().then_some(""));
     let path = cluster.get_scratch_path("value");
     fs::write(&path, value).unwrap();
@@ -159,6 +171,11 @@ fn state_of_format_3_keeps_its_data_snapshots_and_attachments() {
 #[test]
 fn state_of_format_4_keeps_its_data_snapshots_and_attachments() {
     check_data_snapshots_and_attachments("format-4.tar.gz");
+}
+
+#[test]
+fn state_of_version_0_2_0_keeps_its_data_snapshots_and_attachments() {
+    check_data_snapshots_and_attachments("0.2.0.tar.gz");
 }
 
 #[test]
