@@ -139,6 +139,27 @@ pub fn cover_runs(runs: &[Range<u64>]) -> Vec<Extent> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        counter::{Epoch, Sequence},
+        lineage::ChangeReason,
+    };
+
+    #[test]
+    fn rebuild_drops_unmarked_conflicts_only_for_a_later_compared_head() {
+        let build_head = |parent| {
+            Generation::new(parent, Sequence::ZERO, Epoch(1), Vec::new(), ChangeReason::Created, 0)
+                .with_comparison_state(true)
+        };
+        let recorded = build_head(None);
+        let later = build_head(Some(&recorded));
+        let uncompared = later.clone().with_comparison_state(false);
+        for (head, expected) in [(&recorded, true), (&uncompared, true), (&later, false)] {
+            let mut losses = LostBlocks::default();
+            losses.format_4_conflicts.insert_range(7..8);
+            losses.note_rebuild(Some(&recorded), head);
+            assert_eq!(losses.has_unmigrated_conflicts(), expected, "{head:?}");
+        }
+    }
 
     #[test]
     fn conflicts_of_format_4_are_decoded_without_their_fingerprints() {

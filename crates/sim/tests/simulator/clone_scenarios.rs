@@ -7,11 +7,12 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::{convert_to_clone, create_record},
-    content::Layout,
+    content::{Layout, Stamp},
+    oracle::{Operation, OperationKind},
     simulation::{Fault, ParentBehavior, Query},
 };
 
-use crate::script::{A, B, C, Script};
+use crate::script::{A, B, C, SECOND, Script};
 
 const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
 
@@ -86,6 +87,23 @@ fn clone_needs_its_parent_again_after_the_promotion_of_a_replica_that_missed_the
 
     script.force_promote(C);
     assert!(script.get_record().needs_parent());
+}
+
+#[test]
+fn write_that_waits_for_the_parent_ends_with_its_client() {
+    let mut script = start_unfinished_clone();
+    script.simulation.parent.behavior =
+        ParentBehavior { max_guest_delay: SECOND, max_copy_delay: SECOND, ..Default::default() };
+    let partial_write = Operation { kind: OperationKind::Write, sectors: 0..1 };
+    let id = script.submit_operation(script.host, partial_write);
+    script.run_for(SECOND / 1000);
+    let cluster = &mut script.simulation.cluster;
+    assert_eq!(cluster.disconnect_client(script.host, id.client).len(), 1);
+    cluster.cancel_departed_clients(script.host).unwrap();
+
+    // The parent answers within this time.
+    script.run_for(2 * SECOND);
+    assert_ne!(script.read_block(0).expect("the block is readable"), Stamp::from_request(id));
 }
 
 /// Seed 100397 of `--snapshots --clones` reaches this state too.
