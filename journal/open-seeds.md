@@ -4,7 +4,7 @@
 
 ## Open
 
-No known seed loses data or returns a wrong answer. These waits and errors remain, and all but the last two rows have an expected failure.
+No known seed loses data or returns a wrong answer. These waits and errors remain, and all but the last three rows have an expected failure.
 
 | case | seeds, at their commits | test |
 | --- | --- | --- |
