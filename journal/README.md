@@ -173,6 +173,7 @@ The records of single bugs have [their own index](bugs/README.md).
 ### Measurements
 
 - [The speed targets](targets.md)
+- [Why 600 volumes on one disk miss 10 ms](host-disk-limit.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [The baseline](baseline.md)
 - [Runs of release 0.1.0](results-0.1.0.md)
