@@ -123,3 +123,12 @@ fn changes_stay_exact_when_peer_dirty_sets_exceed_their_total_size() {
         "the changes since sequence 10 include unchanged block 1"
     );
 }
+
+#[test]
+fn peer_dirty_set_belongs_only_to_the_disk_that_left() {
+    let bitmap = build_bitmap(1);
+    let dirty_set = &bitmap.peer_dirty_sets[0];
+    let member = Member { node: dirty_set.node.clone().unwrap(), ..build_member(0) };
+    assert!(dirty_set.is_of_member(&member));
+    assert!(!dirty_set.is_of_member(&Member { disk_id: DiskId(2), ..member }));
+}
