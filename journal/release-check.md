@@ -106,3 +106,19 @@ Of 91 variants of the four sample configuration files, in other encodings and wi
 - TCP clients and shared volumes under faults, and replaced clients of plain names.
 - Promotions together with groups or clones. Power loss together with groups, or with a loss of etcd.
 - The runbook's copy of an unreadable file with `dd`, and several unmounted disks at once.
+
+## Planted bugs
+
+Each of the 428 bugs was run at least once: about two thirds only at 6bbc9bbe, and the others at d458f34f. The oracle was corrected between those commits, so a bug of the first group may no longer be caught.
+Eight survived. Six of them now fail a test when their patch is applied to the source directly:
+
+| bug | why it survived | test |
+| --- | --- | --- |
+| `copied-regions-stay-dirty` | The test only read blocks, which the peers' dirty sets probably prove current too | `bitmap_of_a_rebuilt_replica_covers_the_streamed_writes` checks the bitmap |
+| `clone-flat-after-promotion` | No test in the runner's checks | `clone_needs_its_parent_again_after_the_promotion_of_a_replica_that_missed_the_copy` |
+| `clone-cancelled-write-continues` | The same | `write_that_waits_for_the_parent_ends_with_its_client` |
+| `rebuild-repeats-conflict-migration` | The same | `rebuild_drops_unmarked_conflicts_only_for_a_later_compared_head` |
+| `peer-dirty-set-ends-with-another-disk` | The same | `peer_dirty_set_belongs_only_to_the_disk_that_left` |
+| `group-aborted-by-promotion` | The runner left out the module of its test | `promotion_keeps_a_listed_snapshot_whose_request_a_restore_has_brought_back` |
+
+Two still survive, and are not traced. `snapshot-read-without-copies` passes the scenarios that were written for it, so another path may supply those blocks. `restoration-ends-before-its-writes-are-durable` was run only at 6bbc9bbe.
