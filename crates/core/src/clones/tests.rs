@@ -37,6 +37,7 @@ struct MemoryHost {
     holds_writes: bool,
     held_writes: Vec<Handle>,
     holds_queries: bool,
+    lost_parent_block: Option<u64>,
     results: BTreeMap<Handle, Result<IoReply, IoError>>,
     client_result: Option<Result<IoReply, IoError>>,
     queries: VecDeque<(u64, ParentQuery)>,
@@ -68,8 +69,13 @@ impl MemoryHost {
         IoReply::Written
     }
 
-    fn answer_query(&mut self, query: ParentQuery) -> ParentReply {
-        match query {
+    fn answer_query(&mut self, query: ParentQuery) -> Result<ParentReply, ParentError> {
+        Ok(match query {
+            ParentQuery::Read(extent, _)
+                if self.lost_parent_block.is_some_and(|it| extent.to_range().contains(&it)) =>
+            {
+                return Err(ParentError::Corrupt);
+            }
             ParentQuery::Read(extent, _) => {
                 self.parent_read_block_count += extent.block_count;
                 let has_data = |block| PARENT_RUNS.iter().any(|run| run.contains(&block));
@@ -81,7 +87,7 @@ impl MemoryHost {
                 PARENT_RUNS.into_iter().for_each(|run| found.insert_range(run));
                 ParentReply::Blocks(found)
             }
-        }
+        })
     }
 }
 
@@ -161,7 +167,7 @@ impl Fixture {
         while !self.host.holds_queries
             && let Some((id, query)) = self.host.queries.pop_front()
         {
-            self.layer.handle_parent_reply(id, Ok(self.host.answer_query(query)));
+            self.layer.handle_parent_reply(id, self.host.answer_query(query));
         }
         self.layer.run_pass(&mut self.host, mode);
     }
@@ -249,9 +255,9 @@ fn trim_across_two_pages_survives_a_new_owner_and_the_copy() {
 #[test]
 fn copy_reads_only_the_data_of_the_parent_and_frees_the_pages() {
     let mut fixture = Fixture::new();
-    fixture.trim_blocks(PAGE_BLOCKS..PAGE_BLOCKS + 10);
+    fixture.trim_blocks(PAGE_BLOCKS..PAGE_BLOCKS + 70);
     fixture.finish_copy();
-    let expected_count = PARENT_RUNS.iter().map(|run| run.end - run.start).sum::<u64>() - 10;
+    let expected_count = PARENT_RUNS.iter().map(|run| run.end - run.start).sum::<u64>() - 70;
     assert_eq!(fixture.host.parent_read_block_count, expected_count);
     assert_eq!(fixture.host.blocks.len() as u64, expected_count + 1, "only the header remains");
 }
@@ -368,4 +374,41 @@ fn trim_does_not_inherit_the_failure_of_an_earlier_trim_of_its_block() {
     assert_eq!(fixture.host.client_result.take(), Some(Err(IoError::NoSpace)));
     fixture.run_passes(CopyMode::Stopped);
     assert_eq!(fixture.host.client_result, Some(Ok(IoReply::Written)));
+}
+
+#[test]
+fn write_with_a_zero_block_is_atomic_whenever_its_owner_crashes() {
+    let build_write = |bytes: [u8; 2]| {
+        host::build_write(PAGE_BLOCKS - 1, bytes.map(|it| [it; BLOCK_BYTES]).concat().into())
+    };
+    let blocks = PAGE_BLOCKS - 1..PAGE_BLOCKS + 1;
+    let cases = [
+        (build_write([1, 0]), [1, 0]),
+        (build_write([0, 0]), [0, 0]),
+        (build_trim(blocks.clone()), [0, 0]),
+    ];
+    for ((request, new_bytes), pass_count) in
+        cases.iter().flat_map(|case| (0..12).map(move |count| (case, count)))
+    {
+        let mut fixture = Fixture::new();
+        fixture.execute_request(host::build_write(blocks.start, vec![2; BLOCK_BYTES].into()));
+        fixture.layer.submit_request(Handle(1), request.clone());
+        (0..pass_count).for_each(|_| fixture.run_pass(CopyMode::Stopped));
+        let is_acknowledged = fixture.host.client_result.take().is_some();
+        assert!(is_acknowledged || pass_count < 11, "the write needs more passes");
+        fixture.replace_owner();
+        let actual = fixture.read_blocks(blocks.clone());
+        assert!(
+            actual == new_bytes || (!is_acknowledged && actual == [2, PARENT_BYTE]),
+            "a write of {new_bytes:?} left {actual:?} after {pass_count} passes"
+        );
+    }
+}
+
+#[test]
+fn atomic_write_of_zeros_replaces_a_lost_block_of_the_parent() {
+    let mut fixture = Fixture::new();
+    fixture.host.lost_parent_block = Some(FIRST_BLOCK + 1);
+    fixture.trim_blocks(FIRST_BLOCK..FIRST_BLOCK + 3);
+    assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 4), [0, 0, 0, PARENT_BYTE]);
 }

@@ -1,4 +1,7 @@
 //! A client's write to a clone: its fills, then its marks, then the write itself.
+//!
+//! The mark of an unset block makes it zero at once. So an atomic write of several blocks has those
+//! that it zeroes filled first, and only the write itself changes their content.
 
 use std::ops::Range;
 
@@ -9,7 +12,7 @@ use super::{
 };
 use crate::{
     bitmap::BlockSet,
-    block::{BLOCK_LENGTH, Extent, ZERO_BLOCK, cover_bytes, split_bytes},
+    block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK, cover_bytes, split_bytes},
     coordinator::{IoError, IoReply, IoRequest},
 };
 
@@ -22,7 +25,12 @@ pub struct ClientWrite {
     extent: Extent,
     /// The blocks in which the request writes only zeros.
     zeroed_blocks: BlockSet,
+    /// The blocks that are filled only to keep the write atomic. An unreadable one is removed, since
+    /// the write must be able to replace it.
+    preserved_blocks: BlockSet,
     fill: Option<RangeFill>,
+    /// The write fails if `fill` skips a block.
+    is_fill_required: bool,
     has_requested_marks: bool,
     handle: Option<Handle>,
 }
@@ -44,13 +52,17 @@ fn list_zeroed_blocks(request: &IoRequest) -> BlockSet {
 
 impl ClientWrite {
     pub fn new(request: IoRequest) -> Self {
-        let (extent, zeroed_blocks) =
-            (cover_bytes(&request.get_bytes()), list_zeroed_blocks(&request));
+        let bytes = request.get_bytes();
+        let (extent, zeroed_blocks) = (cover_bytes(&bytes), list_zeroed_blocks(&request));
+        let is_atomic = bytes.end - bytes.start <= MAX_MESSAGE_BLOCKS * BLOCK_LENGTH;
+        let can_tear = is_atomic && extent.block_count > 1;
         Self {
             request,
             extent,
+            preserved_blocks: if can_tear { zeroed_blocks.clone() } else { BlockSet::default() },
             zeroed_blocks,
             fill: None,
+            is_fill_required: false,
             has_requested_marks: false,
             handle: None,
         }
@@ -100,6 +112,9 @@ impl ClientWrite {
                 for event in fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT)? {
                     match event {
                         FillEvent::Filled(_) => io.host.note_progress(client),
+                        FillEvent::Skipped(block, _) if !self.is_fill_required => {
+                            self.preserved_blocks.remove_range(block..block + 1);
+                        }
                         FillEvent::Skipped(_, error) => return Err(error),
                     }
                 }
@@ -111,7 +126,10 @@ impl ClientWrite {
             if policy == WritePolicy::Wait {
                 return Ok(false);
             }
-            match self.find_needed_blocks(io, policy) {
+            let needed_blocks = self.find_needed_blocks(io, policy);
+            self.is_fill_required = needed_blocks.is_some();
+            io.map.retain_candidates(&mut self.preserved_blocks);
+            match needed_blocks.or_else(|| self.preserved_blocks.find_bounds()) {
                 Some(blocks) => self.fill = Some(RangeFill::new(blocks)),
                 None => break,
             }

@@ -1,0 +1,8 @@
+# A clone's zero marks tore an atomic write
+
+- **Found by:** A tester (a model).
+- **Symptom:** After a gateway's crash, an 8 KiB page of an unflat clone had the parent's first block and a zero second block. The guest had written data and zeros.
+- **Cause:** A zero mark is a write of its own that precedes the request, and it makes an unset block zero at once.
+- **Fix:** A write or trim of up to 256 KiB that covers several blocks has those that it zeroes copied first. The mark then changes no content.
+- **Test:** `write_with_a_zero_block_is_atomic_whenever_its_owner_crashes` replaces the owner after each pass.
+- **Cost:** Such a request needs the parent, and takes two more reads and one more write. A block that the parent has lost is not copied, so that the write can still replace it; a crash can then leave that block zero without the rest of the write.
