@@ -29,9 +29,9 @@ test("a wrong token shows an error and no data", async () => {
 });
 
 test("the header shows an upgrade until it is finalized", async () => {
-  await waitForText("#controller", /format 5; upgrade to 6 installed on (\d+) of \1 daemons/);
+  await waitForText("#controller", /format 5; upgrade to 7 installed on (\d+) of \1 daemons/);
   await runCommand("cluster", "upgrade", "finalize", "--yes");
-  await waitForText("#controller", /format 6$/);
+  await waitForText("#controller", /format 7$/);
 });
 
 /** @param {string} selector */

@@ -35,7 +35,7 @@ impl Format {
     /// The oldest format that this build writes.
     pub const OLDEST: Self = Self(5);
     /// The newest format that this build reads and writes, and that of a new cluster.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
 }
 

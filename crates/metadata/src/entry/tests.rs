@@ -138,9 +138,12 @@ fn snapshot_that_format_2_marks_as_damaged_stays_damaged() {
 }
 
 #[test]
-fn header_has_the_newest_format_only_if_the_value_needs_it() {
-    use mirrorvol_core::format::{ActiveFormat, Feature};
+fn header_has_the_lowest_format_that_can_hold_the_value() {
+    use mirrorvol_core::format::{ActiveFormat, Feature, Gated};
 
-    let gated = ActiveFormat::new(Format(6)).gate_value(Feature::UnloggedInstalls, 1).unwrap();
+    let gated: Gated<u8> =
+        ActiveFormat::new(Format(6)).gate_value(Feature::UnloggedInstalls, 1).unwrap();
     assert_eq!([Some(gated), None].map(|field| encode_value(&field)[0]), [6, 5]);
+    let later: Gated<u8, 7> = rmp_serde::from_slice(&[1]).unwrap();
+    assert_eq!([encode_value(&(later, gated))[0], encode_value(&(gated, later))[0]], [7, 7]);
 }

@@ -182,9 +182,9 @@ fn older_controller_that_registers_after_the_raise_is_reported_and_not_elected()
 #[test]
 fn cluster_of_a_later_format_is_refused() {
     let cluster = TestCluster::start(Topology::default());
-    store_value(&cluster, FORMAT_KEY, b"7");
+    store_value(&cluster, FORMAT_KEY, b"8");
     let error = Disk::block_on(cluster.connect_etcd().get_revision()).unwrap_err();
-    assert_contains(&error.to_string(), "the cluster has format 7");
+    assert_contains(&error.to_string(), "the cluster has format 8");
 }
 
 #[test]

@@ -56,11 +56,11 @@ fn register_former_gateway(cluster: &TestCluster) {
 fn new_cluster_has_the_newest_format() {
     let cluster = TestCluster::start(Topology::default());
     let status = get_upgrade_status(&cluster);
-    assert_eq!((status.active_format, status.max_format, status.daemon_count), (6, 6, 5));
+    assert_eq!((status.active_format, status.max_format, status.daemon_count), (7, 7, 5));
     assert!(status.pending_daemons.is_empty() && status.disabled_features.is_empty());
     cluster.run(&FINALIZE);
     let up = ["local", "up", "--dir", cluster.get_directory().to_str().unwrap()];
-    for (format, expected) in [("5", "only to a new cluster"), ("4", "supports formats 5 to 6")] {
+    for (format, expected) in [("5", "only to a new cluster"), ("4", "supports formats 5 to 7")] {
         let error = cluster.run_failing(&[&up[..], &["--cluster-format", format]].concat());
         assert_contains(&error, expected);
     }
@@ -73,27 +73,27 @@ fn finalization_names_former_and_absent_daemons_and_activates_the_running_ones()
     cluster.stop(&[NODES[2]]);
     assert_contains(
         &cluster.run_failing(&FINALIZE),
-        "format 6 needs a later release on gateway/g9",
+        "format 7 needs a later release on gateway/g9",
     );
     assert_contains(
         &cluster.run(&["cluster", "status"]),
-        "upgrade to 6 installed on 4 of 5 daemons",
+        "upgrade to 7 installed on 4 of 5 daemons",
     );
     cluster.run_etcdctl("etcd-0", &["del", FORMER_KEY]);
     assert_contains(&cluster.run_failing(&FINALIZE[..3]), "add --yes");
     let text = cluster.run(&["cluster", "upgrade", "status"]);
-    for expected in ["node/node-2-0", "a release that supports format 6", "unlogged installs"] {
+    for expected in ["node/node-2-0", "a release that supports format 7", "unlogged installs"] {
         assert_contains(&text, expected);
     }
     assert_eq!(cluster.read_metric("gateway-0", "mirrorvol_active_format"), 5);
 
     assert_contains(&cluster.run(&FINALIZE), "node/node-2-0");
     for daemon in DAEMONS.into_iter().filter(|daemon| *daemon != NODES[2]) {
-        assert_eq!(cluster.read_metric(daemon, "mirrorvol_active_format"), 6, "{daemon}");
+        assert_eq!(cluster.read_metric(daemon, "mirrorvol_active_format"), 7, "{daemon}");
     }
-    assert_contains(&cluster.run(&["cluster", "events"]), "finalized the upgrade to format 6");
+    assert_contains(&cluster.run(&["cluster", "events"]), "finalized the upgrade to format 7");
     cluster.start_processes(&[NODES[2]]);
-    cluster.wait_for_metric(NODES[2], "mirrorvol_active_format", 6);
+    cluster.wait_for_metric(NODES[2], "mirrorvol_active_format", 7);
 }
 
 #[test]
@@ -134,13 +134,13 @@ fn daemon_never_registers_after_a_raise_beyond_its_formats() {
     cluster.stop(&["gateway", "controller", "node"]);
     let get_revision = |key: &str| read_key(&cluster, key)["kvs"][0]["mod_revision"].as_i64();
     for step in 0.. {
-        store_value(&cluster, FORMAT_KEY, b"6");
+        store_value(&cluster, FORMAT_KEY, b"7");
         let (reply_count, is_raised) = (AtomicUsize::new(0), Arc::new(AtomicBool::new(false)));
         let (weak_cluster, flag) = (Arc::downgrade(&cluster), is_raised.clone());
         let (sender, receiver) = mpsc::channel();
         let endpoint = cluster.start_etcd_proxy(move || {
             if reply_count.fetch_add(1, SeqCst) == step && !flag.swap(true, SeqCst) {
-                store_value(&weak_cluster.upgrade().unwrap(), FORMAT_KEY, b"7");
+                store_value(&weak_cluster.upgrade().unwrap(), FORMAT_KEY, b"8");
                 sender.send(()).unwrap();
             }
             true
@@ -155,7 +155,7 @@ fn daemon_never_registers_after_a_raise_beyond_its_formats() {
             tokio::select! {
                 () = registration.wait_until_registered() => {}
                 result = registration.wait_for_shutdown(&shutdown) => {
-                    assert!(matches!(result, Err(Error::LaterFormat(Format(7)))), "{result:?}");
+                    assert!(matches!(result, Err(Error::LaterFormat(Format(8)))), "{result:?}");
                 }
             }
             registration
@@ -188,7 +188,7 @@ fn each_role_restores_the_format_from_its_file_after_a_restore_or_loss_of_etcd()
             cluster.start_processes(&[daemon]);
             wait_until(&format!("{daemon} restores the format"), || {
                 let format = read_stored_format(&cluster);
-                if format == "6" { Ok(()) } else { Err(format) }
+                if format == "7" { Ok(()) } else { Err(format) }
             });
             cluster.kill(&[daemon]);
         }
@@ -213,19 +213,19 @@ fn daemon_keeps_the_former_format_until_it_has_stored_the_new_one() {
     assert_eq!(cluster.read_metric(NODES[0], "mirrorvol_active_format"), 5);
     fs::remove_dir(&path).unwrap();
     cluster.run(&FINALIZE);
-    assert_eq!(cluster.read_metric(NODES[0], "mirrorvol_active_format"), 6);
+    assert_eq!(cluster.read_metric(NODES[0], "mirrorvol_active_format"), 7);
 }
 
 #[test]
 fn daemons_stop_at_a_format_that_is_too_new_and_refuse_it_in_their_file() {
     let cluster = TestCluster::start(Topology::default());
-    let expected = "the cluster has format 7, and this build supports formats up to 6";
-    store_value(&cluster, FORMAT_KEY, b"7");
+    let expected = "the cluster has format 8, and this build supports formats up to 7";
+    store_value(&cluster, FORMAT_KEY, b"8");
     DAEMONS.iter().for_each(|daemon| wait_for_log(&cluster, daemon, &format!("error: {expected}")));
 
     cluster.kill(&["etcd", "node"]);
     let path = cluster.get_process(NODES[0]).get_data_dir().join("cluster-format");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replacen('6', "7", 1)).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replacen('7', "8", 1)).unwrap();
     fs::write(&cluster.get_process(NODES[0]).log_file, "").unwrap();
     let error = cluster.control_processes("start", &[NODES[0]]).unwrap_err();
     assert_contains(&error.to_string(), expected);
@@ -259,13 +259,13 @@ fn checks_name_each_failed_precondition_and_do_not_raise_the_format() {
         assert!(is_ready, "{report}");
     }
     assert_eq!(read_stored_format(&cluster), "4");
-    store_value(&cluster, FORMAT_KEY, b"7");
+    store_value(&cluster, FORMAT_KEY, b"8");
     let file = cluster.read_manifest_field("gateway-0", "config_file");
     let options = ["--state-dir", &format!("{file}/state"), "--tcp-timeout", "1s"];
     let (is_ready, report) = check_daemon("gateway", "gateway-0", &options);
     assert!(!is_ready);
     for expected in
-        ["FAILED  state_dir is writable", "tcp_timeout must", "the cluster has format 7"]
+        ["FAILED  state_dir is writable", "tcp_timeout must", "the cluster has format 8"]
     {
         assert_contains(&report, expected);
     }

@@ -56,7 +56,7 @@ fn restart_of_every_daemon_and_finalization_cause_no_error_or_reconnection() {
         assert_eq!(NODES.map(|node| read_frame_version(&cluster, node)), [4; 3]);
 
         cluster.run(&FINALIZE);
-        assert_eq!(get_upgrade_status(&cluster).active_format, 6);
+        assert_eq!(get_upgrade_status(&cluster).active_format, 7);
         resync_node(&cluster, &resynced_disk, NODES[2], RESYNC_BYTES);
         assert_eq!(read_frame_version(&cluster, NODES[2]), 5, "no install was unlogged");
     };
