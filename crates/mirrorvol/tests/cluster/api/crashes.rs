@@ -46,26 +46,37 @@ impl Trigger {
     fn disarm(&self) -> bool {
         self.pending.lock().take().is_none()
     }
+
+    /// Kills and restarts the controller once etcd has the key of `request`, and at most
+    /// `write_count` of the request's writes, which include that key.
+    fn interrupt_request(
+        &self,
+        cluster: &TestCluster,
+        api: &Api,
+        request: &Request,
+        write_count: i64,
+    ) {
+        let initial_count = count_request_records(cluster);
+        // Unrelated writes may fire the trigger first. An attempt that stored nothing binds no name.
+        while count_request_records(cluster) == initial_count {
+            self.arm(cluster, write_count, Signal::KILL);
+            let result = api.try_send(request);
+            assert!(result.is_err() && self.disarm(), "{result:?}");
+            cluster.kill(&[CONTROLLER]);
+            cluster.start_processes(&[CONTROLLER]);
+        }
+    }
+}
+
+fn count_request_records(cluster: &TestCluster) -> usize {
+    let arguments = ["get", "--prefix", "--keys-only", "/mirrorvol/requests/"];
+    cluster.run_etcdctl("etcd-0", &arguments).matches("/record").count()
 }
 
 /// Returns a function that leaves a request unfinished: the controller crashes after its first write.
 pub fn install_interrupter(cluster: &TestCluster) -> impl Fn(&Request) {
     let (trigger, api) = (Trigger::install(cluster), Api::new(cluster, CONTROLLER));
-    move |request| {
-        let count_records = || {
-            let arguments = ["get", "--prefix", "--keys-only", "/mirrorvol/requests/"];
-            cluster.run_etcdctl("etcd-0", &arguments).matches("/record").count()
-        };
-        let initial_count = count_records();
-        // Another daemon's write may fire the trigger before the request's.
-        while count_records() == initial_count {
-            trigger.arm(cluster, 1, Signal::KILL);
-            let result = api.try_send(request);
-            assert!(result.is_err() && trigger.disarm(), "{result:?}");
-            cluster.kill(&[CONTROLLER]);
-            cluster.start_processes(&[CONTROLLER]);
-        }
-    }
+    move |request| trigger.interrupt_request(cluster, &api, request, 1)
 }
 
 /// Each function gets the name of a new volume, which exists unless the request creates it.
@@ -219,12 +230,7 @@ fn resumed_bulk_deletion_spares_a_later_volume_of_a_name_that_it_had_not_reached
         let first_id = read_id(&api, volume);
         let body = json!({"volumes": [volume]});
         let request = Request::new("POST", "/v1/volume-deletions", body).add_random_key();
-        trigger.arm(&cluster, write_count, Signal::KILL);
-        let _ = api.try_send(&request);
-        if trigger.disarm() {
-            cluster.kill(&[CONTROLLER]);
-            cluster.start_processes(&[CONTROLLER]);
-        }
+        trigger.interrupt_request(&cluster, &api, &request, write_count);
         if read_id(&api, volume) == first_id {
             resumed_count += 1;
             api.execute(build_deletion(volume));
