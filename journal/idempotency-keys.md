@@ -65,16 +65,15 @@ After a loss or restore of etcd, a repetition found no record and ran again.
 | Store the keys on the volume's replicas | A deleted volume has none, and nor have nodes and bulk requests |
 | Read a time from the key, as in UUIDv7 | It trusts the client's clock |
 | A request header that names etcd's history | A client's middleware would update it between two attempts, which defeats it |
-| **The key starts with an id of etcd's history** | chosen. Another prefix is another key. Keys without one are refused after a rebuild, until the lost records would have expired |
+| **The key starts with an id of etcd's history** | chosen. Another prefix is another key. Keys without one are refused |
 
-The rejected ones were not built. The price is that a client which ignores the prefix must omit its keys for a day after a rebuild, and that no request resumes across an etcd restart.
+The rejected ones were not built. The price is that every client must read the prefix, and that no request resumes across an etcd restart.
 
-One case is undecidable. A restore that nobody reports or detects equals a restart, and a lost key without a prefix equals a new one.
-Refusing it would stop such clients for a day after each power cut, so it runs. A test asserts that.
+0.2.0 accepted a key without a prefix, except for a day after a rebuild. That was a wrong trade: a restore that nobody reports equals a restart, so such a request [ran again](bugs/unprefixed-key-ran-again.md).
 
 ## Cost
 
-A key adds two sequential writes. The check of its history adds one read, or two without a prefix, which the table does not include.
+A key adds two sequential writes. The check of its history adds one read, which the table does not include.
 These are medians of 30 alternating requests, on 10 nodes and 3 etcd members on tmpfs, with a release build without LTO.
 The 32 cores had a load average of about 50, so only the differences mean much.
 

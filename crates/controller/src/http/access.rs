@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use axum::{
     Extension, Json,
-    body::{Body, HttpBody},
+    body::{Body, Bytes, HttpBody},
     extract::{MatchedPath, RawPathParams, Request, State, rejection::RawPathParamsRejection},
     http::header,
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use mirrorvol_api::{
     Empty, ErrorCode, Revocations, SetRevocations,
     routes::{EXPORT_BACKUP, EXPORT_REPLICA, GET_REVOCATIONS, SET_REVOCATIONS},
@@ -27,6 +27,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     certificates::{list_clients, list_daemons, list_etcd_members},
+    limits::has_streamed_body,
 };
 use crate::{
     actor::{edit_effects, run_as_actor},
@@ -132,21 +133,49 @@ pub async fn store_provisional_event(
 }
 
 /// Checks the token again with etcd's present revocation list, which a controller lacks after its
-/// start and while its watch lags. A revocation also ends a streamed response.
+/// start and while its watch lags. A revocation also ends a streamed request or response.
 pub async fn enforce_revocations(
     State((context, verifier)): State<(Arc<Context>, Arc<TokenVerifier>)>,
-    request: Request,
+    route: MatchedPath,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     context.metadata.load_revocations().await?;
     let (_, _, certificate) = verify_bearer_token(&verifier, &request)?;
+    if has_streamed_body(&route) {
+        request = request.map(|body| guard_upload(context.clone(), certificate.clone(), body));
+    }
     let response = next.run(request).await;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
     }
+    Ok(response.map(|body| Body::from_stream(read_until_revocation(&context, certificate, body))))
+}
+
+fn read_until_revocation(
+    context: &Context,
+    certificate: CertificateSummary,
+    body: Body,
+) -> impl Stream<Item = Result<Bytes, axum::Error>> + use<> {
     let revocations = context.metadata.get_credentials().get_revocations().clone();
     let revocation = async move { revocations.wait_for_revocation(certificate).await };
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))))
+    body.into_data_stream().take_until(revocation)
+}
+
+/// Returns a body that ends with a `Failure` if `certificate` is revoked before its last byte. The end
+/// reads the list from etcd, so a lagging watch lets no import commit.
+fn guard_upload(context: Arc<Context>, certificate: CertificateSummary, body: Body) -> Body {
+    let chunks = read_until_revocation(&context, certificate.clone(), body);
+    let check_certificate = async move {
+        context.metadata.load_revocations().await?;
+        if context.metadata.get_credentials().get_revocations().is_revoked(&certificate) {
+            let message = "the bearer token was revoked during the upload";
+            return Err(Failure::new(ErrorCode::Unauthorized, message));
+        }
+        Ok(Bytes::new())
+    };
+    let end = stream::once(check_certificate).map_err(axum::Error::new);
+    Body::from_stream(chunks.chain(end))
 }
 
 pub fn verify_bearer_token(

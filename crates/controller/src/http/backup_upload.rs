@@ -1,6 +1,6 @@
 //! Reads a backup stream from a request's body, and writes its blocks to a volume that this controller owns.
 
-use std::{sync::Arc, time::Duration};
+use std::{error::Error, iter::successors, sync::Arc, time::Duration};
 
 use axum::body::{Body, BodyDataStream};
 use futures_util::StreamExt;
@@ -57,6 +57,10 @@ impl Upload {
                 }
                 Ok(None) => return Ok(self.decoder.check_end().map(|()| None)?),
                 Ok(Some(Err(error))) => {
+                    let mut causes = successors(error.source(), |&cause| cause.source());
+                    if let Some(Failure(refusal)) = causes.find_map(|it| it.downcast_ref()) {
+                        return Err(Failure(refusal.clone()));
+                    }
                     format!("the connection failed during the backup stream: {error}")
                 }
                 Err(_) => format!("the backup stream has stalled for {IDLE_TIMEOUT:?}"),

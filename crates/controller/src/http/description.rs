@@ -25,8 +25,7 @@ const IF_MATCH: (&str, &str) =
 const IDEMPOTENCY_KEY: (&str, &str) = (
     "Idempotency-Key",
     "A unique value of up to 255 characters. All requests with it have one effect and one response. \
-     Start it with the header `mirrorvol-key-prefix` of a recent response: for 24 hours after a \
-     rebuild, other keys are refused.",
+     It must start with the header `mirrorvol-key-prefix` of a recent response.",
 );
 
 /// Adds the security scheme, and each operation's error responses.

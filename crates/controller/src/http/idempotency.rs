@@ -27,8 +27,10 @@ use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::time::{Instant, sleep};
 
 use super::{
+    backup_upload::Upload,
     failure_response::convert_rejection,
     key_history::{check_key_history, get_history_id},
+    limits::{has_streamed_body, read_buffered_body},
     request_names::RequestNames,
     volume_pin::{RequestedTarget, find_parameter},
 };
@@ -121,16 +123,19 @@ pub async fn execute_once(
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    // No fingerprint can cover a stream before its execution.
-    let is_stream = (request.headers().get(header::CONTENT_TYPE))
-        .is_some_and(|value| value == "application/octet-stream");
-    if request.method().is_safe() || is_stream {
+    if request.method().is_safe() {
         return Ok(next.run(request).await);
     }
     let Some(key) = parse_key(request.headers())? else { return Ok(next.run(request).await) };
+    if has_streamed_body(&route) {
+        drop(Upload::new(request.into_body()));
+        let message = "a backup import takes no Idempotency-Key, because no fingerprint can cover its \
+                       stream in advance. Nothing was changed: omit the header";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
     let id = RequestId(hash_fields([key.as_bytes()]));
     let (parts, body) = request.into_parts();
-    let body = to_bytes(body, usize::MAX).await.expect("`apply_limits` has read the body");
+    let body = read_buffered_body(body).await?;
     let names = RequestNames::parse(&parts.method, route.as_str(), &parameters, &body);
     let targets = names.resolve_targets(&context).await?;
     let path_id = parts.extensions.get::<RequestedTarget>().and_then(|target| target.volume_id);
@@ -149,8 +154,7 @@ pub async fn execute_once(
     let (mut response, is_replay) = match claim_request(&context, id, record).await {
         Ok(Claim::Granted { record, is_resumed }) => {
             let handler = async {
-                let attempt = find_attempt().expect("`run_attempt` has started one");
-                check_key_history(&context, route.as_str(), &key, &attempt).await?;
+                check_key_history(&context, route.as_str(), &key).await?;
                 Ok(next.run(Request::from_parts(parts, body.into())).await)
             };
             (run_attempt(&context, id, record, is_resumed, names.volumes, handler).await, false)

@@ -2,15 +2,13 @@
 //!
 //! A **history** of etcd ends with a rebuild or an etcd restart, which may be a restore. A missing or
 //! unfinished record shows what a request has done only if the request began in the present history.
-//! A key proves that by its prefix. A key without one is trusted unless a rebuild has shown a loss
-//! (journal/idempotency-keys.md).
+//! A key proves that by its prefix, and any other key is refused (journal/idempotency-keys.md).
 
 use mirrorvol_api::{
     ErrorCode,
     routes::{FINALIZE_UPGRADE, KEY_PREFIX_HEADER, REBUILD_CLUSTER, SET_REVOCATIONS},
 };
 use mirrorvol_core::continuity::Continuity;
-use mirrorvol_metadata::Attempt;
 
 use crate::{context::Context, failure::Failure};
 
@@ -34,13 +32,8 @@ pub fn format_key_prefix(history_id: u64) -> String {
     format!("{PREFIX_START}{history_id:016x}:")
 }
 
-/// It follows the claim of `attempt`, whose writes therefore cannot reach a later history.
-pub async fn check_key_history(
-    context: &Context,
-    route: &str,
-    key: &str,
-    attempt: &Attempt,
-) -> Result<(), Failure> {
+/// It follows the claim of the attempt, whose writes therefore cannot reach a later history.
+pub async fn check_key_history(context: &Context, route: &str, key: &str) -> Result<(), Failure> {
     if REPEATABLE_ROUTES.contains(&route) {
         return Ok(());
     }
@@ -48,14 +41,10 @@ pub async fn check_key_history(
     let prefix = format_key_prefix(history_id);
     let cause = if key.starts_with(&prefix) {
         return Ok(());
-    } else if key.starts_with(PREFIX_START)
-        || (attempt.is_resumed() && attempt.get_record().history_id != history_id)
-    {
+    } else if key.starts_with(PREFIX_START) {
         "etcd was restarted or rebuilt after this Idempotency-Key was created"
-    } else if context.metadata.has_lost_requests().await? {
-        "etcd was rebuilt recently, and this Idempotency-Key does not show that it was created since"
     } else {
-        return Ok(());
+        "this Idempotency-Key has no prefix, and may be older than a restore of etcd"
     };
     let message = format!(
         "{cause}, so an earlier attempt may have taken effect without a record. This attempt has \

@@ -58,6 +58,11 @@ impl AsRef<[u8]> for ChargedBytes {
     }
 }
 
+/// Returns whether the body of a request is unbounded, so that only its handler may read it.
+pub fn has_streamed_body(route: &MatchedPath) -> bool {
+    route.as_str() == IMPORT_BACKUP.path
+}
+
 /// A request counts as running from the end of its body to the end of its response's production.
 pub async fn apply_limits(
     State(limits): State<Arc<Limits>>,
@@ -65,11 +70,11 @@ pub async fn apply_limits(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    if request.uri().path() == SET_REVOCATIONS.path {
+    if route.as_str() == SET_REVOCATIONS.path && !request.method().is_safe() {
         DefaultBodyLimit::max(MAX_REVOCATION_BODY_BYTES).apply(&mut request);
     }
     let (parts, mut body) = request.into_parts();
-    if route.as_str() != IMPORT_BACKUP.path {
+    if !has_streamed_body(&route) {
         let bytes = Bytes::from_request(Request::from_parts(parts.clone(), body), &());
         body = match timeout(BODY_TIMEOUT, bytes).await {
             Ok(Ok(bytes)) => bytes.into(),
@@ -104,9 +109,17 @@ pub async fn apply_limits(
     Ok(Response::from_parts(parts, body))
 }
 
+/// Returns the bytes of a body that is in memory.
+pub async fn read_buffered_body(body: Body) -> Result<Bytes, Failure> {
+    let max_bytes = body.size_hint().exact().unwrap_or_default() as usize;
+    to_bytes(body, max_bytes).await.map_err(|error| {
+        Failure::new(ErrorCode::Unavailable, format!("cannot read a buffered body: {error}"))
+    })
+}
+
 impl Limits {
     async fn charge_response(&self, body: Body) -> Result<Body, Failure> {
-        let bytes = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+        let bytes = read_buffered_body(body).await?;
         let permit = self.unsent_bytes.clone().try_acquire_many_owned(bytes.len() as u32);
         let _permit = permit.map_err(|_| {
             let message = "too many long responses are unread; request a page with `limit`";

@@ -59,7 +59,10 @@ pub async fn resolve_target(
         context.synchronize_view().await?;
         let name = context.find_volume_name(id).map_or(id.to_string(), |name| name.to_string());
         let target = format!("{}/{name}{rest}", LIST_VOLUMES.path);
-        *request.uri_mut() = target.parse().expect("a name is a valid segment of a path");
+        *request.uri_mut() = target.parse().map_err(|error| {
+            let message = format!("invalid request target with volume name {name}: {error}");
+            Failure::new(ErrorCode::InvalidRequest, message)
+        })?;
     }
     let volume_id = volume.map(|(id, _)| id);
     request.extensions_mut().insert(RequestedTarget { uri, volume_id });

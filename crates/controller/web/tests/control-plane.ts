@@ -24,7 +24,8 @@ async function readData<T>(request: Promise<Result<T>>): Promise<T> {
 async function executeTwice<T>(
   send: (header: { "Idempotency-Key": string }) => Promise<Result<T>>,
 ): Promise<T> {
-  const header = { "Idempotency-Key": randomUUID() };
+  const { headers } = (await client.GET("/v1/cluster")).response;
+  const header = { "Idempotency-Key": `${headers.get("mirrorvol-key-prefix")}${randomUUID()}` };
   const data = await readData(send(header));
   const repetition = await send(header);
   assert.deepEqual(repetition.data, data);

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::{LOSS_KEY, OVERFLOW_KEY, TABLE};
+use super::{OVERFLOW_KEY, TABLE};
 use crate::{
     Client, Error,
     entry::format_prefix,
@@ -55,8 +55,6 @@ struct Usage {
 pub struct RequestExpiry {
     retention: RequestRetention,
     usage_by_key: HashMap<String, Usage>,
-    /// The value of `LOSS_KEY`, and when this process first saw it.
-    loss: Option<(Bytes, Instant)>,
 }
 
 impl RequestExpiry {
@@ -65,7 +63,6 @@ impl RequestExpiry {
     }
 
     pub async fn delete_expired_requests(&mut self, client: &Client) -> Result<(), Error> {
-        self.delete_expired_loss(client).await?;
         let (pairs, revision) = client.list_prefix(&format_prefix(TABLE), true).await?;
         self.update_usage(client, pairs).await?;
         let (expired_prefixes, has_overflow) = self.select_expired_requests(Instant::now());
@@ -92,21 +89,6 @@ impl RequestExpiry {
             }
             _ => Ok(()),
         }
-    }
-
-    async fn delete_expired_loss(&mut self, client: &Client) -> Result<(), Error> {
-        let Some(pair) = client.read_key(LOSS_KEY).await?.0 else { return Ok(()) };
-        self.loss.take_if(|(value, _)| *value != pair.value);
-        let (value, seen_time) = self.loss.get_or_insert_with(|| (pair.value, Instant::now()));
-        if seen_time.elapsed() < self.retention.max_age {
-            return Ok(());
-        }
-        let deletion = TxnRequest {
-            compare: vec![Compare::for_value(LOSS_KEY, value.to_vec())],
-            success: vec![RequestOp::new_delete(LOSS_KEY)],
-            failure: Vec::new(),
-        };
-        client.write_unconditionally(RequestOp::new_txn(deletion)).await
     }
 
     /// Reads only the values that have changed, for their sizes.

@@ -31,7 +31,8 @@ use crate::{
 const TABLE: &str = "requests";
 /// Exists while the records that are too young to delete exceed their bound.
 const OVERFLOW_KEY: &str = "/mirrorvol/request-overflow";
-/// Exists from a rebuild until the records that etcd has lost would have expired. Its value is random.
+/// Makes a controller of format 6 refuse keys without a prefix, as later ones always do. That controller
+/// deletes it 24 hours after its random value has changed.
 const LOSS_KEY: &str = "/mirrorvol/request-loss";
 
 /// The hash of an `Idempotency-Key`.
@@ -104,18 +105,13 @@ impl Client {
         Ok(self.read_value(&id.format_record_key()).await?.map(|stored| stored.value))
     }
 
-    /// Stores that etcd may have lost records. A format without records has lost none.
+    /// Tells the controllers of format 6 that etcd may have lost records. They run only in that format.
     pub async fn mark_requests_lost(&self) -> Result<(), Error> {
-        if !self.get_active_format().is_enabled(Feature::IdempotencyKeys) {
+        if self.get_active_format().get_format() != Feature::IdempotencyKeys.get_format() {
             return Ok(());
         }
         let value = Bytes::copy_from_slice(&fastrand::u64(..).to_le_bytes());
         self.write_unconditionally(RequestOp::new_put(LOSS_KEY, value, 0)).await
-    }
-
-    /// Returns whether a request without a record may have been executed.
-    pub async fn has_lost_requests(&self) -> Result<bool, Error> {
-        Ok(self.read_key(LOSS_KEY).await?.0.is_some())
     }
 
     /// Writes `record` if the stored one equals `previous`. Returns the stored one after that.

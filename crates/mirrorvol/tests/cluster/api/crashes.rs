@@ -100,7 +100,7 @@ fn check_every_crash(scenarios: &[Scenario]) {
             let volume = &format!("vm-{index}-{write_count}");
             (scenario.prepare)(&api, volume);
             let initial_state = (scenario.read_state)(&api, volume);
-            let request = (scenario.build_request)(volume).add_random_key();
+            let request = api.add_prefixed_key((scenario.build_request)(volume));
             trigger.arm(&cluster, write_count, Signal::KILL);
             let first_response = api.try_send(&request).ok();
             if trigger.disarm() {
@@ -229,7 +229,7 @@ fn resumed_bulk_deletion_spares_a_later_volume_of_a_name_that_it_had_not_reached
         create_volume(&api, volume);
         let first_id = read_id(&api, volume);
         let body = json!({"volumes": [volume]});
-        let request = Request::new("POST", "/v1/volume-deletions", body).add_random_key();
+        let request = api.add_prefixed_key(Request::new("POST", "/v1/volume-deletions", body));
         trigger.interrupt_request(&cluster, &api, &request, write_count);
         if read_id(&api, volume) == first_id {
             resumed_count += 1;
@@ -425,7 +425,8 @@ fn paused_controller_writes_nothing_after_another_has_finished_its_request() {
     create_volume(&second, "vm");
     second.execute(build_attachment("vm"));
     // The update and the takeover take different paths to etcd.
-    let requests = [build_limits("vm", 100), build_detachment("vm")].map(Request::add_random_key);
+    let requests = [build_limits("vm", 100), build_detachment("vm")]
+        .map(|request| second.add_prefixed_key(request));
     std::thread::scope(|scope| {
         // The first attempts stop at their claims, since the controller reads no answer from then on.
         trigger.arm(&cluster, 1, Signal::STOP);

@@ -17,7 +17,7 @@ const CONTROLLERS: [&str; 2] = ["controller-0", "controller-1"];
 
 /// Sends `request` to both controllers at once, and requires one successful response.
 fn execute_twice(apis: &[Api; 2], request: Request) -> Value {
-    let request = request.add_random_key();
+    let request = apis[0].add_prefixed_key(request);
     let [first, second]: [Response; 2] = thread::scope(|scope| {
         let senders = apis.each_ref().map(|api| scope.spawn(|| api.send_until_final(&request)));
         senders.map(|sender| sender.join().unwrap())
@@ -88,11 +88,12 @@ fn key_belongs_to_one_request_and_one_caller() {
     let directory = cluster.get_directory().join("credentials");
     cluster.run(&["credentials", "issue", "--dir", directory.to_str().unwrap(), "--operator=bob"]);
     let api = Api::new(&cluster, CONTROLLERS[0]);
-    let add_key = |request: Request| request.add_header("Idempotency-Key", "key-1");
+    let key = api.read_key_prefix() + "key-1";
+    let add_key = |request: Request| request.add_header("Idempotency-Key", &key);
     let creation = add_key(Request::new_creation("vm"));
     let response = api.send(&creation);
     assert_eq!(response.status, 200);
-    let quoted = Request::new_creation("vm").add_header("Idempotency-Key", "\"key-1\"");
+    let quoted = Request::new_creation("vm").add_header("Idempotency-Key", &format!("\"{key}\""));
     assert_eq!(api.send(&quoted), response);
 
     let other_caller = Api::for_operator(&cluster, CONTROLLERS[0], "bob");
@@ -115,10 +116,24 @@ fn key_belongs_to_one_request_and_one_caller() {
 
     // A delayed duplicate of a refused request stays refused.
     api.execute(Request::for_volume("POST", "vm", "/snapshots", json!({"name": "daily"})));
-    let deletion = Request::for_volume("DELETE", "vm", "", Value::Null).add_random_key();
+    let deletion = api.add_prefixed_key(Request::for_volume("DELETE", "vm", "", Value::Null));
     assert_eq!(api.send(&deletion).get_error(), (409, "has_snapshots"));
     api.execute(Request::for_volume("DELETE", "vm", "/snapshots/daily", Value::Null));
     assert_eq!(api.send(&deletion).get_error(), (409, "has_snapshots"));
+}
+
+#[test]
+fn key_applies_whatever_the_content_type() {
+    let cluster = TestCluster::start(Topology::default());
+    let api = Api::new(&cluster, CONTROLLERS[0]);
+    let deletion = Request::for_volume("DELETE", "vm", "", Value::Null)
+        .add_header("Content-Type", "application/octet-stream");
+    let deletion = api.add_prefixed_key(deletion);
+    for _ in 0..2 {
+        cluster.create_volume("vm", MIB);
+        assert_eq!(api.send_until_final(&deletion).status, 200);
+    }
+    assert_eq!(list_fields(&api.query("/v1/volumes"), "/name"), ["vm"]);
 }
 
 #[test]
@@ -133,7 +148,7 @@ fn retryable_failures_succeed_later_with_the_same_key() {
         Request::for_volume("POST", volumes[2], "/labels", json!({"set": {"tenant": "acme"}})),
         Request::for_volume("POST", volumes[3], "/attachments", json!({"gateway": "gateway-0"})),
     ];
-    let requests = requests.map(Request::add_random_key);
+    let requests = requests.map(|request| api.add_prefixed_key(request));
     cluster.stop(&NODES[1..]);
     cluster.wait_for_state(volumes[1], VolumeState::ReadOnly);
     // The attachments are written, and removed again after the timeout.
@@ -163,7 +178,7 @@ fn retryable_failures_succeed_later_with_the_same_key() {
 fn records_are_bounded_and_expire() {
     let cluster = TestCluster::start(Topology::default());
     let (api, etcd) = (Api::new(&cluster, CONTROLLERS[0]), cluster.connect_etcd());
-    let requests = ["a", "b", "c"].map(|name| Request::new_creation(name).add_random_key());
+    let requests = ["a", "b", "c"].map(|name| api.add_prefixed_key(Request::new_creation(name)));
     let responses = requests.each_ref().map(|request| api.send(request));
     let expire = |min_age| {
         let retention = RequestRetention { min_age, max_count: 1, ..Default::default() };
@@ -177,7 +192,7 @@ fn records_are_bounded_and_expire() {
     wait_until("only the responses remain", || (count_keys() == 3).then_some(()).ok_or(()));
 
     // The controller's own expiry has higher bounds, and ends the overflow every 30 s.
-    let request = || Request::new_creation("a").add_random_key();
+    let request = || api.add_prefixed_key(Request::new_creation("a"));
     wait_until("a new key is refused", || {
         expire(Duration::from_hours(1));
         Some(api.send(&request())).filter(|it| it.get_error() == (503, "overloaded")).ok_or(())
@@ -196,7 +211,7 @@ fn format_5_refuses_keys_labels_and_renames_until_it_is_finalized() {
     cluster.run(&["volume", "create", "vm", "--size=1MiB", "--iops=100"]);
     let labeled = json!({"names": ["labeled"], "size_bytes": MIB, "labels": {"tenant": "acme"}});
     let requests = [
-        Request::new_creation("other").add_random_key(),
+        api.add_prefixed_key(Request::new_creation("other")),
         Request::new("POST", "/v1/volumes", labeled),
         Request::for_volume("POST", "vm", "/labels", json!({"set": {"tenant": "acme"}})),
         Request::for_volume("POST", "vm", "/rename", json!({"name": "renamed"})),

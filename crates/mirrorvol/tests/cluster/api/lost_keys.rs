@@ -1,13 +1,10 @@
 //! A repetition takes no effect after etcd has lost the record of its `Idempotency-Key`.
 
-use std::time::Duration;
-
-use mirrorvol_metadata::{RequestExpiry, RequestRetention};
 use serde_json::{Value, json};
 
 use super::{Api, Request, crashes::install_interrupter, list_fields};
 use crate::{
-    harness::{Disk, MIB, NODES, TestCluster, Topology, wait_until},
+    harness::{MIB, NODES, TestCluster, Topology, wait_until},
     metadata_loss::{back_up_etcd, rebuild_metadata},
 };
 
@@ -26,9 +23,9 @@ fn repetitions_after_a_rebuild_are_refused_and_new_requests_are_not() {
     let images =
         ["plain", "prefixed"].map(|it| NODES.map(|node| cluster.get_image_path(it, node))).concat();
     let mut requests = vec![
-        build_deletion("plain").add_random_key(),
+        api.add_prefixed_key(build_deletion("plain")),
         api.add_prefixed_key(build_deletion("prefixed")),
-        Request::new_creation("temporary").add_random_key(),
+        api.add_prefixed_key(Request::new_creation("temporary")),
     ];
     for request in &requests {
         assert_eq!(api.send_until_final(request).status, 200);
@@ -53,42 +50,34 @@ fn repetitions_after_a_rebuild_are_refused_and_new_requests_are_not() {
         assert_eq!(api.send_until_final(requests.last().unwrap()).status, 200);
         cluster.run(&["volume", "label", "plain", "--remove=tier"]);
     }
-    api.execute(Request::new("POST", "/v1/cluster/rebuild", json!({})));
-
-    // The refusal of keys without a prefix lasts as long as the lost records would have.
-    let etcd = cluster.connect_etcd();
-    for (max_age, status) in [(Duration::from_hours(1), 409), (Duration::ZERO, 200)] {
-        let mut expiry = RequestExpiry::new(RequestRetention { max_age, ..Default::default() });
-        Disk::block_on(expiry.delete_expired_requests(&etcd)).unwrap();
-        let request = Request::new_creation("new").add_random_key();
-        assert_eq!(api.send_until_final(&request).status, status, "max_age={max_age:?}");
-    }
+    let rebuild = Request::new("POST", "/v1/cluster/rebuild", json!({})).add_unprefixed_key();
+    assert_eq!(api.send_until_final(&rebuild).status, 200);
 }
 
-/// Without a rebuild, a restore looks like a restart, after which new keys without a prefix must work.
+/// Without a rebuild, a restore looks like a restart.
 #[test]
-fn unreported_restore_refuses_prefixed_and_unfinished_keys_but_not_a_lost_plain_one() {
+fn unreported_restore_lets_no_request_run_again() {
     let cluster = TestCluster::start(Topology::default());
     let (interrupt_request, api) =
         (install_interrupter(&cluster), Api::new(&cluster, "controller-0"));
     let build_drain = |node: &str, is_enabled: bool| {
         Request::new("PUT", format!("/v1/nodes/{node}/drain"), json!({"is_enabled": is_enabled}))
     };
-    let unfinished = build_drain("node-0-0", true).add_random_key();
+    let unfinished = api.add_prefixed_key(build_drain("node-0-0", true));
     interrupt_request(&unfinished);
     cluster.kill(&["etcd"]);
     let backup = cluster.back_up_data_dir("etcd-0");
     cluster.start_processes(&["etcd"]);
     assert_eq!(api.send_until_final(&unfinished).get_error(), OUTDATED);
     let prefixed = api.add_prefixed_key(build_drain("node-1-0", true));
-    let plain = build_drain("node-2-0", true).add_random_key();
-    assert_eq!([&prefixed, &plain].map(|it| api.send_until_final(it).status), [200; 2]);
+    let plain = build_drain("node-2-0", true).add_unprefixed_key();
+    assert_eq!([&prefixed, &plain].map(|it| api.send_until_final(it).status), [200, 409]);
 
     cluster.kill(&["etcd", "controller", "gateway", "node"]);
     cluster.restore_data_dir("etcd-0", &backup);
     // A node's witness counter would reveal the restore.
     cluster.start_processes(&["etcd", "controller"]);
     let responses = [&unfinished, &prefixed, &plain].map(|it| api.send_until_final(it));
-    assert_eq!(responses.each_ref().map(|it| it.get_error()), [OUTDATED, OUTDATED, (200, "")]);
-    assert_eq!(list_fields(&api.query("/v1/nodes"), "/is_draining"), [false, false, true]);
+    assert_eq!(responses.each_ref().map(|it| it.get_error()), [OUTDATED; 3]);
+    assert_eq!(list_fields(&api.query("/v1/nodes"), "/is_draining"), [false; 3]);
 }

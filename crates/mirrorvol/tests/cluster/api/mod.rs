@@ -8,6 +8,7 @@ mod preconditions;
 mod queries;
 mod rename;
 mod resolved_names;
+mod streams;
 
 use std::fs;
 
@@ -42,7 +43,8 @@ impl Request {
         self
     }
 
-    fn add_random_key(self) -> Self {
+    /// Only a rebuild accepts such a key.
+    fn add_unprefixed_key(self) -> Self {
         self.add_header("Idempotency-Key", &fastrand::u128(..).to_string())
     }
 }
@@ -97,8 +99,10 @@ impl Api {
         let mut builder = ureq::http::Request::builder()
             .method(request.method.as_str())
             .uri(format!("{}{}", self.url, request.path))
-            .header("Authorization", format!("Bearer {}", self.token))
-            .header("Content-Type", "application/json");
+            .header("Authorization", format!("Bearer {}", self.token));
+        if request.headers.iter().all(|(name, _)| *name != "Content-Type") {
+            builder = builder.header("Content-Type", "application/json");
+        }
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
@@ -108,15 +112,19 @@ impl Api {
         agent.run(builder.body(body).unwrap())
     }
 
-    /// Gives `request` a random key that starts with the controller's present prefix.
-    fn add_prefixed_key(&self, request: Request) -> Request {
+    fn read_key_prefix(&self) -> String {
         let query = Request::new("GET", "/v1/cluster/upgrade", Value::Null);
         let response = wait_until("the controller answers", || match self.open_response(&query) {
             Ok(response) if response.status() == 200 => Ok(response),
             other => Err(other),
         });
-        let prefix = response.headers()["mirrorvol-key-prefix"].to_str().unwrap();
-        request.add_header("Idempotency-Key", &format!("{prefix}{}", fastrand::u128(..)))
+        response.headers()["mirrorvol-key-prefix"].to_str().unwrap().into()
+    }
+
+    /// Gives `request` a random key that starts with the controller's present prefix.
+    fn add_prefixed_key(&self, request: Request) -> Request {
+        let key = format!("{}{}", self.read_key_prefix(), fastrand::u128(..));
+        request.add_header("Idempotency-Key", &key)
     }
 
     #[track_caller]
@@ -136,7 +144,7 @@ impl Api {
     /// Returns the body of a request that must succeed.
     #[track_caller]
     fn execute(&self, request: Request) -> Value {
-        let response = self.send_until_final(&request.add_random_key());
+        let response = self.send_until_final(&self.add_prefixed_key(request));
         assert_eq!(response.status, 200, "{}", response.body);
         response.body
     }

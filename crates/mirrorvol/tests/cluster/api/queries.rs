@@ -24,7 +24,7 @@ fn id_reaches_no_other_volume() {
     assert_eq!(anonymous.query(&format!("/v1/volumes/{reference}"))["code"], "unauthorized");
 
     let deletion = Request::for_volume("DELETE", &reference, "?force=true", Value::Null);
-    let keyed_deletion = deletion.clone().add_random_key();
+    let keyed_deletion = api.add_prefixed_key(deletion.clone());
     assert_eq!(api.send(&keyed_deletion).status, 200);
     cluster.create_volumes(&["vm", &id], MIB).unwrap();
     assert_eq!(api.send(&keyed_deletion).status, 200);

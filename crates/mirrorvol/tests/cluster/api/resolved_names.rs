@@ -26,7 +26,7 @@ fn resumed_requests_spare_older_volumes_that_were_renamed_to_their_names() {
         Request::for_volume("DELETE", "absent", "", Value::Null),
         Request::new("POST", "/v1/volume-deletions", volumes),
     ]
-    .map(Request::add_random_key);
+    .map(|request| api.add_prefixed_key(request));
     requests.iter().for_each(interrupt_request);
     for (name, new_name) in
         [("a", "saved"), ("older-0", "a"), ("older-1", "absent"), ("by-id", "vacant")]
@@ -65,7 +65,7 @@ fn resumed_requests_spare_a_later_snapshot_and_its_attachment() {
         build_request("DELETE", "/attachments", Value::Null),
         build_request("DELETE", "", Value::Null),
     ]
-    .map(Request::add_random_key);
+    .map(|request| api.add_prefixed_key(request));
     requests.iter().for_each(interrupt_request);
     api.execute(build_request("DELETE", "", Value::Null));
     let attachment = create_attached_snapshot();
@@ -83,7 +83,7 @@ fn resumed_removals_spare_a_node_with_another_disk() {
     let (interrupt_request, api) =
         (install_interrupter(&cluster), Api::new(&cluster, "controller-0"));
     let requests = ["/v1/nodes/node-0-0/former-disk", "/v1/nodes/node-0-0"]
-        .map(|path| Request::new("DELETE", path, Value::Null).add_random_key());
+        .map(|path| api.add_prefixed_key(Request::new("DELETE", path, Value::Null)));
     requests.iter().for_each(interrupt_request);
     cluster.stop(&["node-0-0"]);
     cluster.wipe_data_dir("node-0-0");
