@@ -56,6 +56,10 @@ impl Export for GatewayExport {
         delegate_call!(self, export => export.submit_batch(batch).await)
     }
 
+    fn withdraw_requests(&mut self) {
+        delegate_call!(self, export => export.withdraw_requests())
+    }
+
     fn check_connection(&self) {
         delegate_call!(self, export => export.check_connection())
     }
@@ -113,13 +117,15 @@ impl VolumeExport {
             let admission = suspension_request.run_until_cancelled(self.wait_for_admission(batch));
             admission.await.unwrap_or(batch.len())
         };
+        if batch[..count].iter().any(|it| it.first_attempt == Some(FirstAttempt::Unconfirmed)) {
+            let record = self.record.borrow().clone();
+            volume.clients.set_migrating(record.is_none_or(|it| it.attachments.is_migrating()));
+        }
         let requests =
             batch.drain(..count).map(|Submission { tag, request, first_attempt, .. }| {
-                let first_attempt_time = first_attempt.map(|attempt| match attempt {
-                    FirstAttempt::NotBefore(time) => volume.clients.convert_time(time),
-                    FirstAttempt::Unknown => Duration::ZERO,
-                });
-                ClientRequest { tag, request, first_attempt_time }
+                let convert_time = |time| volume.clients.convert_time(time);
+                let first_attempt = first_attempt.map(|attempt| attempt.map_time(convert_time));
+                ClientRequest { tag, request, first_attempt }
             });
         if count > 0 && !volume.clients.submit_batch(connection.id, requests) {
             volume.waiting_requests.notify_one();
@@ -162,6 +168,10 @@ impl Export for VolumeExport {
             self.submit_prefix(batch).await;
         }
         batch.clear();
+    }
+
+    fn withdraw_requests(&mut self) {
+        self.opened.volume.clients.withdraw_requests(self.opened.connection.id);
     }
 
     fn check_connection(&self) {

@@ -273,7 +273,8 @@ impl VolumeProvider {
         };
         let found = loop {
             match self.find_snapshot(&selection).await {
-                Err(Refusal::Denied(_)) if !connection.is_disconnected() => {}
+                Err(Refusal::Denied(_) | Refusal::Unavailable(_))
+                    if !connection.is_disconnected() => {}
                 result => break result?.expect("the selection is a snapshot"),
             }
             sleep(RESTORATION_RETRY_DELAY).await;

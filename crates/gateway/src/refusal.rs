@@ -12,6 +12,10 @@ pub fn describe_refusal(name: &Name, reason: impl Display) -> Refusal {
     Refusal::Denied(format!("cannot open volume {name}: {reason}"))
 }
 
+pub fn describe_outage(name: &Name, reason: impl Display) -> Refusal {
+    Refusal::Unavailable(describe_refusal(name, reason).to_string())
+}
+
 pub fn describe_missing_volume(name: &Name) -> Refusal {
     Refusal::NotFound(format!("volume {name} does not exist; see `mirrorvol volume list`"))
 }
@@ -54,7 +58,10 @@ pub fn explain_refusal(name: &Name, gateway: &Name, refusal: &attachment::Refusa
         Importing | Reverting | TooManyAttachments | Unconfirmed => format!("{refusal}; {status}"),
         _ => refusal.to_string(),
     };
-    describe_refusal(name, reason)
+    match refusal.is_temporary() {
+        true => describe_outage(name, reason),
+        false => describe_refusal(name, reason),
+    }
 }
 
 #[cfg(test)]

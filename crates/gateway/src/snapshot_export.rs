@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     connection::Connection,
     daemon::Gateway,
-    refusal::{describe_missing_volume, describe_refusal},
+    refusal::{describe_missing_volume, describe_outage},
     snapshot_bindings::BoundConnection,
 };
 
@@ -48,12 +48,12 @@ impl FoundSnapshot {
     pub async fn find_snapshot(gateway: &Gateway, name: &SnapshotName) -> Result<Self, Refusal> {
         let volume = &name.volume;
         let stored = gateway.metadata.read_snapshot_record(volume).await;
-        let stored = stored.map_err(|error| describe_refusal(volume, error))?;
+        let stored = stored.map_err(|error| describe_outage(volume, error))?;
         let record = stored.ok_or_else(|| describe_missing_volume(volume))?.record;
         let snapshot =
             record.resolve_snapshot(&name.snapshot).cloned().map_err(|error| match error {
                 SnapshotError::OutdatedRecord | SnapshotError::UnconfirmedList => {
-                    describe_refusal(volume, error)
+                    describe_outage(volume, error)
                 }
                 _ => Refusal::NotFound(format!("{error}; see `mirrorvol snapshot list {volume}`")),
             })?;
@@ -91,6 +91,8 @@ pub struct SnapshotExport {
     dirty_bitmaps: Vec<Arc<DirtyBitmap>>,
     shard: Arc<Shard<OwnerPool>>,
     requests: JoinSet<()>,
+    /// Ends the outstanding requests.
+    withdrawal: CancellationToken,
     /// Set for a client that has opened the plain name.
     pub binding: Option<BoundConnection>,
 }
@@ -124,7 +126,8 @@ impl SnapshotExport {
             watched.removal.run_until_cancelled(watched.follow_record(&metadata, &name, id)).await;
             watched.connection.close_connection(DETACHED);
         });
-        Ok(Self { group_name, source, dirty_bitmaps, shard, requests, binding: None })
+        let withdrawal = CancellationToken::new();
+        Ok(Self { group_name, source, dirty_bitmaps, shard, requests, withdrawal, binding: None })
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -141,10 +144,18 @@ impl Export for SnapshotExport {
         while self.requests.try_join_next().is_some() {}
         for Submission { tag, request, bitmap_index, .. } in batch.drain(..) {
             let bitmap = bitmap_index.map(|index| self.dirty_bitmaps[index].clone());
-            let source = self.source.clone();
-            self.requests
-                .spawn(async move { source.answer_request(tag, request, bitmap.as_deref()).await });
+            let (source, withdrawal) = (self.source.clone(), self.withdrawal.clone());
+            self.requests.spawn(async move {
+                let answer = source.answer_request(tag, request, bitmap.as_deref());
+                if withdrawal.run_until_cancelled(answer).await.is_none() {
+                    source.connection.complete_request(tag, Err(IoError::Timeout));
+                }
+            });
         }
+    }
+
+    fn withdraw_requests(&mut self) {
+        std::mem::take(&mut self.withdrawal).cancel();
     }
 
     fn check_connection(&self) {

@@ -7,7 +7,7 @@ use std::{io, os::fd::OwnedFd, sync::Arc, time::Duration};
 
 use mirrorvol_core::attachment::CloseCause;
 use mirrorvol_session::{Export, MemoryPool, Refusal};
-use mirrorvol_vhost::{Device, DeviceError, DeviceState, Disk, ReplyQueue};
+use mirrorvol_vhost::{Device, DeviceError, DeviceState, Disk, ReplyQueue, prepare_signals};
 use mirrorvol_wire::run_movable;
 use tokio::{net::UnixStream, sync::watch, time::sleep};
 use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
@@ -16,6 +16,7 @@ use crate::{
     attached_exports::AttachedExport,
     export::GatewayExport,
     provider::VolumeProvider,
+    refusal::describe_refusal,
     restart::{
         format::{FrontendState, SocketRole, SocketState},
         suspender::Report,
@@ -44,11 +45,13 @@ impl DeviceConnection {
         socket: UnixStream,
         inherited: Option<InheritedDevice>,
     ) -> Result<(), DeviceError> {
+        let attachment = &self.attached.attachment;
         let (mut device, takeover_token) = match inherited {
-            Some(InheritedDevice { state, descriptors, takeover_token }) => {
-                (Device::restore_device(socket, state, descriptors)?, Some(takeover_token))
-            }
-            None => (Device::new(socket, !self.attached.attachment.is_writer()), None),
+            Some(InheritedDevice { state, descriptors, takeover_token }) => (
+                Device::restore_device(socket, attachment.id.0, state, descriptors)?,
+                Some(takeover_token),
+            ),
+            None => (Device::new(socket, attachment.id.0, !attachment.is_writer()), None),
         };
         let opening = self.open_disk(&mut device, takeover_token);
         let disk = match self.attached.removal.run_until_cancelled(opening).await {
@@ -61,7 +64,7 @@ impl DeviceConnection {
         AbortOnDropHandle::new(service).await.map_err(io::Error::from)?
     }
 
-    /// A refusal fails the start of a new guest. A running guest's requests wait for the next attempt.
+    /// A permanent refusal fails the start of a new guest. After any other, the guest waits.
     async fn open_disk(
         &self,
         device: &mut Device,
@@ -78,6 +81,9 @@ impl DeviceConnection {
             let suspension_request = self.provider.gateway.suspender.create_request_token();
             match device.wait_for_disk(opening, &suspension_request).await? {
                 Some(Ok(disk)) => return Ok(disk),
+                Some(Err(Refusal::Unavailable(_))) if !device.has_hangup() => {
+                    delay = OPEN_RETRY_DELAY
+                }
                 Some(Err(refusal)) if device.is_awaiting_disk() => {
                     return Err(DeviceError::SessionClosed(refusal.to_string()));
                 }
@@ -89,6 +95,14 @@ impl DeviceConnection {
     }
 
     async fn open_session(&self) -> Result<Disk<GatewayExport>, Refusal> {
+        prepare_signals().map_err(|error| {
+            let reason = format!(
+                "vhost-user needs Linux AIO, and io_setup failed: {error}; raise fs.aio-max-nr, \
+                 or use NBD"
+            );
+            tracing::error!(volume = %self.attached.volume, "refused a client: {reason}");
+            describe_refusal(&self.attached.volume, reason)
+        })?;
         let (provider, replies) = (&self.provider, Arc::new(ReplyQueue::default()));
         let (info, export) =
             provider.open_session(&self.attached.format_name(), &[], replies.clone()).await?;
@@ -110,10 +124,10 @@ impl DeviceConnection {
         mut device: Device,
         mut disk: Disk<GatewayExport>,
     ) -> Result<(), DeviceError> {
-        let window = self.memory.open_window(disk.export.get_volume_name());
+        let windows = [(); 2].map(|()| self.memory.open_window(disk.export.get_volume_name()));
         let error = loop {
             let suspension_request = self.provider.gateway.suspender.create_request_token();
-            match device.serve_disk(&mut disk, &window, &suspension_request).await {
+            match device.serve_disk(&mut disk, &windows, &suspension_request).await {
                 Ok(()) => self.hold_device(&device).await,
                 Err(error) => break error,
             }

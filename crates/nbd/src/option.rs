@@ -48,7 +48,8 @@ impl OptionError {
             Self::TooLong => REP_ERR_TOO_BIG,
             Self::TlsRequired => REP_ERR_TLS_REQD,
             Self::Refused(crate::Refusal::NotFound(_)) => REP_ERR_UNKNOWN,
-            Self::Refused(crate::Refusal::Denied(_)) | Self::TlsUnavailable => REP_ERR_POLICY,
+            Self::Refused(crate::Refusal::Denied(_) | crate::Refusal::Unavailable(_))
+            | Self::TlsUnavailable => REP_ERR_POLICY,
             Self::Truncated
             | Self::TrailingBytes(_)
             | Self::InvalidString

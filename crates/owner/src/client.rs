@@ -40,6 +40,15 @@ impl VolumeClients {
         self.edit_requests(|requests, sink, _| requests.remove_connection(id, sink));
     }
 
+    /// Fails the connection's requests with `Timeout` at once.
+    pub fn withdraw_requests(&self, id: ConnectionId) {
+        self.edit_requests(|requests, sink, _| requests.withdraw_requests(id, sink));
+    }
+
+    pub fn set_migrating(&self, is_migrating: bool) {
+        self.edit_requests(|requests, _, _| requests.set_migrating(is_migrating));
+    }
+
     /// Submits tagged requests in order. Returns false if they wait for an ownership.
     pub fn submit_batch(
         &self,
@@ -67,7 +76,7 @@ impl VolumeClients {
         })
     }
 
-    /// Returns `time` as the value of a `ClientRequest::first_attempt_time`.
+    /// Returns `time` as the time of a `ClientRequest::first_attempt`.
     pub fn convert_time(&self, time: Instant) -> std::time::Duration {
         time.saturating_duration_since(self.pool.process.start_time)
     }

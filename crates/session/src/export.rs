@@ -2,6 +2,8 @@
 
 use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
 
+pub type FirstAttempt = mirrorvol_core::attachment::FirstAttempt<std::time::Instant>;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ExportInfo {
     pub size_bytes: u64,
@@ -16,6 +18,9 @@ pub enum Refusal {
     NotFound(String),
     #[error("{0}")]
     Denied(String),
+    /// The only temporary one: the same request can succeed later.
+    #[error("{0}")]
+    Unavailable(String),
 }
 
 /// One request to an export. A long command becomes several.
@@ -28,16 +33,8 @@ pub struct Submission {
     pub is_continuation: bool,
     /// Makes a `ReadAllocation` query that selected dirty bitmap. Its clean runs have `is_zero`.
     pub bitmap_index: Option<usize>,
-    /// Set if the frontend repeats the request. A write then fails if another gateway has written since.
+    /// Set if the frontend repeats the request. The export decides whether a write runs again.
     pub first_attempt: Option<FirstAttempt>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum FirstAttempt {
-    /// It was submitted at this time or later.
-    NotBefore(std::time::Instant),
-    /// An earlier session may have submitted it.
-    Unknown,
 }
 
 /// Receives the results of one session, from any thread. No call may block.
@@ -61,6 +58,10 @@ pub trait Export: Send {
     /// the future is dropped, `batch` has the requests that have not started. After
     /// `ReplySink::close_session` it may discard them.
     fn submit_batch(&mut self, batch: &mut Vec<Submission>) -> impl Future<Output = ()> + Send;
+
+    /// Makes each outstanding request fail with `IoError::Timeout` without a further wait. A write
+    /// may still take effect, but only before every request that is submitted later, on any gateway.
+    fn withdraw_requests(&mut self);
 
     /// Calls `ReplySink::close_session` if the client has closed its socket. The frontend calls this
     /// while it does not read from the socket, and so cannot see the end of the stream.

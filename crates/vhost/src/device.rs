@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs::File, sync::Arc};
 
 use mirrorvol_core::block::BLOCK_LENGTH;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::UnixStream;
 use vhost::vhost_user::message::{
     FrontendReq, VhostUserConfig, VhostUserLog, VhostUserMemory, VhostUserMemoryRegion,
@@ -60,10 +61,13 @@ pub struct Device {
     pub(crate) deferred_message: Option<Message>,
     /// What the front end has last read on this connection.
     pub(crate) reported_size_bytes: Option<u64>,
-    /// The guest reconnected during or after its migration, and has not been seen running since. QEMU
-    /// restarts the queues of a guest that has left, whose writes would overwrite the destination's.
-    /// So no request starts until the guest adds one, or the front end ends the migration's logging.
-    pub(crate) may_have_migrated: bool,
+    pub(crate) attachment_id: u64,
+    /// The front end has reconnected, and its guest has not been seen running since. See `presence`.
+    pub(crate) may_be_paused: bool,
+    /// The guest has run in this front end at some time.
+    pub(crate) has_run: bool,
+    /// An earlier connection or another copy of the guest may have submitted the queues' first requests.
+    pub(crate) has_inherited_requests: bool,
     /// The device answers no further message, and so keeps the guest paused. See `log_marker`.
     pub(crate) has_stale_memory: bool,
     /// Without protocol features, no message enables a queue.
@@ -71,7 +75,7 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn new(socket: UnixStream, is_read_only: bool) -> Self {
+    pub fn new(socket: UnixStream, attachment_id: u64, is_read_only: bool) -> Self {
         Self {
             socket,
             is_read_only,
@@ -82,7 +86,10 @@ impl Device {
             settings: BTreeMap::new(),
             deferred_message: None,
             reported_size_bytes: None,
-            may_have_migrated: false,
+            attachment_id,
+            may_be_paused: true,
+            has_run: false,
+            has_inherited_requests: true,
             has_stale_memory: false,
             enables_all_queues: false,
         }
@@ -103,6 +110,12 @@ impl Device {
         self.deferred_message.is_some()
     }
 
+    pub fn has_hangup(&self) -> bool {
+        // `poll` always reports a hangup.
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::empty())];
+        poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+    }
+
     pub(crate) fn require_current_memory(&self) -> Result<(), DeviceError> {
         if self.has_stale_memory { Err(DeviceError::StaleMemory) } else { Ok(()) }
     }
@@ -116,13 +129,19 @@ impl Device {
             GET_FEATURES
             | GET_PROTOCOL_FEATURES
             | GET_QUEUE_NUM
-            | GET_CONFIG
             | GET_STATUS
             | SET_OWNER
             | RESET_OWNER
             | SET_PROTOCOL_FEATURES
             | SET_VRING_BASE
             | SET_CONFIG => return Ok(()),
+            GET_CONFIG => {
+                // Only a new device reads the configuration before it has queues.
+                if !self.has_had_queues() {
+                    (self.may_be_paused, self.has_inherited_requests) = (false, false);
+                }
+                return Ok(());
+            }
             SET_MEM_TABLE => return self.replace_memory(message),
             SET_FEATURES => self.set_features(message.decode_value::<VhostUserU64>(0)?.value),
             // QEMU clears the status at each pause, so that resets nothing.
@@ -138,6 +157,8 @@ impl Device {
                 let index = self.select_queue(message)?;
                 (self.queues[index].kick, self.queues[index].is_broken) = (None, false);
                 self.settings.remove(&(Some(index), SET_VRING_KICK));
+                // Only a running guest makes the front end start them again.
+                self.may_be_paused &= self.queues.iter().any(|queue| queue.kick.is_some());
                 return Ok(());
             }
             _ => return Err(message.build_error("is not supported")),
@@ -150,11 +171,10 @@ impl Device {
     fn set_features(&mut self, features: u64) {
         self.has_event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
         let features = VhostUserVirtioFeatures::from_bits_truncate(features);
-        self.memory.is_logging = features.contains(VhostUserVirtioFeatures::LOG_ALL);
-        let is_reconnecting = self.reported_size_bytes.is_none()
-            && !self.settings.contains_key(&(None, FrontendReq::SET_FEATURES));
-        self.may_have_migrated =
-            self.memory.is_logging && (is_reconnecting || self.may_have_migrated);
+        let is_logging = features.contains(VhostUserVirtioFeatures::LOG_ALL);
+        let was_logging = std::mem::replace(&mut self.memory.is_logging, is_logging);
+        // QEMU postpones the end of logging until the guest runs.
+        self.may_be_paused &= is_logging || !was_logging;
         self.enables_all_queues = !features.contains(VhostUserVirtioFeatures::PROTOCOL_FEATURES);
     }
 
@@ -213,9 +233,11 @@ impl Device {
             FrontendReq::SET_VRING_KICK => {
                 queue.kick = Some(Notifier::from_file(message.get_file(0)?)?);
                 queue.is_enabled |= self.enables_all_queues;
-                queue.is_kicked = true;
+                // The last process may have ended between an answer and its interrupt.
+                (queue.is_kicked, queue.needs_interrupt) = (true, true);
+                queue.start_indexes = queue.read_driver_indexes(&self.memory, self.has_event_index);
                 if !std::mem::replace(&mut queue.was_started, true) {
-                    queue.is_new = self.reported_size_bytes.is_some();
+                    self.read_presence_lock();
                     self.check_log_marker(index)?;
                 }
             }
@@ -223,9 +245,7 @@ impl Device {
             _ => {
                 queue.call = take_notifier()?;
                 // The front end may no longer read the notifier that has the last interrupt.
-                if queue.ring.is_some() {
-                    queue.interrupt_driver();
-                }
+                queue.needs_interrupt |= queue.kick.is_some();
             }
         }
         Ok(index)
@@ -239,6 +259,7 @@ impl Device {
         size_bytes: Option<u64>,
     ) -> Result<(), DeviceError> {
         self.require_current_memory()?;
+        self.update_presence();
         self.update_log_markers()?;
         let encode_number = |value: u64| value.to_ne_bytes().to_vec();
         let payload = match message.request {

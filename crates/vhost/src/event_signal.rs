@@ -3,9 +3,9 @@
 //! `write` blocks if the counter is full and the file is blocking, and the front end controls both.
 //! The kernel's own increment saturates instead. Linux AIO makes one for each completed request.
 
-use std::{fs::File, io, os::fd::AsRawFd, sync::LazyLock};
+use std::{fs::File, io, os::fd::AsRawFd, sync::OnceLock};
 
-use rustix::io::write;
+use parking_lot::Mutex;
 
 /// The completions that a context can hold until they are discarded.
 const COMPLETION_CAPACITY: usize = 256;
@@ -36,12 +36,17 @@ struct AioContext {
     null_file: File,
 }
 
-static CONTEXT: LazyLock<Option<AioContext>> = LazyLock::new(|| {
-    let report_error = |error: &io::Error| {
-        tracing::warn!(%error, "Linux AIO is unavailable, so a front end can block its shard");
-    };
-    AioContext::create_context().inspect_err(report_error).ok()
-});
+static CONTEXT: OnceLock<AioContext> = OnceLock::new();
+
+/// Must succeed before a device gets its disk. It can be repeated after a failure.
+pub fn prepare_signals() -> io::Result<()> {
+    static CREATION: Mutex<()> = Mutex::new(());
+    let _guard = CREATION.lock();
+    if CONTEXT.get().is_none() {
+        CONTEXT.set(AioContext::create_context()?).ok();
+    }
+    Ok(())
+}
 
 fn check_result(result: libc::c_long) -> io::Result<()> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -95,31 +100,51 @@ impl AioContext {
     }
 }
 
-pub fn signal_event(event_file: &File) {
-    if CONTEXT.as_ref().is_none_or(|context| context.signal_event(event_file).is_err()) {
-        // It fails only if the counter is full, and then a notification is pending.
-        write(event_file, &1_u64.to_ne_bytes()).ok();
-    }
+/// Returns false after a failure, as when the kernel lacks memory.
+pub fn signal_event(event_file: &File) -> bool {
+    CONTEXT.get().is_some_and(|context| context.signal_event(event_file).is_ok())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{io::Read, sync::mpsc, thread, time::Duration};
+    use std::{
+        io::Read,
+        os::{fd::OwnedFd, unix::net::UnixStream},
+        sync::mpsc,
+        thread,
+        time::Duration,
+    };
 
-    use rustix::event::{EventfdFlags, eventfd};
+    use rustix::{
+        event::{EventfdFlags, eventfd},
+        io::write,
+    };
 
     use super::*;
 
     fn create_blocking_file() -> File {
+        prepare_signals().unwrap();
         eventfd(0, EventfdFlags::CLOEXEC).unwrap().into()
     }
 
     #[test]
     fn each_signal_increments_the_counter() {
         let (mut file, mut counter) = (create_blocking_file(), [0; 8]);
-        (0..10_000).for_each(|_| CONTEXT.as_ref().unwrap().signal_event(&file).unwrap());
+        (0..10_000).for_each(|_| assert!(signal_event(&file)));
         file.read_exact(&mut counter).unwrap();
         assert_eq!(u64::from_ne_bytes(counter), 10_000);
+    }
+
+    /// AIO refuses a socket, and a write to this one would block.
+    #[test]
+    fn failure_of_aio_is_reported_without_a_write() {
+        prepare_signals().unwrap();
+        let ((socket, _peer), (sender, receiver)) = (UnixStream::pair().unwrap(), mpsc::channel());
+        socket.set_nonblocking(true).unwrap();
+        while write(&socket, &[0; 8]).is_ok() {}
+        socket.set_nonblocking(false).unwrap();
+        thread::spawn(move || sender.send(signal_event(&OwnedFd::from(socket).into())));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(false));
     }
 
     #[test]
@@ -127,7 +152,7 @@ mod tests {
         let (file, (sender, receiver)) = (create_blocking_file(), mpsc::channel());
         write(&file, &(u64::MAX - 1).to_ne_bytes()).unwrap();
         thread::spawn(move || {
-            (0..2).for_each(|_| signal_event(&file));
+            (0..2).for_each(|_| assert!(signal_event(&file)));
             sender.send(())
         });
         receiver.recv_timeout(Duration::from_secs(60)).expect("a signal has blocked");

@@ -2,12 +2,19 @@
 //!
 //! A request that is interrupted, or fails for a reason that can end, starts again once all its
 //! segments have returned. It continues at the first segment that has not succeeded.
+//!
+//! Reads and writes have separate windows, so that a read-only volume's waiting writes block no read.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
 use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
 use mirrorvol_session::{
-    FirstAttempt, MAX_BATCH_BYTES, Submission, Window, compute_segment_charge, split_range,
+    FirstAttempt, MAX_BATCH_BYTES, SEGMENT_BYTES, Submission, Window, compute_segment_charge,
+    split_range,
 };
 use slab::Slab;
 use tokio::time::Instant;
@@ -16,6 +23,7 @@ use crate::{
     device::Device,
     error::GuestError,
     protocol::{VIRTIO_BLK_S_IOERR, VIRTIO_BLK_S_OK, VIRTIO_BLK_S_UNSUPP},
+    queue::Queue,
     repetition::RepeatedWrites,
     replies::TaggedResult,
     request::{Command, DescriptorChain, DiskProperties, Operation},
@@ -35,7 +43,7 @@ struct RequestKey {
     serial: u64,
     /// The length of the prefix that earlier attempts have finished.
     finished_bytes: u64,
-    /// `None` until the export may have had it.
+    /// `None` until the export may have had it. `Inherited` stands for `Unconfirmed` too.
     first_attempt: Option<FirstAttempt>,
 }
 
@@ -70,38 +78,61 @@ struct Segment {
     charged_bytes: usize,
 }
 
+/// The reads or the writes that wait for memory.
+struct Lane<'a> {
+    window: &'a Window<'a>,
+    /// The request that has further segments.
+    divided_request: Option<usize>,
+    /// The requests that have arrived behind `divided_request`.
+    blocked: VecDeque<RequestKey>,
+    /// The window has no room for the next segment.
+    is_window_full: bool,
+}
+
+impl Lane<'_> {
+    fn is_ready(&self) -> bool {
+        !self.is_window_full && (self.divided_request.is_some() || !self.blocked.is_empty())
+    }
+}
+
+fn get_lane_index(operation: Operation) -> usize {
+    usize::from(operation != Operation::Read)
+}
+
 pub struct Executor<'a> {
     pub disk: DiskProperties,
-    window: &'a Window<'a>,
+    lanes: [Lane<'a>; 2],
     waiting: VecDeque<RequestKey>,
     /// These join `waiting` at `retry_time`.
     delayed: Vec<RequestKey>,
     pub retry_time: Option<Instant>,
     repeated_writes: RepeatedWrites,
     next_serial: u64,
+    has_reported_wait: bool,
     requests: Slab<ActiveRequest>,
     /// By tag.
     segments: Slab<Segment>,
-    /// The request that has further segments.
-    divided_request: Option<usize>,
-    /// The window has no room for the next segment.
-    is_window_full: bool,
 }
 
 impl<'a> Executor<'a> {
-    pub fn new(disk: DiskProperties, window: &'a Window<'a>) -> Self {
+    pub fn new(disk: DiskProperties, windows: &'a [Window<'a>; 2]) -> Self {
+        let create_lane = |window| Lane {
+            window,
+            divided_request: None,
+            blocked: VecDeque::new(),
+            is_window_full: false,
+        };
         Self {
             disk,
-            window,
+            lanes: windows.each_ref().map(create_lane),
             waiting: VecDeque::new(),
             delayed: Vec::new(),
             retry_time: None,
             repeated_writes: RepeatedWrites::default(),
             next_serial: 0,
+            has_reported_wait: false,
             requests: Slab::new(),
             segments: Slab::new(),
-            divided_request: None,
-            is_window_full: false,
         }
     }
 
@@ -110,20 +141,29 @@ impl<'a> Executor<'a> {
     }
 
     pub fn can_fill_batch(&self, device: &Device) -> bool {
-        !self.is_window_full
-            && !device.may_have_migrated
-            && (self.divided_request.is_some() || !self.waiting.is_empty())
+        device.can_store() && (!self.waiting.is_empty() || self.lanes.iter().any(Lane::is_ready))
     }
 
     /// Starts the rings that the front end has started, and takes the new heads of kicked rings.
     pub fn take_heads(&mut self, device: &mut Device) -> Result<(), GuestError> {
-        let Device { queues, memory, has_event_index, may_have_migrated, .. } = device;
+        if !device.can_store() {
+            return Ok(());
+        }
+        let Device { queues, memory, has_event_index, has_inherited_requests, .. } = device;
         for (queue_index, queue) in queues.iter_mut().enumerate() {
-            let was_running = queue.ring.is_some();
-            // A migration's destination makes the first attempt of its own attachment.
-            let first_attempt = (!was_running && !queue.is_new).then_some(FirstAttempt::Unknown);
+            let new_layout =
+                queue.get_active_layout().filter(|_| queue.ring.is_none() && !queue.is_broken);
+            let (mut inherited_count, mut first_attempts) = (0_u16, BTreeMap::new());
+            if new_layout.is_some() {
+                first_attempts = std::mem::take(&mut queue.first_attempts);
+                if !std::mem::replace(&mut queue.has_had_ring, true) && *has_inherited_requests {
+                    inherited_count = queue.count_initial_requests(memory);
+                }
+            }
             let mut add_request = |head| {
-                *may_have_migrated &= !was_running;
+                let inherited_attempt = (inherited_count > 0).then_some(FirstAttempt::Inherited);
+                let first_attempt = first_attempts.remove(&head).or(inherited_attempt);
+                inherited_count = inherited_count.saturating_sub(1);
                 let serial = self.next_serial;
                 self.next_serial += 1;
                 self.waiting.push_back(RequestKey {
@@ -134,17 +174,12 @@ impl<'a> Executor<'a> {
                     first_attempt,
                 });
             };
-            if queue.ring.is_none()
-                && !queue.is_broken
-                && let Some(layout) = queue.get_active_layout().filter(|_| memory.is_writable())
-            {
+            if let Some(layout) = new_layout {
                 match SplitRing::recover_ring(memory, layout, *has_event_index, &mut add_request) {
                     Ok(ring) => (queue.ring, queue.is_kicked) = (Some(ring), true),
                     Err(error) => queue.break_queue(error)?,
                 }
-                queue.is_new = false;
-                // The last process may have ended between an answer and its interrupt.
-                queue.interrupt_driver();
+                queue.needs_interrupt = true;
             }
             if std::mem::take(&mut queue.is_kicked) {
                 queue.access_ring(|ring| ring.take_heads(memory, add_request))?;
@@ -168,11 +203,14 @@ impl<'a> Executor<'a> {
             if !self.can_fill_batch(device) || batch_bytes >= MAX_BATCH_BYTES {
                 break;
             }
-            if self.divided_request.is_none() {
-                let key = self.waiting.pop_front().expect("the batch can be filled");
+            let ready_lane = self.lanes.iter_mut().find(|lane| lane.is_ready());
+            if ready_lane.as_ref().is_none_or(|lane| lane.divided_request.is_none()) {
+                let keys = ready_lane.map_or(&mut self.waiting, |lane| &mut lane.blocked);
+                let key = keys.pop_front().expect("the batch can be filled");
                 self.start_request(device, key)?;
             }
-            if let Some(index) = self.divided_request {
+            let mut ready_lanes = self.lanes.iter().filter(|lane| lane.is_ready());
+            if let Some(index) = ready_lanes.find_map(|lane| lane.divided_request) {
                 batch_bytes += self.add_segment(device, index, batch)?;
             }
         }
@@ -189,6 +227,18 @@ impl<'a> Executor<'a> {
         };
         let (status, data_bytes) = match chain.decode_command(&device.memory, &self.disk) {
             Ok(Command::Transfer(operation, range)) => {
+                let is_repeated = key.first_attempt.is_some();
+                let is_long = range.end - range.start > SEGMENT_BYTES;
+                if operation != Operation::Read
+                    && (is_repeated || (is_long && operation == Operation::Write))
+                {
+                    self.repeated_writes.add_write(key.serial, range.clone(), is_repeated);
+                }
+                let lane = &mut self.lanes[get_lane_index(operation)];
+                if lane.divided_request.is_some() {
+                    lane.blocked.push_back(key);
+                    return Ok(());
+                }
                 // The guest may have changed the request since the last attempt.
                 let next_offset =
                     Some(range.start + key.finished_bytes).filter(|it| range.contains(it));
@@ -205,7 +255,7 @@ impl<'a> Executor<'a> {
                     reference_count: 1,
                     outcome,
                 };
-                self.divided_request = Some(self.requests.insert(request));
+                lane.divided_request = Some(self.requests.insert(request));
                 return Ok(());
             }
             Ok(Command::Finished(data_bytes)) => (VIRTIO_BLK_S_OK, data_bytes),
@@ -232,8 +282,9 @@ impl<'a> Executor<'a> {
             range = split_range(range).next().expect("the range is not empty");
         }
         let charged_bytes = compute_segment_charge(&range, has_data);
-        self.is_window_full = !self.window.try_reserve(charged_bytes);
-        if self.is_window_full {
+        let lane = &mut self.lanes[get_lane_index(request.operation)];
+        lane.is_window_full = !lane.window.try_reserve(charged_bytes);
+        if lane.is_window_full {
             return Ok(0);
         }
         let (offset_bytes, length_bytes) = (range.start, range.end - range.start);
@@ -248,10 +299,23 @@ impl<'a> Executor<'a> {
                 Ok(IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated })
             }
         };
-        let first_attempt = request.key.first_attempt;
+        let first_attempt = request.key.first_attempt.map(|attempt| match attempt {
+            FirstAttempt::Inherited => device.describe_inherited_request(),
+            other => other,
+        });
+        if first_attempt == Some(FirstAttempt::Unconfirmed)
+            && request.operation != Operation::Read
+            && !std::mem::replace(&mut self.has_reported_wait, true)
+        {
+            tracing::warn!(
+                attachment = %format_args!("{:016x}", device.attachment_id),
+                "the guest may be a paused copy, so its unanswered writes may wait until it sends \
+                 another request; if it runs here and hangs, suspend and resume it"
+            );
+        }
         request.next_offset = range.end;
         if range.end == request.range.end {
-            self.divided_request = None;
+            lane.divided_request = None;
         } else {
             request.reference_count += 1;
         }
@@ -280,9 +344,12 @@ impl<'a> Executor<'a> {
         (tag, result): TaggedResult,
     ) -> Result<(), GuestError> {
         let Segment { request_index, data_offset, .. } = self.segments[tag as usize];
-        let ActiveRequest { key, chain, operation, range, .. } = &self.requests[request_index];
+        let ActiveRequest { key, chain, operation, range, start_time, .. } =
+            &mut self.requests[request_index];
+        key.first_attempt.get_or_insert(FirstAttempt::NotBefore(start_time.into_std()));
         let is_read = *operation == Operation::Read;
         let outcome = match result {
+            _ if !device.can_store() => Outcome::Delayed,
             Ok(_) if !self.repeated_writes.accepts_result(key.serial, range, is_read) => {
                 Outcome::Delayed
             }
@@ -313,8 +380,9 @@ impl<'a> Executor<'a> {
         outcome: Outcome,
     ) -> Result<(), GuestError> {
         let Segment { request_index, data_offset, charged_bytes } = self.segments.remove(tag);
-        self.window.release_bytes(charged_bytes);
-        self.is_window_full = false;
+        let lane = &mut self.lanes[get_lane_index(self.requests[request_index].operation)];
+        lane.window.release_bytes(charged_bytes);
+        lane.is_window_full = false;
         self.release_request(device, request_index, data_offset, outcome)
     }
 
@@ -331,26 +399,17 @@ impl<'a> Executor<'a> {
         if outcome != Outcome::Succeeded {
             request.retry_offset = request.retry_offset.min(request.range.start + data_offset);
             if request.operation != Operation::Read {
-                self.repeated_writes.add_write(request.key.serial, request.range.clone());
+                self.repeated_writes.add_write(request.key.serial, request.range.clone(), true);
             }
         }
         request.reference_count -= 1;
         if request.reference_count > 0 {
             return Ok(());
         }
-        let ActiveRequest {
-            mut key,
-            chain,
-            operation,
-            range,
-            start_time,
-            retry_offset,
-            outcome,
-            ..
-        } = self.requests.remove(index);
+        let ActiveRequest { mut key, chain, operation, range, retry_offset, outcome, .. } =
+            self.requests.remove(index);
         key.finished_bytes = retry_offset - range.start;
-        key.first_attempt.get_or_insert(FirstAttempt::NotBefore(start_time.into_std()));
-        match outcome {
+        match if device.can_store() { outcome } else { Outcome::Delayed } {
             Outcome::Succeeded => {
                 let data_bytes =
                     if operation == Operation::Read { range.end - range.start } else { 0 };
@@ -372,25 +431,39 @@ impl<'a> Executor<'a> {
         device: &mut Device,
         batch: &mut Vec<Submission>,
     ) -> Result<(), GuestError> {
-        if let Some(index) = self.divided_request.take() {
-            let ActiveRequest { next_offset, range, .. } = &self.requests[index];
-            self.release_request(device, index, next_offset - range.start, Outcome::Interrupted)?;
+        for lane_index in 0..self.lanes.len() {
+            let lane = &mut self.lanes[lane_index];
+            self.waiting.append(&mut lane.blocked);
+            lane.is_window_full = false;
+            if let Some(index) = lane.divided_request.take() {
+                let ActiveRequest { next_offset, range, .. } = &self.requests[index];
+                let data_offset = next_offset - range.start;
+                self.release_request(device, index, data_offset, Outcome::Interrupted)?;
+            }
         }
-        let mut tags = batch.drain(..).rev().map(|submission| submission.tag as usize);
+        let mut tags = batch.drain(..).map(|submission| submission.tag as usize);
         tags.try_for_each(|tag| self.finish_segment(device, tag, Outcome::Interrupted))
     }
 
-    /// Forgets the requests of a ring that has stopped. Requires that no segment is outstanding.
-    pub fn remove_queue(&mut self, queue_index: usize) {
-        assert!(self.requests.is_empty(), "queue {queue_index} stops beside an active request");
-        let mut keep_request = |key: &RequestKey| {
-            if key.queue_index == queue_index {
-                self.repeated_writes.remove_write(key.serial);
-            }
-            key.queue_index != queue_index
-        };
-        self.waiting.retain(&mut keep_request);
-        self.delayed.retain(keep_request);
+    /// Stops the selected rings. Requires `interrupt_requests`, and that no segment is outstanding.
+    ///
+    /// QEMU stops its queues one by one. So the others' requests are delayed, or each stop would wait.
+    pub fn stop_rings(&mut self, device: &mut Device, is_selected: impl Fn(&Queue) -> bool) {
+        assert!(self.requests.is_empty(), "a ring stops beside an active request");
+        for queue in device.queues.iter_mut().filter(|it| it.ring.is_some() && is_selected(it)) {
+            queue.stop_ring();
+        }
+        self.delayed.extend(self.waiting.drain(..));
+        for key in self
+            .delayed
+            .extract_if(.., |key| device.queues[key.queue_index].ring.is_none())
+            .collect::<Vec<_>>()
+        {
+            self.repeated_writes.remove_write(key.serial);
+            let first_attempts = &mut device.queues[key.queue_index].first_attempts;
+            first_attempts.extend(key.first_attempt.map(|attempt| (key.head, attempt)));
+        }
+        self.retry_time = (!self.delayed.is_empty()).then(|| Instant::now() + RETRY_DELAY);
     }
 
     fn answer_request(

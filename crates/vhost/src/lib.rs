@@ -8,8 +8,8 @@
 //!   a write's data is copied before anything examines it.
 //! - Guest memory alone shows which requests are unanswered. So any later process continues them,
 //!   on this host or after a migration. See `ring`.
-//! - A guest gets no error for a failure that can end. The request is repeated instead, unless it is
-//!   a write and another gateway has written since.
+//! - A guest gets no error for a failure that can end. The request is repeated instead. The export
+//!   decides whether a write may run again, from what `presence` has observed.
 //! - A guest whose memory a migration may have left stale does not start. See `log_marker`.
 
 mod channel;
@@ -21,6 +21,7 @@ mod log_marker;
 mod mapping;
 mod memory;
 mod notifier;
+mod presence;
 pub mod protocol;
 mod queue;
 mod repetition;
@@ -34,6 +35,7 @@ mod tests;
 
 pub use device::Device;
 pub use error::DeviceError;
+pub use event_signal::prepare_signals;
 pub use replies::ReplyQueue;
 pub use service::Disk;
 pub use state::DeviceState;

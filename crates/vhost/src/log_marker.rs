@@ -4,7 +4,7 @@
 //! destination then lacks the data of reads that the guest has seen answered. But QEMU always sends
 //! the used rings after their device has stopped.
 //!
-//! **While a queue logs, its used ring's flags name the memory that it is in.** Only a stop that the
+//! **While a running guest's queue logs, its used ring's flags name the memory that it is in.** Only a stop that the
 //! device answers, or the end of logging, clears them. So a marker in another memory proves that
 //! this memory may be stale. See `journal/bugs/lost-dirty-page-log.md`.
 
@@ -41,24 +41,26 @@ fn ignore_invalid_address(result: Result<(), DeviceError>) -> Result<(), DeviceE
 impl Device {
     /// Precedes the first start of a queue on this connection.
     pub(crate) fn check_log_marker(&mut self, queue_index: usize) -> Result<(), DeviceError> {
-        let Self { queues, memory, has_stale_memory, .. } = self;
+        let Self { queues, memory, has_stale_memory, has_inherited_requests, .. } = self;
         let queue = &mut queues[queue_index];
         let mut check_marker = |[_, _, address]: [u64; 3]| {
             let marker = memory.load_u16(address)? >> MARKER_SHIFT;
             if marker != 0 {
                 queue.marker_address = Some(address);
                 // Two memories can have the same marker, but a new device has set none.
-                *has_stale_memory |= queue.is_new || marker != compute_marker(memory, address)?;
+                *has_stale_memory |=
+                    !*has_inherited_requests || marker != compute_marker(memory, address)?;
             }
             Ok(())
         };
         ignore_invalid_address(queue.addresses.map_or(Ok(()), &mut check_marker))
     }
 
-    /// Precedes each reply, and follows the end of the rings that its message has stopped.
+    /// Precedes each reply and the first logged store, and follows the end of the stopped rings.
     pub(crate) fn update_log_markers(&mut self) -> Result<(), DeviceError> {
+        let can_store = self.can_store();
         let Self { queues, memory, .. } = self;
-        for queue in queues.iter_mut().filter(|_| memory.is_writable()) {
+        for queue in queues.iter_mut().filter(|_| can_store) {
             let addresses = queue.addresses.filter(|_| memory.is_logging && queue.kick.is_some());
             let address = addresses.map(|[_, _, used]| used);
             if address == queue.marker_address {

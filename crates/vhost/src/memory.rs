@@ -96,8 +96,8 @@ impl GuestMemory {
     }
 
     /// A front end may ask for logging before it has sent the log.
-    pub fn is_writable(&self) -> bool {
-        !self.is_logging || self.log.is_some()
+    pub fn has_log(&self) -> bool {
+        self.log.is_some()
     }
 
     /// Returns the guest address for an address of the front end's process.

@@ -37,8 +37,9 @@ impl Notifier {
         Ok(Self { file, registration: None })
     }
 
-    pub fn send_notification(&self) {
-        signal_event(&self.file);
+    /// Returns false after a failure.
+    pub fn send_notification(&self) -> bool {
+        signal_event(&self.file)
     }
 
     /// Returns whether a notification has arrived since the last call. Each one is a new edge for

@@ -1,5 +1,9 @@
 //! One queue of a device: what the front end has set, and its ring while that runs.
 
+use std::collections::BTreeMap;
+
+use mirrorvol_session::FirstAttempt;
+
 use crate::{
     error::GuestError,
     memory::GuestMemory,
@@ -22,20 +26,26 @@ pub struct Queue {
     pub ring: Option<SplitRing>,
     /// The ring may have new requests.
     pub is_kicked: bool,
+    /// The last interrupt has failed.
+    pub needs_interrupt: bool,
     /// The device takes and answers no request until the front end has restarted the queue.
     pub is_broken: bool,
     /// The last ring was stopped with unanswered requests, which its successor repeats.
     pub has_abandoned_requests: bool,
     /// The front end has started it on this connection.
     pub was_started: bool,
-    /// Its next ring is the first since the front end created the device, as at a migration's destination.
-    pub is_new: bool,
+    /// The available index and the used event at its last start.
+    pub start_indexes: Option<[u16; 2]>,
+    /// This process has taken the requests that the queue had before this connection.
+    pub has_had_ring: bool,
+    /// By head, for the requests of the last ring that the export may have had.
+    pub first_attempts: BTreeMap<u16, FirstAttempt>,
     /// Of the used ring that has a marker. See `log_marker`.
     pub marker_address: Option<u64>,
 }
 
 impl Queue {
-    fn get_layout(&self) -> Option<RingLayout> {
+    pub fn get_layout(&self) -> Option<RingLayout> {
         let (size, [descriptors, available, used]) = self.size.zip(self.addresses)?;
         Some(RingLayout { size, descriptors, available, used })
     }
@@ -51,8 +61,23 @@ impl Queue {
         self.get_layout().and_then(read_index).unwrap_or(0)
     }
 
-    pub fn interrupt_driver(&self) {
-        self.call.iter().for_each(Notifier::send_notification);
+    /// Returns the values for `start_indexes`. Only a running driver changes them.
+    pub fn read_driver_indexes(&self, memory: &GuestMemory, has_event: bool) -> Option<[u16; 2]> {
+        let layout = self.get_layout()?;
+        let event_address =
+            if has_event { layout.locate_used_event() } else { layout.locate_available_index() };
+        let [index, event] =
+            [layout.locate_available_index(), event_address].map(|it| memory.load_u16(it).ok());
+        Some([index?, event?])
+    }
+
+    /// Returns the number of unanswered requests that the queue had at its last start.
+    pub fn count_initial_requests(&self, memory: &GuestMemory) -> u16 {
+        self.start_indexes.map_or(u16::MAX, |[index, _]| index.wrapping_sub(self.read_base(memory)))
+    }
+
+    pub fn interrupt_driver(&mut self) {
+        self.needs_interrupt = self.call.as_ref().is_some_and(|call| !call.send_notification());
     }
 
     /// Runs `access` on a running ring. An error of the guest breaks the queue, and gives `None`.
@@ -68,7 +93,7 @@ impl Queue {
         let error = error.require_recoverable()?;
         tracing::warn!(%error, "stopped a queue until the guest resets its device");
         self.is_broken = true;
-        self.error.iter().for_each(Notifier::send_notification);
+        self.error.as_ref().map(Notifier::send_notification);
         Ok(())
     }
 

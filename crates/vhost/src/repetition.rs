@@ -6,13 +6,19 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-/// The ranges of the unanswered writes that start more than once, by the order of their arrival.
+struct UnansweredWrite {
+    range: Range<u64>,
+    /// Otherwise only a crash repeats it: it has several segments, which are answered together.
+    is_repeated: bool,
+}
+
+/// The unanswered writes that can start more than once, by the order of their arrival.
 #[derive(Default)]
-pub struct RepeatedWrites(BTreeMap<u64, Range<u64>>);
+pub struct RepeatedWrites(BTreeMap<u64, UnansweredWrite>);
 
 impl RepeatedWrites {
-    pub fn add_write(&mut self, serial: u64, range: Range<u64>) {
-        self.0.insert(serial, range);
+    pub fn add_write(&mut self, serial: u64, range: Range<u64>, is_repeated: bool) {
+        self.0.insert(serial, UnansweredWrite { range, is_repeated });
     }
 
     pub fn remove_write(&mut self, serial: u64) {
@@ -21,7 +27,8 @@ impl RepeatedWrites {
 
     /// Returns whether a result for `range` counts. A write needs to follow only the earlier writes.
     pub fn accepts_result(&self, serial: u64, range: &Range<u64>, is_read: bool) -> bool {
-        let mut writes = self.0.iter().take_while(|&(&other, _)| is_read || other < serial);
-        !writes.any(|(_, other)| other.start < range.end && range.start < other.end)
+        let writes = self.0.iter().take_while(|&(&other, _)| is_read || other < serial);
+        let mut writes = writes.map(|(_, write)| write).filter(|it| it.is_repeated || !is_read);
+        !writes.any(|other| other.range.start < range.end && range.start < other.range.end)
     }
 }

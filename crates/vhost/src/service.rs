@@ -15,7 +15,7 @@ use std::{
 use mirrorvol_session::{Export, Submission, Window};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use vhost::vhost_user::message::FrontendReq;
@@ -34,6 +34,13 @@ use crate::{
 /// it. QEMU ignores that while the device is stopped, and 7.2.0 also between a request and its reply.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 
+/// How long the stop of a queue waits for the requests at the export, before it withdraws them.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a suspension, which fails after 1 s.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(400);
+/// A driver sends no notification while the device has not taken its earlier requests.
+const PRESENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// An open session.
 pub struct Disk<E> {
     pub export: E,
@@ -51,6 +58,7 @@ enum Interruption {
     Message,
     Suspension,
     Growth,
+    Poll,
     Announcement,
 }
 
@@ -100,33 +108,36 @@ impl Device {
     }
 
     /// Returns `Ok` after a `suspension`, once no request is at the export. It can be called again.
+    /// Reads use one of `windows`, and writes the other.
     pub async fn serve_disk(
         &mut self,
         disk: &mut Disk<impl Export>,
-        window: &Window<'_>,
+        windows: &[Window<'_>; 2],
         suspension: &CancellationToken,
     ) -> Result<(), DeviceError> {
         let Disk { export, replies, size_bytes, size_changes, serial } = disk;
         let serial =
             std::array::from_fn(|index| serial.as_bytes().get(index).copied().unwrap_or(0));
         let properties = DiskProperties { size_bytes: 0, is_read_only: self.is_read_only, serial };
-        let executor = Executor::new(properties, window);
+        let executor = Executor::new(properties, windows);
         let mut service = Service { device: self, executor, replies, results: Vec::new() };
-        let mut batch = Vec::new();
+        let (mut batch, mut silence_time) = (Vec::new(), Instant::now());
         loop {
             *size_bytes = (*size_bytes).max(*size_changes.borrow_and_update());
             service.executor.disk.size_bytes = *size_bytes;
             if let Some(message) = service.device.deferred_message.take() {
-                service.handle_message(&message, &mut batch).await?;
+                service.handle_message(&message, export, &mut batch).await?;
             }
             let announcement_time = (service.device.needs_announcement(*size_bytes))
-                .then(|| Instant::now() + ANNOUNCEMENT_DELAY);
+                .then(|| silence_time + ANNOUNCEMENT_DELAY);
+            let needs_poll = !service.device.can_store();
             let other_interruption = async {
                 tokio::select! {
                     biased;
                     () = suspension.cancelled() => Interruption::Suspension,
                     Ok(()) = size_changes.changed() => Interruption::Growth,
                     () = sleep_if_present(announcement_time) => Interruption::Announcement,
+                    () = sleep(PRESENCE_POLL_INTERVAL), if needs_poll => Interruption::Poll,
                 }
             };
             let interruption = tokio::select! {
@@ -137,11 +148,16 @@ impl Device {
             match interruption {
                 Interruption::Message => {
                     if let Some(message) = receive_message(&mut service.device.socket).await? {
-                        service.handle_message(&message, &mut batch).await?;
+                        service.handle_message(&message, export, &mut batch).await?;
                     }
                 }
-                Interruption::Suspension => return service.stop_rings(&mut batch, |_| true).await,
+                Interruption::Suspension => {
+                    return service
+                        .stop_rings(export, &mut batch, SUSPENSION_TIMEOUT, |_| true)
+                        .await;
+                }
                 Interruption::Growth => {}
+                Interruption::Poll => continue,
                 Interruption::Announcement => {
                     service
                         .device
@@ -151,6 +167,7 @@ impl Device {
                         .for_each(send_config_change);
                 }
             }
+            silence_time = Instant::now();
         }
     }
 
@@ -211,19 +228,30 @@ impl Service<'_> {
         access: impl FnOnce(&mut Executor, &mut Device) -> Result<(), GuestError>,
     ) -> Result<(), DeviceError> {
         let _session = self.replies.lock_open_session()?;
-        self.replies.take_results(&mut self.results);
-        for result in self.results.drain(..) {
-            self.executor.handle_result(self.device, result)?;
+        if self.device.may_be_paused {
+            self.device.update_presence();
+            self.device.update_log_markers()?;
+        }
+        if self.device.can_store() {
+            self.handle_results()?;
         }
         self.send_interrupts()?;
         access(&mut self.executor, self.device)?;
         self.send_interrupts()
     }
 
+    fn handle_results(&mut self) -> Result<(), GuestError> {
+        self.replies.take_results(&mut self.results);
+        let mut results = self.results.drain(..);
+        results.try_for_each(|result| self.executor.handle_result(self.device, result))
+    }
+
     fn send_interrupts(&mut self) -> Result<(), DeviceError> {
         let Device { queues, memory, .. } = self.device;
         for queue in queues {
-            if queue.access_ring(|ring| ring.take_interrupt(memory))? == Some(true) {
+            if queue.access_ring(|ring| ring.take_interrupt(memory))? == Some(true)
+                || queue.needs_interrupt
+            {
                 queue.interrupt_driver();
             }
         }
@@ -232,13 +260,19 @@ impl Service<'_> {
 
     /// Returns whether a message may have arrived. It always yields to the shard's other tasks first.
     async fn wait_for_event(&mut self, can_submit: bool) -> io::Result<bool> {
+        let can_store = self.device.can_store();
         let (mut retry, mut has_yielded) =
-            (pin!(sleep_if_present(self.executor.retry_time)), false);
-        let mut has_work = can_submit && self.executor.can_fill_batch(self.device);
+            (pin!(sleep_if_present(self.executor.retry_time.filter(|_| can_store))), false);
+        let mut has_work = (can_submit && self.executor.can_fill_batch(self.device))
+            || self.device.queues.iter().any(|queue| queue.needs_interrupt);
         poll_fn(|context| {
             let has_message = self.device.socket.poll_read_ready(context)?.is_ready();
-            has_work |= self.poll_kicks(context)? || self.replies.poll_results(context).is_ready();
-            has_work = has_work || retry.as_mut().poll(context).is_ready();
+            if can_store {
+                has_work = has_work
+                    || self.poll_kicks(context)?
+                    || self.replies.poll_results(context).is_ready()
+                    || retry.as_mut().poll(context).is_ready();
+            }
             let may_return = std::mem::replace(&mut has_yielded, true);
             if !has_message && !has_work {
                 return Poll::Pending;
@@ -265,39 +299,53 @@ impl Service<'_> {
     async fn handle_message(
         &mut self,
         message: &Message,
+        export: &mut impl Export,
         batch: &mut Vec<Submission>,
     ) -> Result<(), DeviceError> {
         self.device.apply_message(message)?;
         let has_event_index = self.device.has_event_index;
+        // A paused guest leaves without a stop of its queues.
+        let may_leave = self.device.may_be_paused && self.device.memory.is_logging;
         let is_outdated = |queue: &Queue| {
             queue.ring.as_ref().is_some_and(|ring| {
-                (Some(ring.layout), ring.has_event_index)
-                    != (queue.get_active_layout(), has_event_index)
+                may_leave
+                    || (Some(ring.layout), ring.has_event_index)
+                        != (queue.get_active_layout(), has_event_index)
             })
         };
         if self.device.queues.iter().any(is_outdated) {
-            self.stop_rings(batch, is_outdated).await?;
+            self.stop_rings(export, batch, STOP_TIMEOUT, is_outdated).await?;
         }
         self.device.answer_message(message, Some(self.executor.disk.size_bytes)).await
     }
 
-    /// Waits for the requests at the export, for the I/O timeout at most. All others stay unanswered
-    /// in the guest's memory, so neither a limit nor an outage blocks a guest's pause for long.
+    /// Waits for the requests at the export, for `duration` at most. All others stay unanswered in the
+    /// guest's memory, so neither a limit nor an outage blocks a guest's pause for long.
     async fn stop_rings(
         &mut self,
+        export: &mut impl Export,
         batch: &mut Vec<Submission>,
+        duration: Duration,
         is_selected: impl Fn(&Queue) -> bool,
     ) -> Result<(), DeviceError> {
         self.access_guest(|executor, device| executor.interrupt_requests(device, batch))?;
+        if let Ok(result) = timeout(duration, self.finish_segments()).await {
+            result?;
+        } else {
+            export.withdraw_requests();
+            self.finish_segments().await?;
+        }
+        self.executor.stop_rings(self.device, is_selected);
+        Ok(())
+    }
+
+    /// A result that the device cannot store leaves its request unanswered.
+    async fn finish_segments(&mut self) -> Result<(), DeviceError> {
         while self.executor.has_outstanding_segments() {
             poll_fn(|context| self.replies.poll_results(context)).await;
-            self.access_guest(|_, _| Ok(()))?;
-        }
-        for (index, queue) in self.device.queues.iter_mut().enumerate() {
-            if queue.ring.is_some() && is_selected(queue) {
-                queue.stop_ring();
-                self.executor.remove_queue(index);
-            }
+            let _session = self.replies.lock_open_session()?;
+            self.handle_results()?;
+            self.send_interrupts()?;
         }
         Ok(())
     }

@@ -15,14 +15,21 @@ use crate::{
     channel::{Message, decode_request},
     device::Device,
     error::DeviceError,
+    queue::Queue,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeviceState {
     is_read_only: bool,
     reported_size_bytes: Option<u64>,
+    /// Version 0.2.0 reads only this, which is `may_be_paused` while the front end logs.
     may_have_migrated: bool,
     messages: Vec<StoredMessage>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    may_be_paused: Option<bool>,
+    /// Whether the export may have had any of the unanswered requests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    has_inherited_requests: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,8 +63,21 @@ impl Device {
             });
             files.extend(message.files);
         }
-        let Self { is_read_only, reported_size_bytes, may_have_migrated, .. } = *self;
-        (DeviceState { is_read_only, reported_size_bytes, may_have_migrated, messages }, files)
+        let has_attempts = |queue: &Queue| {
+            !queue.first_attempts.is_empty() || (self.has_inherited_requests && !queue.has_had_ring)
+        };
+        let state = DeviceState {
+            is_read_only: self.is_read_only,
+            reported_size_bytes: self.reported_size_bytes,
+            may_have_migrated: self.may_be_paused && self.memory.is_logging,
+            messages,
+            may_be_paused: Some(self.may_be_paused),
+            has_inherited_requests: Some(match self.has_had_queues() {
+                true => self.queues.iter().filter(|it| it.addresses.is_some()).any(has_attempts),
+                false => self.has_inherited_requests,
+            }),
+        };
+        (state, files)
     }
 
     fn describe_memory(&self) -> Option<Message> {
@@ -75,10 +95,11 @@ impl Device {
 
     pub fn restore_device(
         socket: UnixStream,
+        attachment_id: u64,
         state: DeviceState,
         descriptors: Vec<OwnedFd>,
     ) -> Result<Self, DeviceError> {
-        let mut device = Self::new(socket, state.is_read_only);
+        let mut device = Self::new(socket, attachment_id, state.is_read_only);
         let mut files = descriptors.into_iter().map(|descriptor| Arc::new(File::from(descriptor)));
         for StoredMessage { request, payload, descriptor_count } in state.messages {
             let (request, files) =
@@ -96,7 +117,12 @@ impl Device {
         }
         device.queues.iter_mut().for_each(|queue| queue.was_started = queue.addresses.is_some());
         device.reported_size_bytes = state.reported_size_bytes;
-        device.may_have_migrated = state.may_have_migrated;
+        if state.reported_size_bytes.is_some() || device.has_had_queues() {
+            device.may_be_paused = state.may_be_paused.unwrap_or(state.may_have_migrated);
+            device.has_inherited_requests =
+                state.has_inherited_requests.unwrap_or(device.has_had_queues());
+        }
+        device.update_presence();
         Ok(device)
     }
 }

@@ -57,6 +57,28 @@ pub enum Refusal {
     OwnershipEnded(CloseReason),
 }
 
+impl Refusal {
+    /// Returns whether an outage or a handover causes it, so that the same client can succeed later.
+    pub fn is_temporary(&self) -> bool {
+        use Refusal::*;
+        match self {
+            GatewayRestarting(_) | HandoverPending | NotRegistered | Unconfirmed
+            | TakeoverTimeout(_) | MetadataTimeout(_) | Unavailable(_) | Metadata(_)
+            | OwnershipEnded(_) => true,
+            MissingVolume
+            | OtherVolume { .. }
+            | Importing
+            | Reverting
+            | Fenced
+            | Detached
+            | InUse(_)
+            | Reserved(_)
+            | EarlierConnection
+            | TooManyAttachments => false,
+        }
+    }
+}
+
 /// `expected_id` is from the export name `ID:NAME`, which an unfinished import requires.
 pub fn check_selection(
     record: &VolumeRecord,

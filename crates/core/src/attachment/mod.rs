@@ -29,6 +29,6 @@ pub use manager::{
     Action, AttachmentManager, Binding, BindingKind, Client, CloseCause, ConnectionId,
     MetadataFailure, Observation, OpenRequest, ProcessIdentity, RetainedConnection, WriterScope,
 };
-pub use repetition::{ForeignWrites, find_foreign_writes};
+pub use repetition::{FirstAttempt, ForeignWrites, find_foreign_writes};
 pub use requests::{ClientConnection, ClientRequest, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};

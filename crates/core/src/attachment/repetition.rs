@@ -1,9 +1,16 @@
-//! Whether an unanswered write may be repeated, although a migration has a second writer.
+//! Decides whether an unanswered write may be repeated. Frontends only report its `FirstAttempt`.
 //!
-//! Such a write may have taken effect. If the other gateway has written since, a repetition could
-//! replace that later data. So the write fails, which is a valid result whether it took effect or not.
-//! The lineage is the evidence: an idle owner on the other gateway fails nothing.
-//! See `journal/bugs/repeated-write-in-a-migration.md`.
+//! Such a write may have taken effect. If the other gateway of a migration has written since, a
+//! repetition could replace that later data. The lineage is the evidence. Only the writes since this
+//! gateway's present writer was listed count:
+//!
+//! | first attempt | no foreign write | foreign writes, before all own ones | a foreign write after an own one |
+//! | --- | --- | --- | --- |
+//! | `NotBefore`, `Inherited` | runs | runs | fails, if the attempt precedes that write |
+//! | `Unconfirmed` | runs, after the migration | waits | fails |
+//!
+//! A failure is a valid result whether the write took effect or not.
+//! See `journal/repeated-writes.md`.
 
 use std::time::Duration;
 
@@ -15,13 +22,36 @@ use crate::{
     record::VolumeRecord,
 };
 
-/// What other gateways have written between this gateway's last write and its present ownership.
+/// What a frontend knows about the earlier attempts of a write that it repeats.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FirstAttempt<Time = Duration> {
+    /// This connection submitted it at that time or later.
+    NotBefore(Time),
+    /// The guest had it before this connection, and is known to run behind this gateway.
+    Inherited,
+    /// The same, but the memory that holds it may be a paused copy of a guest that runs elsewhere.
+    Unconfirmed,
+}
+
+impl<Time> FirstAttempt<Time> {
+    pub fn map_time<T>(self, convert: impl FnOnce(Time) -> T) -> FirstAttempt<T> {
+        match self {
+            Self::NotBefore(time) => FirstAttempt::NotBefore(convert(time)),
+            Self::Inherited => FirstAttempt::Inherited,
+            Self::Unconfirmed => FirstAttempt::Unconfirmed,
+        }
+    }
+}
+
+/// What other gateways have written before the present ownership.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ForeignWrites {
     /// The owner has not proven a replica current.
     Unknown,
     None,
-    /// The last of them has this epoch.
+    /// There are some, but none lies between this gateway's last write and its present ownership.
+    Earlier,
+    /// Some lie there, and the last of them has this epoch.
     Until(Epoch),
 }
 
@@ -35,22 +65,45 @@ pub fn find_foreign_writes(
 ) -> ForeignWrites {
     let writers = record.attachments.iter_on_gateway(gateway).filter(|it| it.is_writer());
     let first_epoch = writers.map(|it| it.listed_epoch).min().unwrap_or(record.membership.epoch);
-    let (mut end_sequence, mut foreign_epoch) = (last_sequence, None);
+    let (mut end_sequence, mut foreign_epoch, mut has_later_own_write) =
+        (last_sequence, None, false);
     for generation in ancestry.iter().rev().take_while(|it| it.epoch >= first_epoch) {
         let has_writes = generation.start_sequence < end_sequence;
         end_sequence = generation.start_sequence;
         match generation.gateway.as_ref().filter(|_| has_writes) {
-            Some(other) if other != gateway => _ = foreign_epoch.get_or_insert(generation.epoch),
-            Some(_) if generation.epoch < record.membership.epoch => {
-                return foreign_epoch.map_or(ForeignWrites::None, ForeignWrites::Until);
+            Some(other) if other != gateway && has_later_own_write => {
+                return ForeignWrites::Earlier;
             }
+            Some(other) if other != gateway => _ = foreign_epoch.get_or_insert(generation.epoch),
+            Some(_) if generation.epoch < record.membership.epoch => match foreign_epoch {
+                Some(epoch) => return ForeignWrites::Until(epoch),
+                None => has_later_own_write = true,
+            },
             _ => {}
         }
     }
-    ForeignWrites::None
+    foreign_epoch.map_or(ForeignWrites::None, |_| ForeignWrites::Earlier)
 }
 
-/// Identifies a write by the time of its first attempt. That is zero if an earlier process made it.
+/// A write that an owner may have had before.
+#[derive(Clone, Copy)]
+pub(super) struct Repetition {
+    /// No attempt precedes it, except for those that `RepetitionGuard::get_inherited_time` covers.
+    time: Duration,
+    is_unconfirmed: bool,
+}
+
+impl Repetition {
+    /// `inherited_time` is the result of `get_inherited_time` when the connection was added.
+    pub fn new(first_attempt: FirstAttempt, inherited_time: Duration) -> Self {
+        let time = match first_attempt {
+            FirstAttempt::NotBefore(time) => time,
+            FirstAttempt::Inherited | FirstAttempt::Unconfirmed => inherited_time,
+        };
+        Self { time, is_unconfirmed: first_attempt == FirstAttempt::Unconfirmed }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct RepetitionGuard {
     /// When any owner last got a write.
@@ -59,6 +112,9 @@ pub(super) struct RepetitionGuard {
     unchecked_until: Option<Duration>,
     /// The epoch of the last foreign write, and when an owner last got a write before that.
     superseded_until: Option<(Epoch, Duration)>,
+    has_foreign_writes: bool,
+    /// Another gateway has an attachment.
+    pub is_migrating: bool,
 }
 
 impl RepetitionGuard {
@@ -71,29 +127,46 @@ impl RepetitionGuard {
     }
 
     pub fn note_foreign_writes(&mut self, writes: ForeignWrites) {
-        let time = self.unchecked_until.take_if(|_| writes != ForeignWrites::Unknown);
-        if let (ForeignWrites::Until(epoch), Some(time)) = (writes, time)
+        let Some(time) = self.unchecked_until.take_if(|_| writes != ForeignWrites::Unknown) else {
+            return;
+        };
+        self.has_foreign_writes = writes != ForeignWrites::None;
+        if let ForeignWrites::Until(epoch) = writes
             && self.superseded_until.is_none_or(|(known_epoch, _)| known_epoch != epoch)
         {
             self.superseded_until = Some((epoch, time));
         }
     }
 
+    /// A new connection's inherited writes count as attempted with this gateway's last write. A new
+    /// process concludes the same from the lineage.
+    pub fn get_inherited_time(&self) -> Duration {
+        self.last_forward_time
+    }
+
+    /// Returns whether the write waits whatever the lineage shows, and so must cause no handover.
+    pub fn awaits_migration(&self, repetition: Repetition) -> bool {
+        repetition.is_unconfirmed && self.is_migrating
+    }
+
     /// Returns whether only `note_foreign_writes` can decide about the write.
-    pub fn is_unchecked(&self, first_attempt_time: Duration) -> bool {
-        self.unchecked_until.is_some_and(|time| first_attempt_time <= time)
+    pub fn is_unchecked(&self, repetition: Repetition) -> bool {
+        self.unchecked_until.is_some_and(|time| repetition.time <= time)
     }
 
     /// The write goes to the owner unless this fails. After a `Timeout` it may be repeated again.
     pub fn admit_write(
         &mut self,
-        first_attempt_time: Option<Duration>,
+        repetition: Option<Repetition>,
         now: Duration,
     ) -> Result<(), IoError> {
-        if let Some(first_attempt_time) = first_attempt_time {
-            if self.superseded_until.is_some_and(|(_, time)| first_attempt_time <= time) {
+        if let Some(repetition) = repetition {
+            if self.superseded_until.is_some_and(|(_, time)| repetition.time <= time) {
                 return Err(IoError::Superseded);
-            } else if self.is_unchecked(first_attempt_time) {
+            } else if self.is_unchecked(repetition)
+                || self.awaits_migration(repetition)
+                || (repetition.is_unconfirmed && self.has_foreign_writes)
+            {
                 return Err(IoError::Timeout);
             }
         }

@@ -17,7 +17,7 @@ use slab::Slab;
 
 use super::{
     ConnectionId,
-    repetition::{ForeignWrites, RepetitionGuard},
+    repetition::{FirstAttempt, ForeignWrites, Repetition, RepetitionGuard},
 };
 use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
 
@@ -71,13 +71,13 @@ impl RequestSink for () {
 pub struct ClientRequest {
     pub tag: u64,
     pub request: IoRequest,
-    /// Set if the frontend repeats the request. It is zero if an earlier process may have started it.
-    pub first_attempt_time: Option<Duration>,
+    /// Set if the frontend repeats the request.
+    pub first_attempt: Option<FirstAttempt>,
 }
 
 impl From<(u64, IoRequest)> for ClientRequest {
     fn from((tag, request): (u64, IoRequest)) -> Self {
-        Self { tag, request, first_attempt_time: None }
+        Self { tag, request, first_attempt: None }
     }
 }
 
@@ -93,8 +93,7 @@ struct PendingRequest {
     tag: u64,
     request: IoRequest,
     start_time: Duration,
-    /// Set for a write that an owner may have had before.
-    first_attempt_time: Option<Duration>,
+    repetition: Option<Repetition>,
 }
 
 impl PendingRequest {
@@ -107,8 +106,8 @@ impl PendingRequest {
         now: Duration,
     ) -> Result<(), IoError> {
         if is_write(&self.request) {
-            guard.admit_write(self.first_attempt_time, now)?;
-            self.first_attempt_time.get_or_insert(now);
+            guard.admit_write(self.repetition, now)?;
+            self.repetition.get_or_insert(Repetition::new(FirstAttempt::NotBefore(now), now));
         }
         sink.submit_request(id, self.request.clone(), now);
         Ok(())
@@ -118,6 +117,8 @@ impl PendingRequest {
 struct ConnectionState<C> {
     connection: C,
     requests: Slab<PendingRequest>,
+    /// See `RepetitionGuard::get_inherited_time`.
+    inherited_time: Duration,
 }
 
 /// Every `sink` argument is the present owner of the volume.
@@ -157,7 +158,8 @@ fn is_write(request: &IoRequest) -> bool {
 impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Withdraws the requests of all connections that their clients have closed.
     pub fn add_connection(&mut self, id: ConnectionId, connection: C, sink: &mut dyn RequestSink) {
-        self.connections.insert(id, ConnectionState { connection, requests: Slab::new() });
+        let (requests, inherited_time) = (Slab::new(), self.repetition_guard.get_inherited_time());
+        self.connections.insert(id, ConnectionState { connection, requests, inherited_time });
         self.close_disconnected(sink);
         self.has_had_several_connections |= self.connections.len() > 1;
     }
@@ -166,6 +168,20 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     pub fn remove_connection(&mut self, id: ConnectionId, sink: &mut dyn RequestSink) {
         self.connections.remove(&id);
         sink.cancel_client(id.0);
+    }
+
+    /// Fails the connection's requests with `Timeout` at once. Its sequenced writes still take effect.
+    pub fn withdraw_requests(&mut self, id: ConnectionId, sink: &mut dyn RequestSink) {
+        let Some(state) = self.connections.get_mut(&id) else { return };
+        sink.cancel_client(id.0);
+        for PendingRequest { tag, .. } in state.requests.drain() {
+            state.connection.complete_request(tag, Err(IoError::Timeout));
+        }
+    }
+
+    /// Tells whether another gateway has an attachment. It precedes each `FirstAttempt::Unconfirmed`.
+    pub fn set_migrating(&mut self, is_migrating: bool) {
+        self.repetition_guard.is_migrating = is_migrating;
     }
 
     /// Takes tagged requests in order. It discards them if the connection is closed.
@@ -181,13 +197,19 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
             return self.close_connections(sink, |other, _| other == id);
         }
         let mut refusals = Vec::new();
-        for ClientRequest { tag, request, first_attempt_time } in requests.map(Into::into) {
+        for ClientRequest { tag, request, first_attempt } in requests.map(Into::into) {
+            let first_attempt = first_attempt.filter(|_| is_write(&request));
+            let repetition = first_attempt.map(|it| Repetition::new(it, state.inherited_time));
+            if repetition.is_some_and(|it| self.repetition_guard.awaits_migration(it)) {
+                state.connection.complete_request(tag, Err(IoError::Timeout));
+                continue;
+            }
             let entry = state.requests.vacant_entry();
             let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
             let pending = entry.insert(PendingRequest {
                 serial: self.next_serial,
                 tag,
-                first_attempt_time: first_attempt_time.filter(|_| is_write(&request)),
+                repetition,
                 request,
                 start_time: now,
             });
@@ -243,7 +265,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
             self.repetition_guard.note_foreign_writes(sink.find_foreign_writes());
         }
         let is_unchecked = |(_, pending): (_, &PendingRequest)| {
-            pending.first_attempt_time.is_some_and(|it| self.repetition_guard.is_unchecked(it))
+            pending.repetition.is_some_and(|it| self.repetition_guard.is_unchecked(it))
         };
         if !self.is_awaiting_proof || self.iter_requests().any(is_unchecked) {
             return false;

@@ -137,6 +137,13 @@ impl Export for MemoryExport {
         }
     }
 
+    fn withdraw_requests(&mut self) {
+        let held = &mut self.state.lock().held;
+        for (_, submission) in held.extract_if(.., |it| Arc::ptr_eq(&it.0, &self.replies)) {
+            self.replies.complete_request(submission.tag, Err(IoError::Timeout));
+        }
+    }
+
     fn check_connection(&self) {
         if self.state.lock().is_client_disconnected {
             self.replies.close_session("the client disconnected".to_owned());

@@ -62,10 +62,10 @@ fn run_guest(random: &mut Rng) -> Result<usize, GuestError> {
     let (file, is_read_only) = (create_memory_file(), random.u8(..4) == 0);
     let mut device = create_device(&file, random.bool());
     let pool = MemoryPool::default();
-    let window = pool.open_window("fuzz");
+    let windows = [(); 2].map(|()| pool.open_window("fuzz"));
     let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only, serial: [1; _] };
     let (mut executor, mut batch, mut request_count) =
-        (Executor::new(disk, &window), Vec::new(), 0);
+        (Executor::new(disk, &windows), Vec::new(), 0);
     for position in 0..12 {
         write_request(&file, random, position);
         device.queues[0].is_kicked = true;
@@ -95,10 +95,9 @@ fn run_guest(random: &mut Rng) -> Result<usize, GuestError> {
             executor.handle_result(&mut device, (tag, result))?;
             request_count += 1;
         }
-        assert!(window.is_empty());
+        assert!(windows.iter().all(|window| window.is_empty()));
         if is_stopping {
-            executor.remove_queue(0);
-            device.queues[0].stop_ring();
+            executor.stop_rings(&mut device, |_| true);
             device.queues[0].is_broken = false;
         }
     }
@@ -115,7 +114,7 @@ async fn random_requests_reach_the_export_only_if_they_are_valid() {
 async fn random_messages_leave_a_state_that_a_successor_restores() {
     let (files, mut random) = ([create_memory_file(), create_notifier_file()], Rng::with_seed(1));
     for _ in 0..200 {
-        let mut device = Device::new(UnixStream::pair().unwrap().0, false);
+        let mut device = Device::new(UnixStream::pair().unwrap().0, 1, false);
         for _ in 0..100 {
             let request = decode_request(random.u32(1..=FrontendReq::SET_CONFIG.into())).unwrap();
             let words: Vec<_> = (0..random.usize(..7))
@@ -131,7 +130,7 @@ async fn random_messages_leave_a_state_that_a_successor_restores() {
         let (state, files) = device.describe_state();
         let descriptors = files.iter().map(|file| file.try_clone().unwrap().into()).collect();
         let successor =
-            Device::restore_device(UnixStream::pair().unwrap().0, state, descriptors).unwrap();
+            Device::restore_device(UnixStream::pair().unwrap().0, 1, state, descriptors).unwrap();
         assert_eq!(successor.memory.iter_regions().count(), device.memory.iter_regions().count());
         assert_eq!(successor.is_stopped(), device.is_stopped());
     }

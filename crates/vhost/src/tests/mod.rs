@@ -1,6 +1,7 @@
-//! Tests of a device without its event loop.
+//! Tests of a device without a gateway.
 
 mod fuzz;
+mod migrations;
 mod repetition;
 
 use std::{fs::File, sync::Arc};
@@ -31,7 +32,7 @@ fn create_notifier_file() -> Arc<File> {
 
 /// It has one started queue, with `LAYOUT`.
 fn create_device(file: &Arc<File>, has_event_index: bool) -> Device {
-    let mut device = Device::new(UnixStream::pair().unwrap().0, false);
+    let mut device = Device::new(UnixStream::pair().unwrap().0, 1, false);
     // Buffers cross the boundary between the two regions.
     for start in [0, MEMORY_BYTES / 2] {
         let region = VhostUserMemoryRegion::new(start, MEMORY_BYTES / 2, start, start);

@@ -35,9 +35,11 @@ fn write_requests(file: &File, requests: &[(u32, u64, u64)]) {
 /// Returns the offsets of each attempt's segments. The first attempt's segment `failed_index` times out.
 async fn list_attempts(requests: &[(u32, u64, u64)], failed_index: usize) -> Vec<Vec<u64>> {
     let (file, pool) = (create_memory_file(), MemoryPool::default());
-    let (mut device, window) = (create_device(&file, true), pool.open_window("test"));
+    let (mut device, windows) =
+        (create_device(&file, true), [(); 2].map(|()| pool.open_window("test")));
     let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
-    let (mut executor, mut attempts) = (Executor::new(disk, &window), Vec::new());
+    let (mut executor, mut attempts) = (Executor::new(disk, &windows), Vec::new());
+    device.has_inherited_requests = false;
     write_requests(&file, requests);
     loop {
         let mut batch = Vec::new();
@@ -76,11 +78,12 @@ async fn requests_that_overlap_a_repeated_write_follow_it() {
 async fn each_attempt_names_the_first_unless_it_is_the_first_of_its_attachment() {
     for is_new in [false, true] {
         let (file, pool) = (create_memory_file(), MemoryPool::default());
-        let (mut device, window) = (create_device(&file, true), pool.open_window("test"));
+        let (mut device, windows) =
+            (create_device(&file, true), [(); 2].map(|()| pool.open_window("test")));
         let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
-        let (mut executor, mut attempts) = (Executor::new(disk, &window), Vec::new());
+        let (mut executor, mut attempts) = (Executor::new(disk, &windows), Vec::new());
         let first = Some(FirstAttempt::NotBefore(tokio::time::Instant::now().into_std()));
-        device.queues[0].is_new = is_new;
+        (device.has_inherited_requests, device.has_run) = (!is_new, true);
         write_requests(&file, &[(VIRTIO_BLK_T_OUT, 0, 512)]);
         for error in [IoError::Timeout, IoError::Timeout, IoError::Superseded] {
             let mut batch = Vec::new();
@@ -90,7 +93,8 @@ async fn each_attempt_names_the_first_unless_it_is_the_first_of_its_attachment()
             executor.handle_result(&mut device, (batch[0].tag, Err(error))).unwrap();
             tokio::time::advance(Duration::from_secs(1)).await;
         }
-        let expected = if is_new { [None, first, first] } else { [Some(FirstAttempt::Unknown); 3] };
+        let expected =
+            if is_new { [None, first, first] } else { [Some(FirstAttempt::Inherited); 3] };
         assert_eq!(attempts, expected);
         assert!(!device.queues[0].ring.as_ref().unwrap().has_unanswered_requests());
     }
@@ -101,4 +105,22 @@ async fn long_write_repeats_no_segment_before_the_failed_one() {
     let offsets = [0, SEGMENT_BYTES, 2 * SEGMENT_BYTES];
     let attempts = list_attempts(&[(VIRTIO_BLK_T_OUT, 0, 3 * SEGMENT_BYTES)], 1).await;
     assert_eq!(attempts, [&offsets[..], &offsets[1..]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_is_not_answered_before_an_earlier_long_write_that_it_overlaps() {
+    let (file, pool) = (create_memory_file(), MemoryPool::default());
+    let (mut device, windows) =
+        (create_device(&file, true), [(); 2].map(|()| pool.open_window("test")));
+    let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
+    let (mut executor, mut batch) = (Executor::new(disk, &windows), Vec::new());
+    device.has_inherited_requests = false;
+    write_requests(&file, &[(VIRTIO_BLK_T_OUT, 0, 2 * SEGMENT_BYTES), (VIRTIO_BLK_T_OUT, 0, 512)]);
+    executor.take_heads(&mut device).unwrap();
+    executor.fill_batch(&mut device, &mut batch).unwrap();
+    for index in [0, 2] {
+        executor.handle_result(&mut device, (batch[index].tag, Ok(IoReply::Written))).unwrap();
+    }
+    // After a crash the long write would replace the answered one.
+    assert_eq!(device.queues[0].read_base(&device.memory), 0);
 }

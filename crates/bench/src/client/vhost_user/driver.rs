@@ -163,6 +163,16 @@ impl GuestDriver {
         Ok(Self { memory, queues, call: create_notifier()? })
     }
 
+    /// Returns the same driver in a copy of the memory, as a migration does.
+    pub fn copy_driver(&self) -> io::Result<Self> {
+        let mut copy = Self::new(self.memory.size() as u64)?;
+        copy.write_bytes(0, &self.read_bytes(0, self.memory.size()));
+        for (queue, original) in copy.queues.iter_mut().zip(&self.queues) {
+            *queue = DriverQueue { kick: queue.kick.clone(), ..*original };
+        }
+        Ok(copy)
+    }
+
     pub fn get_layout(&self, queue_index: usize) -> RingLayout {
         self.queues[queue_index].layout
     }

@@ -40,18 +40,20 @@ fn search_history(
 #[test]
 fn only_writes_of_another_gateway_after_those_of_the_present_writer_count() {
     let (none, until) = (ForeignWrites::None, |epoch| ForeignWrites::Until(Epoch(epoch)));
+    let earlier = ForeignWrites::Earlier;
     for (generations, listed_epoch, owner_epoch, expected) in [
         (&[("local", 1), ("other", 1)][..], 1, 3, until(2)),
         (&[("local", 1), ("other", 1), ("other", 1), ("", 1), ("local", 0)], 1, 6, until(3)),
         // The present owner's writes do not hide them.
         (&[("local", 1), ("other", 1), ("local", 1)], 1, 3, until(2)),
-        (&[("local", 1), ("other", 1), ("local", 1)], 1, 4, none),
+        (&[("local", 1), ("other", 1), ("local", 1)], 1, 4, earlier),
         // The destination has taken the volume from a failed source, and has no guest.
         (&[("local", 1), ("other", 0)], 1, 3, none),
         (&[("local", 1), ("", 1)], 1, 3, none),
         // This is the destination, also if it has been the owner, or the guest has been here before.
-        (&[("other", 1), ("local", 0), ("other", 1)], 1, 4, none),
-        (&[("local", 1), ("other", 1), ("other", 1)], 3, 4, none),
+        (&[("other", 1), ("local", 0), ("other", 1)], 1, 4, earlier),
+        (&[("local", 1), ("other", 1), ("other", 1)], 3, 4, earlier),
+        (&[("local", 1), ("other", 1), ("local", 1)], 3, 4, none),
     ] {
         let actual = search_history(generations, listed_epoch, owner_epoch);
         assert_eq!(actual, expected, "{generations:?} {listed_epoch} {owner_epoch}");
@@ -114,10 +116,14 @@ impl Fixture {
 
     /// `tag` is also its offset. Each call takes a second.
     fn submit_write(&mut self, tag: u64, first_attempt_seconds: Option<u64>) {
+        let build_attempt = |seconds| FirstAttempt::NotBefore(Duration::from_secs(seconds));
+        self.submit_attempt(tag, first_attempt_seconds.map(build_attempt));
+    }
+
+    fn submit_attempt(&mut self, tag: u64, first_attempt: Option<FirstAttempt>) {
         self.now += Duration::from_secs(1);
         let request = IoRequest::Write { offset_bytes: tag, data: vec![1].into() };
-        let first_attempt_time = first_attempt_seconds.map(Duration::from_secs);
-        let batch = [ClientRequest { tag, request, first_attempt_time }].into_iter();
+        let batch = [ClientRequest { tag, request, first_attempt }].into_iter();
         self.table.submit_batch(ConnectionId(0), batch, &mut self.sink, self.now);
     }
 
@@ -168,4 +174,34 @@ fn frontend_repeats_only_the_writes_that_began_after_the_foreign_one() {
     // That owner has stored no write, so the next one finds the same foreign write.
     fixture.start_ownership(ForeignWrites::Until(Epoch(2)));
     assert_eq!(fixture.take_outcomes(), (vec![3], vec![]));
+}
+
+#[test]
+fn unconfirmed_write_waits_during_a_migration_and_after_any_foreign_write() {
+    for (is_migrating, foreign_writes, expected) in [
+        (false, ForeignWrites::None, (vec![1, 2, 3], vec![])),
+        (true, ForeignWrites::None, (vec![1, 3], vec![(2, IoError::Timeout)])),
+        (false, ForeignWrites::Earlier, (vec![1, 3], vec![(2, IoError::Timeout)])),
+    ] {
+        let mut fixture = Fixture::create_with_write();
+        fixture.table.set_migrating(is_migrating);
+        fixture.start_ownership(foreign_writes);
+        fixture.submit_attempt(2, Some(FirstAttempt::Unconfirmed));
+        fixture.submit_attempt(3, Some(FirstAttempt::Inherited));
+        assert_eq!(fixture.take_outcomes(), expected);
+    }
+}
+
+#[test]
+fn foreign_write_fails_no_inherited_write_of_a_connection_that_follows_an_own_write() {
+    let mut fixture = Fixture::create_with_write();
+    fixture.start_ownership(ForeignWrites::Until(Epoch(2)));
+    fixture.submit_write(2, None);
+    fixture.submit_attempt(3, Some(FirstAttempt::Inherited));
+    let failures = vec![(1, IoError::Superseded), (3, IoError::Superseded)];
+    assert_eq!(fixture.take_outcomes(), (vec![2], failures));
+
+    fixture.table.add_connection(ConnectionId(0), fixture.connection.clone(), &mut fixture.sink);
+    fixture.submit_attempt(4, Some(FirstAttempt::Inherited));
+    assert_eq!(fixture.take_outcomes(), (vec![4], vec![]));
 }

@@ -1,6 +1,8 @@
 //! vhost-user-blk attachments, through the load generator's driver and through a scripted one.
 
+mod outages;
 mod recovery;
+mod repetition;
 mod scripted_guest;
 mod untrusted_guests;
 

@@ -56,6 +56,18 @@ impl ScriptedGuest {
         self.start_queues();
     }
 
+    /// Returns a new front end on `uri`, with a copy of the memory. It has started no queue.
+    pub fn copy_guest(&self, uri: &NbdUri) -> Self {
+        let guest =
+            Self { driver: self.driver.copy_driver().unwrap(), channel: connect_channel(uri) };
+        Disk::block_on(guest.channel.read_config()).unwrap();
+        guest
+    }
+
+    pub fn stop_queues(&self) {
+        Disk::block_on(self.channel.stop_queues()).unwrap();
+    }
+
     pub fn start_queues(&self) {
         Disk::block_on(self.driver.start_queues(&self.channel, DRIVER_FEATURES)).unwrap();
     }

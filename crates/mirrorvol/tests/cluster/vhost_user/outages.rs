@@ -1,0 +1,52 @@
+//! What a guest can still do while its requests wait. No request here ever reaches its timeout.
+
+use futures_util::poll;
+use mirrorvol_vhost::protocol::*;
+
+use super::{
+    attach_guest,
+    scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel},
+};
+use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState};
+
+#[test]
+fn waiting_writes_block_no_read_pause_or_reload() {
+    let cluster =
+        TestCluster::start_with_options(Topology::default(), &["--set=gateway.io_timeout=1h"]);
+    cluster.create_volume("vm", 64 * MIB);
+    let mut guest = ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[]));
+    guest.write_block(0, 1);
+    cluster.kill(&NODES[1..]);
+    cluster.wait_for_state("vm", VolumeState::ReadOnly);
+
+    // Together they exceed a window.
+    let heads = 1..40;
+    for head in heads.clone() {
+        let mut buffers = guest.prepare_request(head, VIRTIO_BLK_T_OUT, u64::from(head) * MIB);
+        buffers[1] = (MEMORY_BYTES / 2, (MEMORY_BYTES / 2) as u32, false);
+        guest.send_buffers(head, &buffers);
+    }
+    guest.verify_block(0, 1);
+    guest.stop_queues();
+    guest.start_queues();
+    guest.verify_block(0, 1);
+    cluster.control_processes("restart", &["gateway-0"]).unwrap();
+    guest.verify_block(0, 1);
+
+    cluster.start_processes(&NODES[1..]);
+    heads.for_each(|_| assert_eq!(guest.wait_for_answer().1, VIRTIO_BLK_S_OK));
+}
+
+#[test]
+fn new_guest_waits_for_an_unavailable_volume() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    let uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
+    cluster.kill(&NODES);
+    let channel = connect_channel(&uri);
+    let mut reading = Box::pin(channel.read_config());
+    assert!(Disk::block_on(async { poll!(&mut reading) }).is_pending());
+    cluster.wait_for_log("gateway-0", "refused a client");
+    cluster.start_processes(&NODES);
+    assert_eq!(Disk::block_on(reading).unwrap().capacity.get(), MIB / SECTOR_BYTES);
+}

@@ -1,0 +1,73 @@
+//! Evidence that the guest runs in this front end.
+//!
+//! A migration leaves two copies of the guest's memory, with the same unanswered requests. After a
+//! reconnection QEMU starts the queues even of a paused copy, and never stops them. Any other start
+//! comes from a running guest, and so does a change of the driver's indexes.
+//!
+//! A later process of the gateway needs that evidence too. It is a lock on the open file of the
+//! guest's memory, which the front end shares. So it lasts as long as the front end, and no copy has it.
+
+use std::{fs::File, os::fd::AsRawFd};
+
+use mirrorvol_session::FirstAttempt;
+
+use crate::{device::Device, queue::Queue};
+
+/// Returns the type that `command` leaves in a description of the byte that stands for `attachment_id`.
+#[expect(unsafe_code, reason = "rustix has no locks of open file descriptions")]
+fn control_lock(file: &File, attachment_id: u64, command: i32, lock_type: i32) -> Option<i32> {
+    let (l_type, l_whence) = (lock_type as i16, libc::SEEK_SET as i16);
+    let l_start = (attachment_id >> 2) as i64;
+    let mut lock = libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 };
+    // SAFETY: each lock command accesses one `struct flock`, and only during the call.
+    let result = unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) };
+    (result == 0).then_some(lock.l_type.into())
+}
+
+impl Device {
+    fn find_ring_file(&self) -> Option<&File> {
+        let mut layouts = self.queues.iter().filter_map(Queue::get_layout);
+        layouts.find_map(|layout| self.memory.find_file(layout.used))
+    }
+
+    /// Follows each message, and precedes each access to the queues.
+    pub(crate) fn update_presence(&mut self) {
+        if self.may_be_paused {
+            let has_activity = |queue: &Queue| {
+                let indexes = queue.read_driver_indexes(&self.memory, self.has_event_index);
+                queue.kick.is_some()
+                    && indexes.zip(queue.start_indexes).is_some_and(|(a, b)| a != b)
+            };
+            self.may_be_paused = !self.queues.iter().any(has_activity);
+        }
+        if !self.may_be_paused && !self.has_run && self.queues.iter().any(|it| it.kick.is_some()) {
+            self.has_run = true;
+            // Without the lock a later process only waits for other evidence.
+            self.find_ring_file().and_then(|it| {
+                control_lock(it, self.attachment_id, libc::F_OFD_SETLK, libc::F_RDLCK)
+            });
+        }
+    }
+
+    /// Adopts the evidence of an earlier connection.
+    pub(crate) fn read_presence_lock(&mut self) {
+        // `F_OFD_GETLK` would ignore the locks of this open file description.
+        let query = |file| control_lock(file, self.attachment_id, libc::F_GETLK, libc::F_WRLCK);
+        self.has_run |= self.find_ring_file().and_then(query) == Some(libc::F_RDLCK);
+    }
+
+    /// Describes a request that the guest had before this connection.
+    pub(crate) fn describe_inherited_request(&self) -> FirstAttempt {
+        // QEMU keeps logging after its guest has left.
+        match !self.may_be_paused || (self.has_run && !self.memory.is_logging) {
+            true => FirstAttempt::Inherited,
+            false => FirstAttempt::Unconfirmed,
+        }
+    }
+
+    /// QEMU reads the dirty page log for the last time after it has stopped the queues of a running
+    /// guest. For a paused guest it can do so at any moment, and would miss a later store.
+    pub(crate) fn can_store(&self) -> bool {
+        !self.memory.is_logging || (self.memory.has_log() && !self.may_be_paused)
+    }
+}
