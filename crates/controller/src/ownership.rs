@@ -86,14 +86,8 @@ impl Ownership {
         step: &str,
         condition: impl FnMut(&VolumeStatus) -> bool,
     ) -> Result<Result<VolumeStatus, CloseReason>, Failure> {
-        timeout(STEP_TIMEOUT, self.volume.wait_until(condition)).await.map_err(|_| {
-            let name = &self.volume.get_status().record.name;
-            let message = format!(
-                "{step} of volume {name} did not finish within {STEP_TIMEOUT:?}; see `mirrorvol \
-                 volume status {name}`, and try again"
-            );
-            Failure::new(ErrorCode::Unavailable, message)
-        })
+        let result = timeout(STEP_TIMEOUT, self.volume.wait_until(condition)).await;
+        result.map_err(|_| build_step_timeout(step, &self.volume.get_status().record.name))
     }
 
     /// Records a clean release if possible, and returns once the view shows that.
@@ -112,6 +106,14 @@ impl Drop for Ownership {
                 .spawn(async move { release_volume(&claim.context, &volume).await });
         }
     }
+}
+
+pub fn build_step_timeout(step: &str, name: &Name) -> Failure {
+    let message = format!(
+        "{step} of volume {name} did not finish within {STEP_TIMEOUT:?}; see `mirrorvol volume \
+         status {name}`, and try again"
+    );
+    Failure::new(ErrorCode::Unavailable, message)
 }
 
 async fn release_volume(context: &Context, volume: &OwnedVolumeHandle) {

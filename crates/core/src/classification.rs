@@ -4,7 +4,9 @@ use std::fmt;
 
 use crate::{
     counter::Sequence,
+    forks::find_recorded_fork,
     lineage::{ChangeReason, Generation, Lineage, Member},
+    proof::find_unproven_position_fork,
     record::VolumeRecord,
     replica::ReplicaSummary,
 };
@@ -213,19 +215,20 @@ pub fn classify_replica(
                 {
                     return Verdict::Diverged(Divergence::WritesPastFork { fork_sequence });
                 }
+                // A replica learns of an acknowledgement late, so any of these writes may have had one.
+                if let Some(fork_sequence) = find_unproven_position_fork(ancestry, summary)
+                    && find_recorded_fork(record, &member.node, summary).is_none()
+                {
+                    return Verdict::Diverged(Divergence::WritesPastFork { fork_sequence });
+                }
             }
             None if !is_before_history => return Verdict::Diverged(Divergence::NotAnAncestor),
             // The owner of its unfinished resync has classified its earlier history.
             None if summary.stream_generation.is_some() => {
                 common_sequence = Some(summary.acked_sequence.max(last.start_sequence));
             }
-            None => match record
-                .membership
-                .forks
-                .get(&member.node)
-                .filter(|it| it.generation == last.id)
-            {
-                Some(fork) => common_sequence = Some(summary.sequence.min(fork.sequence)),
+            None => match find_recorded_fork(record, &member.node, summary) {
+                Some(sequence) => common_sequence = Some(sequence),
                 None => return Verdict::Diverged(Divergence::BeyondHistory),
             },
         }

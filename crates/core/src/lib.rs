@@ -14,6 +14,7 @@ pub mod counter;
 pub mod digest;
 pub mod discarded_writes;
 pub mod ended_owner;
+pub mod forks;
 pub mod format;
 pub mod health;
 pub mod id;

@@ -63,6 +63,13 @@ pub enum ProofKind {
     SoleSurvivor,
 }
 
+impl ProofKind {
+    /// Returns whether it holds even if every disk may have been rolled back at a restart.
+    fn is_exact(self) -> bool {
+        matches!(self, Self::NotRestarted | Self::ExactAckedPosition)
+    }
+}
+
 /// The replica whose position a new owner adopts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Source<'a> {
@@ -98,14 +105,23 @@ impl<'a> Evidence<'a> {
         let proof =
             self.find_proof(head, candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?)?;
         let source = self.select_source().ok_or(MissingProof::LaterWriteUnavailable)?;
-        let is_exact = matches!(proof, ProofKind::NotRestarted | ProofKind::ExactAckedPosition);
-        if !is_exact && self.has_seen_write_after(head, source.sequence) {
+        if !proof.is_exact() && self.has_seen_write_after(head, source.sequence) {
             return Err(MissingProof::LaterWriteUnavailable);
         }
         Ok(Current::Member { proof, source })
     }
 
-    /// A waiver or a removal covers the writes of its node, which saves them if it returns.
+    /// Returns whether `proof` holds only because an operator has waived or removed a node, which may
+    /// have a later acknowledged write.
+    pub fn has_skipped_node(&self, proof: ProofKind) -> bool {
+        let record = self.record;
+        let mut members = record.membership.head.iter().flat_map(|head| &head.members);
+        !proof.is_exact()
+            && (record.iterate_evidence_nodes().any(|node| self.is_waived(node))
+                || members.any(|member| record.is_member_removed(&member.node)))
+    }
+
+    /// A waiver or a removal covers the writes of its node, which keeps them if it returns.
     fn has_seen_write_after(&self, head: &Generation, sequence: Sequence) -> bool {
         self.stored_positions.iterate_sequences(head.id).any(|(node, stored_sequence)| {
             stored_sequence > sequence
@@ -243,15 +259,18 @@ pub fn is_fork_exact<'a>(
 
 /// Returns the fork sequence if the replica may retain writes past it that were acknowledged.
 pub fn find_unproven_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<Sequence> {
+    find_unproven_position_fork(ancestry, summary).or_else(|| find_stream_fork(ancestry, summary))
+}
+
+/// Like `find_unproven_fork`, for the writes up to the replica's position, unless a resync has begun.
+pub fn find_unproven_position_fork(
+    ancestry: &Lineage,
+    summary: &ReplicaSummary,
+) -> Option<Sequence> {
     // Damage sets `resync_epoch` too, but only a resync replaces the retained writes by its stream.
     let has_stream = summary.resync_epoch.is_some()
         && (!summary.is_damaged || summary.stream_acked_sequence > Sequence::ZERO);
-    let position_fork = find_position_fork(ancestry, summary).filter(|_| !has_stream);
-    position_fork.or_else(|| find_stream_fork(ancestry, summary))
-}
-
-fn find_position_fork(ancestry: &Lineage, summary: &ReplicaSummary) -> Option<Sequence> {
-    let last = summary.lineage.get_last()?;
+    let last = summary.lineage.get_last().filter(|_| !has_stream)?;
     let child = ancestry.find_takeover(last)?;
     let parent = ancestry.iter().rfind(|entry| entry.id == child.parent_id).unwrap_or(last);
     let is_fork_exact = is_fork_exact(parent, child.members.iter());

@@ -31,6 +31,13 @@ pub struct Waiver {
     pub(crate) nodes: BTreeSet<Name>,
 }
 
+impl Waiver {
+    /// Returns its nodes even if it has ended. `VolumeRecord::list_waived_nodes` does not.
+    pub fn get_nodes(&self) -> &BTreeSet<Name> {
+        &self.nodes
+    }
+}
+
 impl VolumeRecord {
     fn identify_outage(&self, continuity: Continuity) -> Outage {
         Outage {

@@ -217,7 +217,7 @@ mod tests {
     }
 
     #[test]
-    fn writes_past_a_fork_of_restarted_members_are_saved_before_the_deletion() {
+    fn writes_past_a_fork_of_restarted_members_are_quarantined_unless_it_is_recorded() {
         let mut fleet = Fleet::with_one_volume(4, 1);
         for node in Vec::from_iter(fleet.view.nodes.keys().cloned()) {
             fleet.start_node(node.as_str());
@@ -225,14 +225,22 @@ mod tests {
         let (fleet, old_node, mut answers) = replace_replica_in(fleet);
         let mut details = answers.remove(&old_node).unwrap().edit_details().clone();
         details.summary.sequence = Sequence(5);
-        let record = fleet.get_record().clone();
-        let Collection::NeedsSurvey(surplus) =
-            start_collection(details, Some(record.clone()), false)
-        else {
-            panic!("an unassigned replica needs a survey");
+        let decide_collection = |record: VolumeRecord| {
+            let Collection::NeedsSurvey(surplus) =
+                start_collection(details.clone(), Some(record.clone()), false)
+            else {
+                panic!("an unassigned replica needs a survey");
+            };
+            let stored = StoredRecord { revision: 1, record };
+            surplus.finish_collection(&fleet.view, answers.clone(), Some(stored))
         };
-        let stored = StoredRecord { revision: 1, record };
-        let decision = surplus.finish_collection(&fleet.view, answers, Some(stored));
+        let mut record = fleet.get_record().clone();
+        let decision = decide_collection(record.clone());
+        let Decision::Update(update) = decision else { panic!("{decision:?}") };
+        assert_eq!(update.record.membership.quarantined[0].node, old_node);
+
+        record.membership.forks.insert(old_node, details.summary.get_position());
+        let decision = decide_collection(record);
         assert!(matches!(decision, Decision::Delete { save_request: Some(_), .. }), "{decision:?}");
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A choice applies only to the positions that its preview showed. It is checked against the
 //! replicas, and the takeover is conditional on the epoch at which they were queried.
+//!
+//! Keeping the history that is being served changes nothing that a client sees. So it needs no detach,
+//! and a gateway that owns the volume erases the other histories itself.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,9 +18,10 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     coordinator::CloseReason,
+    counter::Epoch,
     id::{Name, join_names},
     lineage::Generation,
-    record::{Availability, Branch, StoredRecord, VolumeRecord},
+    record::{Availability, Branch, OwnerKind, StoredRecord, VolumeRecord},
 };
 use mirrorvol_policy::{
     assessment::Assessment,
@@ -30,18 +34,68 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    volume_state::{check_detached, read_detached_volume, read_status},
+    volume_state::{
+        check_detached, check_record_current, read_detached_volume, read_status, wait_for_record,
+    },
 };
 use crate::{
     context::Context,
     failure::Failure,
-    ownership::{Ownership, STEP_TIMEOUT},
+    ownership::{OwnerLiveness, Ownership, STEP_TIMEOUT, build_step_timeout, read_owner_liveness},
     replicas::{query_replica, read_snapshot_names, survey_volume},
     witness_rounds::find_promotion_warning,
 };
 
 const MAX_TAKEOVER_ATTEMPTS: usize = 5;
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Whether the volume may have clients during a choice. A promotion never permits any.
+#[derive(Clone, Copy, PartialEq)]
+enum ClientPolicy {
+    Keep,
+    Refuse,
+}
+
+/// The owner that carries out a choice.
+enum Executor {
+    Controller(Ownership),
+    /// The live owner of this record, from which the choice was derived.
+    Gateway(Box<VolumeRecord>),
+}
+
+impl Executor {
+    /// Returns the executor's epoch once the record meets `condition`. See `Ownership::wait_for_step`.
+    async fn wait_for_step(
+        &self,
+        context: &Context,
+        step: &str,
+        condition: impl Fn(&VolumeRecord) -> bool,
+    ) -> Result<Result<Epoch, CloseReason>, Failure> {
+        match self {
+            Self::Controller(ownership) => {
+                let status = ownership.wait_for_step(step, |it| condition(&it.record)).await?;
+                Ok(status.map(|status| status.record.membership.epoch))
+            }
+            Self::Gateway(surveyed) => {
+                let find_epoch = |record: &VolumeRecord| {
+                    (record.volume.id == surveyed.volume.id
+                        && record.version >= surveyed.version
+                        && condition(record))
+                    .then_some(surveyed.membership.epoch)
+                };
+                let epoch =
+                    wait_for_record(context, &surveyed.name, STEP_TIMEOUT, find_epoch).await;
+                epoch.map(Ok).ok_or_else(|| build_step_timeout(step, &surveyed.name))
+            }
+        }
+    }
+
+    async fn release_volume(self) {
+        if let Self::Controller(ownership) = self {
+            ownership.release().await;
+        }
+    }
+}
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -56,7 +110,7 @@ async fn preview_choice(
     State(context): State<Arc<Context>>,
     Path((name, node)): Path<(Name, Name)>,
 ) -> Reply<ChoicePreview> {
-    Ok(Json(read_choice(&context, &name, &node).await?.1.preview))
+    Ok(Json(read_choice(&context, &name, &node, ClientPolicy::Keep).await?.1.preview))
 }
 
 /// Makes this replica the head. The writes that it lacks are given up.
@@ -66,8 +120,9 @@ async fn force_promote(
     Path((name, node)): Path<(Name, Name)>,
     Json(request): Json<ConfirmChoice>,
 ) -> Reply<VolumeStatus> {
-    let (ownership, choice) = apply_choice(&context, &name, &node, &request.token).await?;
-    ownership.release().await;
+    let (executor, choice) =
+        apply_choice(&context, &name, &node, &request.token, ClientPolicy::Refuse).await?;
+    executor.release_volume().await;
     if !choice.preview.needs_promotion && !choice.is_current {
         let message = format!(
             "{node} was not promoted: another replica of volume {name} is current, and {node} is \
@@ -85,8 +140,8 @@ async fn resolve_volume(
     Path((name, node)): Path<(Name, Name)>,
     Json(request): Json<ConfirmChoice>,
 ) -> Reply<VolumeStatus> {
-    let (ownership, Choice { preview, discards, lossless_discards, .. }) =
-        apply_choice(&context, &name, &node, &request.token).await?;
+    let (executor, Choice { preview, discards, lossless_discards, .. }) =
+        apply_choice(&context, &name, &node, &request.token, ClientPolicy::Keep).await?;
     let is_chosen = |branch: &&Branch| {
         discards.iter().chain(&lossless_discards).any(|chosen| has_same_content(chosen, branch))
     };
@@ -97,9 +152,7 @@ async fn resolve_volume(
         discards.iter().all(is_quarantined)
             && lossless_discards.iter().all(|branch| is_finding_recorded(record, branch))
     };
-    let quarantine =
-        ownership.wait_for_step("the quarantine", |status| is_recorded(&status.record));
-    let epoch = quarantine.await??.record.membership.epoch;
+    let epoch = executor.wait_for_step(&context, "the quarantine", is_recorded).await??;
 
     let add_discards = |record: &mut VolumeRecord| {
         if record.membership.epoch != epoch {
@@ -123,18 +176,13 @@ async fn resolve_volume(
     let answered = preview.discarded.iter().filter(|history| history.position.is_some());
     let lossless = lossless_discards.iter().map(|branch| &branch.node);
     let answered: Vec<_> = answered.map(|history| &history.node).chain(lossless).collect();
-    let is_erased = |status: &mirrorvol_owner::VolumeStatus| {
-        status.record.version >= stored.record.version
-            && !status
-                .record
-                .membership
-                .discards
-                .iter()
-                .any(|branch| answered.contains(&&branch.node))
+    let is_erased = |record: &VolumeRecord| {
+        record.version >= stored.record.version
+            && !record.membership.discards.iter().any(|branch| answered.contains(&&branch.node))
     };
     // A later owner finishes the discards.
-    let _ = ownership.wait_for_step("the resolution", is_erased).await?;
-    ownership.release().await;
+    let _ = executor.wait_for_step(&context, "the resolution", is_erased).await?;
+    executor.release_volume().await;
     read_status(&context, &name).await
 }
 
@@ -150,11 +198,28 @@ async fn read_choice(
     context: &Context,
     name: &Name,
     node: &Name,
+    clients: ClientPolicy,
 ) -> Result<(StoredRecord, Choice), Failure> {
     context.metadata.check_cluster().await?;
+    if clients == ClientPolicy::Keep {
+        let (stored, choice) = survey_choice(context, name, node).await?;
+        if !choice.preview.needs_promotion {
+            return Ok((stored, choice));
+        }
+    }
     read_detached_volume(context, name).await?;
-    let (stored, answers) = survey_volume(context, name).await?;
+    let (stored, choice) = survey_choice(context, name, node).await?;
     check_detached(context, &stored.record).await?;
+    Ok((stored, choice))
+}
+
+async fn survey_choice(
+    context: &Context,
+    name: &Name,
+    node: &Name,
+) -> Result<(StoredRecord, Choice), Failure> {
+    let (stored, answers) = survey_volume(context, name).await?;
+    check_record_current(context, &stored.record)?;
     let mut directories = BTreeMap::new();
     for (node, answer) in &answers {
         if let Some(details) = answer.get_details()
@@ -186,19 +251,27 @@ async fn read_choice(
     Ok((stored, choice))
 }
 
-/// Takes the volume over and, if necessary, commits the forced generation.
+/// Takes the volume over unless a live gateway owns it and, if necessary, commits the forced generation.
 async fn apply_choice(
     context: &Arc<Context>,
     name: &Name,
     node: &Name,
     token: &str,
-) -> Result<(Ownership, Choice), Failure> {
+    clients: ClientPolicy,
+) -> Result<(Executor, Choice), Failure> {
     for _ in 0..MAX_TAKEOVER_ATTEMPTS {
-        let (stored, choice) = read_choice(context, name, node).await?;
+        let (stored, choice) = read_choice(context, name, node, clients).await?;
         if choice.preview.token != token {
             let message =
                 format!("the replicas of volume {name} changed after the preview; review it again");
             return Err(Failure::new(ErrorCode::PreviewOutdated, message));
+        }
+        let record = &stored.record;
+        if !choice.preview.needs_promotion
+            && record.membership.owner.as_ref().is_some_and(|it| it.kind == OwnerKind::Gateway)
+            && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
+        {
+            return Ok((Executor::Gateway(Box::new(stored.record)), choice));
         }
         let ownership = match choice.preview.needs_promotion {
             true => Ownership::promote(context, stored, node.clone()),
@@ -215,7 +288,7 @@ async fn apply_choice(
                     let message = format!("an operator force-promoted {node}{loss}");
                     context.publish_volume_event(name, message);
                 }
-                return Ok((ownership, choice));
+                return Ok((Executor::Controller(ownership), choice));
             }
             Err(CloseReason::Contended) => {}
             Err(reason) => return Err(reason.into()),

@@ -11,9 +11,10 @@ use super::{
 };
 use crate::{
     classification::{Verdict, is_member_at_head},
-    lineage::{Generation, Position},
+    forks::record_forks,
+    lineage::Position,
     message::NodeError,
-    proof::{compute_acked_position, is_fork_exact},
+    proof::compute_acked_position,
     record::{
         ABSENT_QUARANTINE_REASON, AckedPosition, Assignment, Availability, Branch, OwnerReport,
         ReplicaReport, ReplicaState, ScrubProgress, VolumeRecord,
@@ -81,7 +82,9 @@ impl Reporter<'_> {
                 }
                 record.status.lost_blocks.is_check_pending |=
                     !record.status.lost_blocks.extents.is_empty();
-                record_forks(&mut record, entry);
+                let has_skipped_node = self.takeover.has_skipped_node();
+                let ancestry = self.membership.get_ancestry();
+                record_forks(&mut record.membership, ancestry, entry, has_skipped_node);
                 record.membership.head = Some(entry.clone());
                 record.membership.stored_positions.0.clear();
                 record.membership.min_takeover_position = None;
@@ -509,30 +512,4 @@ impl Reporter<'_> {
             }
         }
     }
-}
-
-/// Updates `record.forks` and each `stream_origin` for the commit of `entry`, which is not the head yet.
-fn record_forks(record: &mut VolumeRecord, entry: &Generation) {
-    let inexact_head =
-        record.membership.head.as_ref().filter(|it| !is_fork_exact(it, entry.members.iter()));
-    for Assignment { node, stream_origin, .. } in &mut record.membership.assignments {
-        stream_origin.take_if(|(_, epoch)| {
-            entry.is_forced()
-                || entry.find_member(node).is_some()
-                || inexact_head.is_some_and(|head| (head.epoch..entry.epoch).contains(epoch))
-        });
-    }
-    if entry.is_forced() {
-        return record.membership.forks.clear();
-    }
-    if let Some(head) =
-        record.membership.head.as_ref().filter(|it| is_fork_exact(it, entry.members.iter()))
-    {
-        let fork = Position { generation: head.id, sequence: entry.start_sequence };
-        record.membership.forks.extend(entry.list_removed_nodes(head).map(|node| (node, fork)));
-    }
-    record.membership.forks.retain(|node, _| {
-        entry.find_member(node).is_none()
-            && record.membership.assignments.iter().any(|it| it.node == *node)
-    });
 }

@@ -52,6 +52,8 @@ pub struct Takeover {
     stored_positions: StoredPositions,
     /// `stored_positions` has risen since the last attempt at a proof.
     has_later_write: bool,
+    /// `Evidence::has_skipped_node` for the last proof.
+    has_skipped_node: bool,
     /// What an earlier owner on this host had acknowledged, until it is found obsolete.
     saved_acked_position: Option<SavedAckedPosition>,
     /// For `saved_acked_position` and those of the record, once a replica has supplied the head's
@@ -70,6 +72,7 @@ impl Takeover {
             acked_position: Position::default(),
             stored_positions: StoredPositions::default(),
             has_later_write: false,
+            has_skipped_node: false,
             saved_acked_position: None,
             acked_position_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
@@ -128,6 +131,12 @@ impl Takeover {
 
     fn is_confirmation_pending(&self, volume: &OwnedVolume) -> bool {
         !self.can_trust_record(volume) && !self.confirmation.is_refused()
+    }
+
+    /// Returns whether a node without which an operator has proceeded may have a later acknowledged
+    /// write than the adopted position.
+    pub fn has_skipped_node(&self) -> bool {
+        self.has_skipped_node
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -214,13 +223,17 @@ impl Takeover {
         self.has_later_write = false;
         let replicas = list_replica_evidence(volume);
         let evidence = self.build_evidence(volume, &replicas, self.can_trust_record(volume));
+        let mut has_skipped_node = self.has_skipped_node;
         let source = if self.is_adopted() {
             // A late member needs no confirmation, since its resync needs none. That resync clears its
             // retained writes, and its position would then stop every later proof.
             evidence.select_source().filter(|_| !evidence.has_lost_acked_position)
         } else {
             match find_current_replica(&evidence) {
-                Ok(Current::Member { source, .. }) => Some(source),
+                Ok(Current::Member { proof, source }) => {
+                    has_skipped_node = evidence.has_skipped_node(proof);
+                    Some(source)
+                }
                 Ok(Current::Empty) => {
                     self.state = State::Adopted;
                     None
@@ -230,6 +243,7 @@ impl Takeover {
         };
         if let Some(Source { node, sequence }) = source {
             let index = volume.sessions.iter().position(|session| session.node == *node);
+            self.has_skipped_node = has_skipped_node;
             self.adopt_position(volume, index.expect("a source has a session"), sequence);
         }
         Ok(())

@@ -63,8 +63,8 @@ pub struct Membership {
     /// The sequence of each replica that `min_takeover_position` is the highest of, so that a node's
     /// removal lowers it. It is empty for a position of format 3.
     pub successor_sequences: BTreeMap<Name, Sequence>,
-    /// Where each assigned replica left the head's ancestry, if no later write in that generation was
-    /// acknowledged. It classifies a replica that is older than the retained history.
+    /// Where each former member left the generations, if no acknowledged write that it may hold was
+    /// dropped since. See `forks::find_recorded_fork`.
     pub forks: BTreeMap<Name, Position>,
     pub quarantined: Vec<Branch>,
     /// The members are known to have equal checksums, apart from `lost_blocks`. It is false in the

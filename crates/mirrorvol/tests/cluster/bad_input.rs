@@ -119,7 +119,7 @@ fn invalid_commands_name_the_cause_and_change_nothing() {
             ("volume takeover vm --gateway other", "other is not running"),
             ("volume attach vm --gateway gateway-0 --migrate", "already writes"),
             ("volume force-promote vm --node node-0-0 --accept-data-loss", "has a client"),
-            ("volume resolve vm --keep node-0-0 --yes", "has a client"),
+            ("volume resolve vm --keep other --yes", "not assigned"),
             ("node drain other --wait", "other"),
             ("node remove node-0-0 --yes", "node-0-0"),
             ("volume list --cluster /nonexistent", "cannot read the cluster file"),

@@ -1,6 +1,6 @@
 //! Members lose their last writes in a crash of the whole cluster, and C still holds them.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, ops::Range, thread, time::Duration};
 
 use crate::fleet::list_nodes;
 use crate::harness::{
@@ -17,34 +17,31 @@ use crate::metadata_loss::{
     REBUILD, back_up_etcd, replace_etcd, wait_for_detection, wait_for_nodes,
 };
 
+/// At 1 MiB/s, a resync of this size outlasts the steps that must interrupt it.
+const RESYNC_BYTES: u64 = 64 << 20;
 const RECOVERY_ADVICE: &str = "`mirrorvol cluster recover --without gateway-0`";
 
 /// Crashes the cluster after a write that `nodes` then lose, and starts those nodes. Returns the
 /// content with that write.
 fn start_with_rollback(nodes: &[&str]) -> (TestCluster, Vec<u8>) {
-    start_with_lost_fills(nodes, 1)
+    start_with_lost_write(nodes, get_region(0))
 }
 
-/// Like `start_with_rollback`. A second fill has told C that the first one was acknowledged.
-fn start_with_rollback_of_announced_writes(nodes: &[&str]) -> (TestCluster, Vec<u8>) {
-    start_with_lost_fills(nodes, 2)
-}
-
-fn start_with_lost_fills(nodes: &[&str], fill_count: usize) -> (TestCluster, Vec<u8>) {
+fn start_with_lost_write(nodes: &[&str], written_bytes: Range<u64>) -> (TestCluster, Vec<u8>) {
     let cluster = TestCluster::start_without_ejections();
     let disk = cluster.attach(VOLUME);
     disk.fill_range(get_region(0), 1);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     let backups: Vec<_> = nodes.iter().map(|node| cluster.snapshot_data_dir(node)).collect();
-    for _ in 0..fill_count {
-        disk.fill_range(get_region(0), 2);
-    }
+    disk.fill_range(written_bytes.clone(), 2);
     cluster.crash_cluster();
     for (node, backup) in nodes.iter().zip(&backups) {
         cluster.restore_data_dir(node, backup);
     }
     cluster.start_processes(nodes);
-    (cluster, build_content(&[(0, 2)]))
+    let mut content = build_content(&[(0, 1)]);
+    content[written_bytes.start as usize..written_bytes.end as usize].fill(2);
+    (cluster, content)
 }
 
 #[test]
@@ -298,7 +295,7 @@ fn continue_without_disk(cluster: &TestCluster, node: &str, expected: &[u8]) {
 
 #[test]
 fn node_that_returns_after_a_recovery_is_quarantined_with_its_acknowledged_writes() {
-    let (cluster, expected) = start_with_rollback_of_announced_writes(&[NODE_A, NODE_B]);
+    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
     cluster.run(&["cluster", "recover", "--without", NODE_C, "--yes"]);
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_quarantine(&[NODE_C]);
@@ -307,11 +304,32 @@ fn node_that_returns_after_a_recovery_is_quarantined_with_its_acknowledged_write
 
 #[test]
 fn disk_that_returns_after_its_removal_is_quarantined_with_its_writes() {
-    let (cluster, expected) = start_with_rollback_of_announced_writes(&[NODE_A, NODE_B]);
+    let (cluster, expected) = start_with_rollback(&[NODE_A, NODE_B]);
     continue_without_disk(&cluster, NODE_C, &build_content(&[(0, 1)]));
     cluster.start_processes(&[NODE_C]);
     cluster.wait_for_quarantine(&[NODE_C]);
     assert_same_content(&cluster.export_replica(NODE_C), &expected);
+}
+
+/// One block is one log record, so no later record has announced its acknowledgement.
+#[test]
+fn quarantine_of_an_unannounced_write_is_resolved_under_a_running_guest() {
+    let (cluster, expected) = start_with_lost_write(&[NODE_A, NODE_B], 0..BLOCK_BYTES);
+    cluster.run(&["cluster", "recover", "--without", NODE_C, "--yes"]);
+    let disk = cluster.attach(VOLUME);
+    disk.fill_range(get_region(1), 3);
+    cluster.start_processes(&[NODE_C]);
+    let epoch = cluster.wait_for_quarantine(&[NODE_C]).epoch;
+    assert_same_content(&cluster.export_replica(NODE_C), &expected);
+
+    cluster
+        .assert_refused(&["volume", "resolve", VOLUME, "--keep", NODE_C, "--yes"], "has a client");
+    cluster.assert_refused(&["volume", "resolve", VOLUME, "--keep", NODE_A], "nothing was changed");
+    cluster.run(&["volume", "resolve", VOLUME, "--keep", NODE_A, "--yes"]);
+    disk.fill_range(get_region(2), 4);
+    let status = cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(status.epoch, epoch, "the guest's gateway was fenced");
+    assert_same_content(&cluster.export_replica(NODE_C), &build_content(&[(0, 1), (1, 3), (2, 4)]));
 }
 
 #[test]
@@ -336,26 +354,38 @@ fn survivor_with_a_corrupt_watermark_is_not_overwritten_by_an_old_copy() {
     cluster.assert_images_converge(&[VOLUME]);
 }
 
-/// Lets the first two `nodes` continue without a write that only the stopped third one holds, and
-/// returns its data. For that node, this is the same as a write that both confirmed and lost.
+/// Lets the first two `nodes` continue without a write that only the stopped third one holds, as a part
+/// of an unfinished resync, and returns its data. For that node, this is the same as a write that both
+/// confirmed and lost.
 fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&str; 3]) -> Vec<u8> {
-    let disk = cluster.attach(VOLUME);
+    const RATE_KEY: &str = "resync_bytes_per_second";
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.kill(&[survivor]);
+    cluster.run(&["volume", "resize", VOLUME, "--size", &RESYNC_BYTES.to_string()]);
+    let disk = cluster.attach(VOLUME);
+    disk.write(2 * BLOCK_BYTES..RESYNC_BYTES);
+    cluster.edit_config(survivor, |config| drop(config.insert(RATE_KEY.into(), "1MiB".into())));
+    cluster.start_processes(&[survivor]);
+    cluster.wait_for_replica_state(VOLUME, survivor, ReplicaState::Resyncing);
     cluster.pause(&[first, second]);
     let _write = disk.spawn_write(BLOCK_BYTES..2 * BLOCK_BYTES);
-    cluster.wait_for_metric(survivor, "mirrorvol_node_writes_total", 1);
-    let image = cluster.export_replica(survivor);
+    let block = wait_until("the survivor has the write", || {
+        let image = cluster.export_replica(survivor);
+        let block = image[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec();
+        block.iter().any(|&byte| byte != 0).then_some(block).ok_or(())
+    });
     cluster.crash_cluster();
+    cluster.edit_config(survivor, |config| drop(config.remove(RATE_KEY)));
     cluster.start_processes(&[first, second]);
-    // After the restart of etcd, the volume would also wait for the stopped spare node.
-    for node in cluster.select_processes("node").iter().map(|process| process.name.as_str()) {
-        if ![first, second, survivor].contains(&node) {
-            cluster.wait_for_replica_state(VOLUME, survivor, ReplicaState::Offline);
-            cluster.run(&["cluster", "recover", "--yes", "--without", node]);
-        }
-    }
-    continue_without_disk(cluster, survivor, &build_content(&[]));
-    image[BLOCK_BYTES as usize..][..BLOCK_BYTES as usize].to_vec()
+    cluster.wait_for_replica_state(VOLUME, survivor, ReplicaState::Offline);
+    // After the restart of etcd, the volume also waits for a stopped spare node.
+    let mut command = vec!["cluster", "recover", "--yes"];
+    let nodes = cluster.select_processes("node").into_iter().map(|process| process.name.as_str());
+    let stopped_nodes = nodes.filter(|node| ![first, second].contains(node));
+    command.extend(stopped_nodes.flat_map(|node| ["--without", node]));
+    cluster.run(&command);
+    cluster.wait_for_state(VOLUME, VolumeState::Degraded);
+    block
 }
 
 #[test]

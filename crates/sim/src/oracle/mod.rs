@@ -13,6 +13,7 @@ mod limits;
 mod register;
 mod replicas;
 mod requests;
+mod skipped_nodes;
 mod snapshots;
 mod unlogged_installs;
 
@@ -128,6 +129,10 @@ pub struct Oracle {
     replaced_records: BTreeMap<GenerationId, VolumeRecord>,
     /// No member of these generations was a member of the next, so none of them knows of it.
     abandoned_generations: BTreeSet<GenerationId>,
+    /// Each node that an operator has waived or removed, with the epoch of the head at that time.
+    skipped_nodes: BTreeSet<(Epoch, NodeIndex)>,
+    /// The epochs in `skipped_nodes` whose takeover had no member that had kept running.
+    unproven_epochs: BTreeSet<Epoch>,
 }
 
 impl Oracle {
@@ -169,6 +174,8 @@ impl Oracle {
             promotion_time: 0,
             replaced_records: BTreeMap::new(),
             abandoned_generations: BTreeSet::new(),
+            skipped_nodes: BTreeSet::new(),
+            unproven_epochs: BTreeSet::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
     }
@@ -201,6 +208,7 @@ impl Oracle {
         self.backup_epoch.take_if(|epoch| *epoch != record.membership.epoch);
         self.max_size.0 = self.max_size.0.max(record.volume.size_bytes);
         self.max_size.1 = self.max_size.1.max(record.volume.get_block_count());
+        self.record_skipped_nodes(record);
         self.write_log.record_assignments(record, self.nodes.len());
         self.discards.retain(|branch| !record.membership.discards.contains(branch));
         self.discards.extend_from_slice(&record.membership.discards);
@@ -332,6 +340,7 @@ impl Oracle {
                 parent.members.iter().all(|member| head.find_member(&member.node).is_none())
             });
             self.abandoned_generations.extend(abandoned.map(|parent| parent.id));
+            self.record_takeover(&previous, head);
             self.check_commit(head, &previous)?;
             if self.restored_epoch.is_some_and(|restored| restored < head.epoch) {
                 self.recovered_epoch.get_or_insert(head.epoch);
@@ -342,7 +351,7 @@ impl Oracle {
         let has_quarantine = !record.membership.quarantined.is_empty()
             || states.any(|state| state == ReplicaState::Quarantined);
         ensure!(
-            !has_quarantine || self.may_diverge(),
+            !has_quarantine || self.may_diverge() || !self.unproven_epochs.is_empty(),
             FalseQuarantine,
             "{}",
             describe_record(record)

@@ -287,7 +287,9 @@ impl Oracle {
                         || self.has_diverged(summary.get_position())
                         || (self.committed_generations.iter())
                             .any(|&head| self.precedes_incomplete_promotion(&before, head)));
-                ensure!(is_explained, FalseQuarantine, "on node {node}");
+                let is_unproven = self.precedes_unproven_takeover(summary)
+                    && self.has_diverged(summary.get_position());
+                ensure!(is_explained || is_unproven, FalseQuarantine, "on node {node}");
             }
             ReplicaRecord::DiscardHistory => {
                 let branch = Branch::from_summary(get_node_name(node), &before.replica.summary);
@@ -434,10 +436,11 @@ impl Oracle {
             (discarded_writes.contains(&stamp) || discarded_positions.iter().any(has_stamp))
                 && !has_stamp(&target.replica.summary.get_position())
         };
+        let may_save = !self.must_keep_later_writes(node, &target.replica.summary);
         for (index, &stamp) in target.image.iter().enumerate() {
             ensure!(
                 !self.acknowledged_writes.contains(&stamp)
-                    || self.saved_writes.contains(&stamp)
+                    || (may_save && self.saved_writes.contains(&stamp))
                     || self.history.contains_stamp(head_end, index, stamp)
                     || is_discarded(index, stamp),
                 SilentDiscard,

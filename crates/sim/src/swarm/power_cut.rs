@@ -1,7 +1,7 @@
 //! A power cut of the whole site, after which one node stays down and the operator proceeds without it.
 //!
 //! The operator applies the plan of `cluster recover`, of which the oracle knows nothing. So every
-//! acknowledged write must survive, and the node must return without a quarantine.
+//! acknowledged write must survive, and the node is quarantined only if it returns with later writes.
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -339,6 +339,35 @@ fn ejections_beyond_the_retained_history_cost_an_absent_replica_only_its_missed_
     script.assert_converged(&[(BLOCKS[0], unchanged), (BLOCKS[1], missed)]);
 }
 
+/// An ejected replica keeps following the writes, and so activates the generation that omits it.
+#[test]
+fn ejected_follower_older_than_the_retained_history_is_resynced() {
+    let mut script = Script::start(1);
+    script.hold_messages(|channel, _| matches!(channel, Channel::Replies(it) if it.node == C));
+    let first_stamp = script.write_block(BLOCKS[0]);
+    script.run_for(SECOND / 2);
+    assert_eq!(script.count_members(), 2);
+    assert_eq!(script.get_summary(C).lineage.get_last_id(), script.get_record().get_head_id());
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.release_messages();
+    let second_stamp = script.write_block(BLOCKS[1]);
+    script.replace_retained_history();
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], first_stamp), (BLOCKS[1], second_stamp)]);
+}
+
+#[test]
+fn unassigned_replica_older_than_the_retained_history_is_resynced() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.unassign_node(C);
+    script.replace_retained_history();
+    script.assign_node(C);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], stamp)]);
+}
+
 /// The record had the fork of C, but the promoted B lacks a write from before that fork.
 #[test]
 fn replica_older_than_the_retained_history_is_quarantined_after_a_promotion() {
@@ -354,12 +383,7 @@ fn replica_older_than_the_retained_history_is_quarantined_after_a_promotion() {
     script.cut_power(&[A]);
     script.start_nodes(&[B]);
     script.force_promote(B);
-    for _ in 0..RETAINED_GENERATION_COUNT + 2 {
-        let head_id = script.get_record().get_head_id();
-        script.crash_writer();
-        script.simulation.start_owner(script.host, None).unwrap();
-        script.wait_until("the commit", |script| script.get_record().get_head_id() != head_id);
-    }
+    script.replace_retained_history();
     script.start_nodes(&[C]);
     script.wait_until_quarantined(&[C]);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);

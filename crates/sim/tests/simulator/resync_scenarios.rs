@@ -6,7 +6,6 @@ use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS},
     id::VolumeId,
-    lineage::RETAINED_GENERATION_COUNT,
     message::{AdminRequest, PeerRequest, Request},
     node::Pacing,
 };
@@ -255,12 +254,7 @@ fn target_that_is_absent_for_longer_than_the_retained_history_is_resynced() {
     let stamp = script.start_partial_copy();
     script.cut_power(&[C]);
     script.release_messages();
-    for _ in 0..RETAINED_GENERATION_COUNT + 2 {
-        let head_id = script.get_record().get_head_id();
-        script.crash_writer();
-        script.simulation.start_owner(script.host, None).unwrap();
-        script.wait_until("the commit", |script| script.get_record().get_head_id() != head_id);
-    }
+    script.replace_retained_history();
     script.start_nodes(&[C]);
     script.assert_converged(&[(0, stamp), (LONG_RUN_BLOCKS - 1, stamp)]);
 }

@@ -150,7 +150,7 @@ fn late_damaged_member_supplies_its_writes_before_its_resync_after_an_etcd_resta
 }
 
 /// Only C stores a write, and returns after a takeover for which `stopped_nodes` have restarted.
-fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[NodeIndex]) -> u64 {
+fn return_with_unacknowledged_write(script: &mut Script, stopped_nodes: &[NodeIndex]) {
     script.submit_write(BLOCKS[0]);
     script.run_for(Duration::from_millis(10));
     script.abandon_writer();
@@ -166,13 +166,12 @@ fn count_saves_of_unacknowledged_write(mut script: Script, stopped_nodes: &[Node
     }
     script.wait_until_in_sync(&[A, B]);
     script.start_nodes(&[C]);
-    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
-    script.get_count(SAVED_WRITES_STATE)
 }
 
 #[test]
 fn saved_writes_are_discarded_only_after_the_record_reports_them() {
-    let (mut script, stamp) = start_with_rollback(&[A, B], Duration::ZERO);
+    let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
+    let resync_epoch = Some(script.get_record().membership.epoch);
     script.attach_writer();
     script.assert_awaited(&[C]);
     script.remove_node(C);
@@ -188,7 +187,7 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
     script.start_nodes(&[C]);
     script.wait_until("the save", |script| script.get_count(SAVED_WRITES_STATE) > 0);
     script.run_for(SECOND);
-    assert_eq!(script.get_summary(C).resync_epoch, None);
+    assert_eq!(script.get_summary(C).resync_epoch, resync_epoch);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
 
     script.crash_writer();
@@ -201,12 +200,35 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
 }
 
 #[test]
-fn writes_past_the_fork_are_saved_only_if_every_other_member_restarted() {
-    for (stopped_nodes, expected_count) in [(&[A, B][..], 1), (&[A], 0)] {
+fn writes_past_the_fork_are_quarantined_only_if_every_other_member_restarted() {
+    for (stopped_nodes, is_quarantined) in [(&[A, B][..], true), (&[A], false)] {
         let mut script = Script::start(1);
         script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
-        assert_eq!(count_saves_of_unacknowledged_write(script, stopped_nodes), expected_count);
+        return_with_unacknowledged_write(&mut script, stopped_nodes);
+        if is_quarantined {
+            script.discard_quarantined(&[C]);
+        }
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+        assert_eq!(script.get_count(SAVED_WRITES_STATE), 0);
     }
+}
+
+/// The generation names only restarted members, but its owner had an exact proof before that.
+#[test]
+fn restart_of_the_proven_member_before_the_commit_causes_no_quarantine() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
+    script.submit_write(BLOCKS[0]);
+    script.run_for(DELIVERY_TIME);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.cut_power(&[A]);
+    script.start_nodes(&[A, B]);
+    script.wait_until_in_sync(&[A, B]);
+    script.start_nodes(&[C]);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
 
 /// Only A and B store a write, and lose it after C has copied it in a resync that does not finish.
@@ -363,7 +385,9 @@ fn unacknowledged_streamed_writes_cause_no_quarantine() {
         script.hold_messages(|channel, message| {
             is_copy_report(message) || get_owner_request(channel, message, &[A, B]).is_some()
         });
-        assert_eq!(count_saves_of_unacknowledged_write(script, stopped_nodes), expected_count);
+        return_with_unacknowledged_write(&mut script, stopped_nodes);
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+        assert_eq!(script.get_count(SAVED_WRITES_STATE), expected_count);
     }
 }
 

@@ -10,6 +10,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::{CoordinatorConfig, IoReply, RequestId},
     counter::Sequence,
+    lineage::RETAINED_GENERATION_COUNT,
     message::{OwnerRequest, PeerRequest, Request},
     node::{NodeConfig, NodeStatistics},
     record::{Assignment, Availability, OwnerKind, ReplicaState, VolumeRecord},
@@ -212,6 +213,22 @@ impl Script {
     pub fn assign_node(&mut self, node: NodeIndex) {
         let assignment = Assignment::new(get_node_name(node));
         self.update_record(|record| record.membership.assignments.push(assignment));
+    }
+
+    /// Unassigns a node that is no member, as the controller does once its replacement is in sync.
+    pub fn unassign_node(&mut self, node: NodeIndex) {
+        let name = get_node_name(node);
+        self.update_record(|record| record.membership.assignments.retain(|it| it.node != name));
+    }
+
+    /// Repeats takeovers until the members' lineages have none of the present generations.
+    pub fn replace_retained_history(&mut self) {
+        for _ in 0..RETAINED_GENERATION_COUNT + 2 {
+            let head_id = self.get_record().get_head_id();
+            self.crash_writer();
+            expect_no_violation(self.simulation.start_owner(self.host, None));
+            self.wait_until("the commit", |script| script.get_record().get_head_id() != head_id);
+        }
     }
 
     /// Has the effect of `node remove`: the operator gives up what `node` has stored.

@@ -6,6 +6,7 @@ use mirrorvol_sim::{
     cluster::Process,
     content::Stamp,
     naming::{NodeIndex, get_node_name},
+    oracle::DataLoss,
     simulation::Fault,
 };
 
@@ -40,6 +41,33 @@ fn volume_proceeds_without_a_dead_node_which_is_resynced_on_its_return() {
     let second_stamp = script.write_block(BLOCKS[1]);
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], first_stamp), (BLOCKS[1], second_stamp)]);
+}
+
+/// C is the only replica with the write, and has not learned of its acknowledgement.
+#[test]
+fn waived_node_with_a_later_write_is_quarantined_even_if_it_was_replaced_or_is_very_old() {
+    for is_older_than_history in [false, true] {
+        let mut script = Script::start(1);
+        [A, B].into_iter().for_each(|node| script.inject_fault(Fault::BackUpDisk(node)));
+        let stamp = cut_power_after_write(&mut script, &[]);
+        [A, B].into_iter().for_each(|node| script.restart_from_backup(node));
+        script.attach_writer();
+        script.assert_awaited(&[C]);
+        // The oracle excuses the loss of the write only if C is given up.
+        script.simulation.cluster.get_oracle_mut(0).record_data_loss(C, DataLoss::Detectable);
+        waive_node(&mut script, C);
+        script.wait_until_in_sync(&[A, B]);
+        script.unassign_node(C);
+        if is_older_than_history {
+            script.replace_retained_history();
+        }
+        script.assign_node(C);
+        script.start_nodes(&[C]);
+        script.wait_until_quarantined(&[C]);
+        assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+        script.discard_quarantined(&[C]);
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    }
 }
 
 #[test]

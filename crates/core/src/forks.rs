@@ -1,0 +1,100 @@
+//! The record's evidence that a replica which is no member holds no acknowledged write that the head
+//! lacks.
+//!
+//! The lineage alone cannot show that if the replica is older than the retained history, or if every
+//! member had restarted before the takeover that followed its last write.
+//!
+//! A replica that a generation omits may keep following that generation's owner, and so activate any
+//! of its later generations. An entry of `Membership::forks` or a `stream_origin` therefore covers
+//! all that one owner has sent, and is removed if a takeover may have dropped a write of that owner.
+
+use std::cmp::Reverse;
+
+use crate::{
+    counter::Sequence,
+    id::Name,
+    lineage::{Generation, GenerationId, Lineage, Position},
+    proof::is_fork_exact,
+    record::{Assignment, Membership, VolumeRecord},
+    replica::ReplicaSummary,
+};
+
+/// The most forks of unassigned nodes in a record. Those with the lowest sequences are removed first.
+const MAX_UNASSIGNED_FORK_COUNT: usize = 8;
+
+/// Updates `forks` and each `stream_origin` for the commit of `entry`, which is not the head yet.
+///
+/// `ancestry` ends with the head. `has_skipped_node` is `Takeover::has_skipped_node` of `entry`'s owner.
+pub fn record_forks(
+    membership: &mut Membership,
+    ancestry: Option<&Lineage>,
+    entry: &Generation,
+    has_skipped_node: bool,
+) {
+    let Membership { head, assignments, forks, .. } = membership;
+    let unproven_head = head.as_ref().filter(|head| {
+        has_skipped_node && head.epoch != entry.epoch && !is_fork_exact(head, entry.members.iter())
+    });
+    for Assignment { node, stream_origin, .. } in assignments.iter_mut() {
+        stream_origin.take_if(|(_, epoch)| {
+            entry.is_forced()
+                || entry.find_member(node).is_some()
+                || unproven_head.is_some_and(|head| (head.epoch..entry.epoch).contains(epoch))
+        });
+    }
+    if entry.is_forced() {
+        return forks.clear();
+    }
+    if let Some(head) = unproven_head {
+        forks
+            .retain(|_, fork| ancestry.is_some_and(|it| precedes_owner(it, fork.generation, head)));
+    } else if let Some(head) = head {
+        let fork = Position { generation: head.id, sequence: entry.start_sequence };
+        forks.extend(entry.list_removed_nodes(head).map(|node| (node, fork)));
+    }
+    forks.retain(|node, _| entry.find_member(node).is_none());
+    let is_unassigned = |node: &Name| assignments.iter().all(|it| it.node != *node);
+    let mut unassigned = Vec::from_iter(forks.keys().filter(|it| is_unassigned(it)).cloned());
+    unassigned.sort_by_key(|node| Reverse(forks[node].sequence));
+    unassigned.iter().skip(MAX_UNASSIGNED_FORK_COUNT).for_each(|node| _ = forks.remove(node));
+}
+
+/// Returns whether an earlier owner than that of `head` has committed the child of `parent_id`.
+fn precedes_owner(ancestry: &Lineage, parent_id: GenerationId, head: &Generation) -> bool {
+    let child = ancestry.iter().rfind(|entry| entry.parent_id == parent_id);
+    child.or(ancestry.get_first()).is_some_and(|entry| entry.epoch != head.epoch)
+}
+
+/// Returns a write that the replica on `node` shares with the head, if `record` shows that it holds no
+/// acknowledged write outside the head's history.
+pub fn find_recorded_fork(
+    record: &VolumeRecord,
+    node: &Name,
+    summary: &ReplicaSummary,
+) -> Option<Sequence> {
+    let last = summary.lineage.get_last()?;
+    let fork = record.membership.forks.get(node);
+    if let Some(fork) = fork.filter(|fork| fork.generation == last.id) {
+        return Some(summary.sequence.min(fork.sequence));
+    }
+    let has_followed_ejection = fork.is_some_and(|fork| {
+        let child = summary.lineage.iter().rfind(|entry| entry.parent_id == fork.generation);
+        child.is_some_and(|child| {
+            child.start_sequence == fork.sequence
+                && summary.lineage.iter_from(child.number).all(|entry| {
+                    entry.epoch == child.epoch
+                        && !entry.is_forced()
+                        && entry.find_member(node).is_none()
+                })
+        })
+    });
+    let origin = record.find_assignment(node).and_then(|assignment| assignment.stream_origin);
+    let has_followed_resync = origin.is_some_and(|(id, epoch)| {
+        last.id == id || (last.epoch == epoch && summary.lineage.find_since_promotion(id).is_some())
+    });
+    (has_followed_ejection || has_followed_resync)
+        .then(|| summary.acked_sequence.max(last.start_sequence))
+}
+
+#[cfg(test)]
+mod tests;

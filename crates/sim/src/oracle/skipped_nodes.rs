@@ -1,0 +1,46 @@
+//! The takeovers for which an operator has proceeded without a node, after the members had restarted.
+//!
+//! No process can then tell whether that node's later writes were acknowledged, so its replica must be
+//! quarantined, even if the oracle knows that they were not.
+
+use mirrorvol_core::{lineage::Generation, record::VolumeRecord, replica::ReplicaSummary};
+
+use super::Oracle;
+use crate::naming::{NodeIndex, get_node_index};
+
+impl Oracle {
+    pub(super) fn record_skipped_nodes(&mut self, record: &VolumeRecord) {
+        let Some(head) = &record.membership.head else { return };
+        let members = head.members.iter().map(|member| &member.node);
+        let removed = members.filter(|node| record.is_member_removed(node));
+        let waived = record.membership.waiver.iter().flat_map(|waiver| waiver.get_nodes());
+        self.skipped_nodes.extend(removed.chain(waived).map(|it| (head.epoch, get_node_index(it))));
+    }
+
+    /// Handles the commit that has replaced the head of `previous` by `head`.
+    pub(super) fn record_takeover(&mut self, previous: &VolumeRecord, head: &Generation) {
+        let Some(parent) = previous.membership.head.as_ref().filter(|it| it.epoch != head.epoch)
+        else {
+            return;
+        };
+        let running_count = head.members.iter().filter(|it| parent.members.contains(it)).count();
+        if running_count < parent.count_takeover_quorum()
+            && self.skipped_nodes.iter().any(|&(epoch, _)| epoch == parent.epoch)
+        {
+            self.unproven_epochs.insert(parent.epoch);
+        }
+    }
+
+    /// Returns whether such a takeover has followed the last generation of `summary`.
+    pub(super) fn precedes_unproven_takeover(&self, summary: &ReplicaSummary) -> bool {
+        let mut entries = summary.lineage.get_last().into_iter().chain(&summary.prepared);
+        entries.any(|entry| self.unproven_epochs.contains(&entry.epoch))
+    }
+
+    /// Returns whether the later writes of `node` must stay on its replica, and not only in a file. The
+    /// writes of a resync's stream belong to no history that an operator could keep.
+    pub(super) fn must_keep_later_writes(&self, node: NodeIndex, summary: &ReplicaSummary) -> bool {
+        let is_skipped = |last: &Generation| self.skipped_nodes.contains(&(last.epoch, node));
+        summary.resync_epoch.is_none() && summary.lineage.get_last().is_some_and(is_skipped)
+    }
+}

@@ -1,0 +1,26 @@
+# Which returning replicas are quarantined
+
+## Problem
+
+Two bugs had opposite signs. A waived node with the only copy of a write was [resynced](bugs/waived-node-lost-its-only-copy.md), and an old replica without a divergence was [quarantined](bugs/old-replica-falsely-quarantined.md).
+Both ask whether a takeover may have dropped an acknowledged write that this replica holds. The lineage shows only that all members had restarted, and only for 4,096 generations.
+
+## Options
+
+None of these was measured. Only the last was built.
+
+| option | objection |
+| --- | --- |
+| Announce each acknowledgement sooner | It shortens the window, and never closes it |
+| Keep the ended waiver in the record as a mark | The next waiver replaces it, a rebuild loses it, and a removal sets none. Each loss of the mark discards data |
+| Store the last epoch with an unproven takeover | It needs a new format, and replicas that left earlier would still need their forks |
+| Update a fork at each commit while its node follows | The node may have lost any number of activations, and an id cannot show that it is an ancestor of the stored one |
+| **Quarantine unless the record has a fork, and let a fork cover one owner's generations** | Chosen. Missing evidence causes a quarantine and no loss, and the stored form is unchanged |
+
+The owner decides at its proof whether it has skipped a node. Reading the waiver at the commit would be too late: the node's answer ends the waiver, even if the node fails again before its writes are loaded.
+
+An inexact proof for which every assigned node answered stores forks. Otherwise each power cut would remove those of replaced nodes, and cause the false quarantine again.
+
+## Consequence
+
+A quarantine after `cluster recover` is now ordinary, since a busy volume often has a write in flight. So `volume resolve` no longer takes the volume over if it keeps the served history. It records the discards, and the gateway erases them.
