@@ -13,7 +13,8 @@ use mirrorvol_api::{ReplicaState, ReplicaStatus, VolumeState, VolumeStatus};
 use crate::{cluster::RECOVERY_TIMEOUT, run::Run, wait_until};
 
 impl Run {
-    /// No volume under load is ever force-promoted, so a quarantine is an error. It is reported by `check_quarantines`.
+    /// No volume under load is ever force-promoted, and a site's power loss resolves its own
+    /// quarantines. So any other is an error, which `check_quarantines` reports.
     pub(crate) fn list_volumes(&self) -> Result<Vec<VolumeStatus>> {
         let volumes: Vec<VolumeStatus> = self.cluster.query_json(&["volume", "list"])?;
         let is_quarantined = |volume: &&VolumeStatus| {

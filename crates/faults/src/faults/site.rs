@@ -7,8 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use mirrorvol_api::{ClusterStatus, NodeState, NodeStatus, VolumeState, VolumeStatus};
+use anyhow::{Context, Result, bail, ensure};
+use mirrorvol_api::{
+    ClusterStatus, NodeState, NodeStatus, ReplicaState, VolumeLineage, VolumeState, VolumeStatus,
+};
 use mirrorvol_bench::{
     local_cluster::{Process, RESYNC_BYTES_METRIC},
     sector::SECTOR_BYTES,
@@ -91,6 +93,10 @@ impl<'a> Fault<'a> {
         self.hold_fault();
 
         cluster.start_processes(&absent)?;
+        for (name, slots) in dependents.iter().filter(|it| cluster.get_process(it.0).role == "node")
+        {
+            slots.iter().try_for_each(|slot| self.discard_later_writes(slot, name))?;
+        }
         let (resync_bytes, absent_replica_bytes) = self.check_resyncs(&dependents, load_start)?;
         let recovery = SiteRecovery {
             absent: absent_name.into(),
@@ -199,6 +205,37 @@ impl<'a> Fault<'a> {
             ensure!(actual_volumes == expected_volumes, "the unavailable volumes are {volumes:?}");
             Ok(())
         })
+    }
+
+    /// Ends the quarantine of the returned `node`, if it has one, while the clients keep running. Only a
+    /// write that was in flight at the power loss, and that reached no other replica, may cause it.
+    fn discard_later_writes(&self, slot: &VolumeSlot, node: &str) -> Result<()> {
+        let run = self.run;
+        let kept_node = wait_until(&format!("{node} is classified"), RECOVERY_TIMEOUT, || {
+            let replicas = run.get_status(&slot.name)?.replicas;
+            let member = replicas.iter().find(|it| it.state == ReplicaState::InSync);
+            match (replicas.iter().find(|it| it.node.as_str() == node).map(|it| it.state), member) {
+                (Some(ReplicaState::InSync), _) => Ok(None),
+                (Some(ReplicaState::Quarantined), Some(member)) => Ok(Some(member.node.clone())),
+                _ => bail!("{replicas:?}"),
+            }
+        })?;
+        let Some(kept_node) = kept_node else { return Ok(()) };
+        let lineage: VolumeLineage = run.cluster.query_json(&["volume", "lineage", &slot.name])?;
+        let is_explained = lineage.replicas.iter().any(|replica| {
+            replica.node.as_str() == node && replica.reason.contains("writes past the fork")
+        });
+        ensure!(is_explained, "{node} is quarantined without a later write: {lineage:?}");
+        run.cluster.run_command(&[
+            "volume",
+            "resolve",
+            &slot.name,
+            "--keep",
+            kept_node.as_str(),
+            "--yes",
+        ])?;
+        run.count_effect("resolved_quarantines", 1);
+        Ok(())
     }
 
     /// Checks that each returned node is up with its former replicas, and has received no more than
