@@ -1,7 +1,8 @@
 //! The one path of every command that changes a volume's attachments.
 //!
 //! A takeover's first swap writes the new list, and the replicas store it with that takeover's fence.
-//! The command succeeds once it has seen that on the replicas. No gateway has to confirm anything.
+//! The command succeeds once that is as durable as a write. No gateway has to confirm anything.
+//! It changes nothing if the takeover could stop a client that stays attached.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,12 +12,12 @@ use mirrorvol_core::{
     attachment::{Attachment, AttachmentList, Command, CommandError},
     coordinator::CloseReason,
     id::{Name, join_names},
-    message::AdminRequest,
+    message::{AdminRequest, ReplicaDetails},
     record::{Availability, VolumeRecord},
 };
 use mirrorvol_metadata::{find_attempt, run_in_attempt};
 use mirrorvol_policy::lineage::Answer;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     key_history::compute_history_id,
@@ -35,6 +36,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_WRITE_ATTEMPTS: usize = 50;
 
+type ReplicaCondition = fn(&VolumeRecord, &[ReplicaDetails]) -> bool;
+
 /// Returns once no gateway can serve a client that `command` has detached.
 pub async fn execute_command(
     context: &Arc<Context>,
@@ -43,7 +46,7 @@ pub async fn execute_command(
 ) -> Result<(), Failure> {
     let history_id = compute_history_id(context.metadata.check_cluster().await?);
     write_command(context, name, command).await?;
-    wait_for_stored_list(context, name).await?;
+    wait_for_list(context, name, VolumeRecord::is_list_durable).await?;
     // Absent nodes may have a later generation, and with it a list, that a restored record lacks.
     let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
     let cause = loop {
@@ -95,12 +98,26 @@ pub async fn write_command(
             }
             result => result.map_err(|error| explain_error(name, &error))?,
         };
-        attempt_count += 1;
         if let Some(gateway) = record.needs_owner_probe(&changed)
             && probed_gateway.as_ref() != Some(gateway)
         {
             run_in_attempt(None, probe_owner(context, record, gateway)).await?;
             probed_gateway = Some(gateway.clone());
+        } else if let Some(gateway) = record.find_interrupted_gateway(&changed)
+            && !can_interrupt_owner(context, record).await?
+        {
+            // The owner may be about to commit a generation of restarted members.
+            if Instant::now() < deadline {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            let message = format!(
+                "the attachments of volume {name} are unchanged: too few of its members answer, or \
+                 they have restarted, so a change could stop the other clients of gateway \
+                 {gateway} until every node is back. Start the volume's nodes, or detach all its \
+                 clients, and repeat this command"
+            );
+            return Err(Failure::new(ErrorCode::Unavailable, message));
         } else if changed.has_list_change() {
             edit_effects(|effects| effects.has_record_write = true);
             let expected = changed.attachments.build_list();
@@ -128,14 +145,22 @@ pub async fn write_command(
                 return Ok(());
             }
         }
+        attempt_count += 1;
     }
     let message =
         format!("volume {name} changed during each of {MAX_WRITE_ATTEMPTS} attempts; try again");
     Err(Failure::new(ErrorCode::Contended, message))
 }
 
+/// Returns false if the owner runs, and may have a proof that a takeover would lose.
+async fn can_interrupt_owner(context: &Context, record: &VolumeRecord) -> Result<bool, Failure> {
+    let check = check_replicas(context, record, VolumeRecord::can_replace_owner);
+    Ok(timeout(CONFIRMATION_TIMEOUT, check).await == Ok(true)
+        || read_owner_liveness(context, record).await? == OwnerLiveness::Absent)
+}
+
 /// Fails if `gateway` runs and does not read the record. It needs etcd to acquire the volume again,
-/// so a takeover would stop its writer.
+/// so a takeover would stop its clients.
 async fn probe_owner(
     context: &Context,
     record: &VolumeRecord,
@@ -162,8 +187,8 @@ async fn probe_owner(
     }
     let message = format!(
         "the attachments of volume {name} are unchanged: gateway {gateway} has not read its record \
-         within {CONFIRMATION_TIMEOUT:?}, so a change would stop the writer. Reconnect that gateway \
-         to etcd, or detach the writer, and repeat this command"
+         within {CONFIRMATION_TIMEOUT:?}, so a change would stop its other clients. Reconnect that \
+         gateway to etcd, or detach all its clients, and repeat this command"
     );
     Err(Failure::new(ErrorCode::Unavailable, message))
 }
@@ -183,50 +208,83 @@ async fn complete_takeover(ownership: Ownership) -> Result<Option<AttachmentList
     }
 }
 
-/// Returns whether only the replicas can show that they have the record's list. The members of a
-/// generation have stored the list of the owner that committed it.
-pub fn needs_list_check(record: &VolumeRecord) -> bool {
-    record.membership.head.as_ref().map(|head| head.epoch).unwrap_or_default()
-        < record.attachments.get_epoch()
-}
-
 /// Waits until the replicas have the record's present list.
 pub async fn wait_for_stored_list(context: &Arc<Context>, name: &Name) -> Result<(), Failure> {
-    let (deadline, mut retry_delay) = (Instant::now() + CONFIRMATION_TIMEOUT, POLL_INTERVAL);
-    while Instant::now() < deadline {
-        let stored = context.read_volume(name).await?;
-        let record = &stored.record;
-        if !needs_list_check(record)
-            || timeout_at(deadline, query_stored_list(context, record)).await == Ok(true)
-        {
-            return Ok(());
-        }
-        // Any owner sends the list to each replica that it reaches.
-        if read_owner_liveness(context, record).await? == OwnerLiveness::Absent {
-            complete_takeover(Ownership::acquire(context, stored)).await?;
-        }
-        sleep_until(deadline.min(Instant::now() + retry_delay)).await;
-        retry_delay *= 2;
+    wait_for_list(context, name, VolumeRecord::is_list_stored).await
+}
+
+/// Waits until a generation with the record's present list is committed, or `condition` holds.
+async fn wait_for_list(
+    context: &Arc<Context>,
+    name: &Name,
+    condition: ReplicaCondition,
+) -> Result<(), Failure> {
+    if context.read_volume(name).await?.record.is_list_committed() {
+        return Ok(());
     }
+    let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+    // A silent member delays the queries, and must not delay a commit without it.
+    let query_until_met = async {
+        let mut retry_delay = POLL_INTERVAL;
+        while !check_replicas(context, &context.read_volume(name).await?.record, condition).await {
+            sleep(retry_delay).await;
+            retry_delay *= 2;
+        }
+        Ok(true)
+    };
+    let is_confirmed = tokio::select! {
+        result = query_until_met => result,
+        result = wait_for_commit(context, name, deadline) => result,
+    }?;
     let message = format!(
         "too few replicas have stored the attachments of volume {name}, so a detached client may \
          still use it. Stop that client, or start the volume's nodes and repeat this command. If \
          they are lost for good, run `mirrorvol node remove` for each"
     );
-    Err(Failure::new(ErrorCode::Unavailable, message))
+    is_confirmed.then_some(()).ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
+}
+
+/// Repeats the takeover while the volume has no owner. Any owner sends the list to each replica that
+/// it reaches, and commits a generation if it can. Returns false at `deadline`.
+async fn wait_for_commit(
+    context: &Arc<Context>,
+    name: &Name,
+    deadline: Instant,
+) -> Result<bool, Failure> {
+    let (mut retry_delay, mut version) =
+        (POLL_INTERVAL, context.read_volume(name).await?.record.version);
+    while Instant::now() < deadline {
+        let time_limit = retry_delay.min(deadline - Instant::now());
+        let find_commit =
+            |it: &VolumeRecord| (it.version >= version && it.is_list_committed()).then_some(());
+        wait_for_record(context, name, time_limit, find_commit).await;
+        let stored = context.read_volume(name).await?;
+        if stored.record.is_list_committed() {
+            return Ok(true);
+        }
+        (retry_delay, version) = (retry_delay * 2, stored.record.version);
+        if read_owner_liveness(context, &stored.record).await? == OwnerLiveness::Absent {
+            complete_takeover(Ownership::acquire(context, stored)).await?;
+        }
+    }
+    Ok(context.read_volume(name).await?.record.is_list_committed())
 }
 
 /// A silent node delays no positive result.
-async fn query_stored_list(context: &Context, record: &VolumeRecord) -> bool {
+async fn check_replicas(
+    context: &Context,
+    record: &VolumeRecord,
+    condition: ReplicaCondition,
+) -> bool {
     let queries = record
         .membership
         .assignments
         .iter()
         .map(|it| query_replica(context, &it.node, record.volume.id));
-    let (mut queries, mut answers) = (FuturesUnordered::from_iter(queries), Vec::new());
-    while !record.is_list_stored(answers.iter().filter_map(Answer::get_details)) {
+    let (mut queries, mut replicas) = (FuturesUnordered::from_iter(queries), Vec::new());
+    while !condition(record, &replicas) {
         let Some(answer) = queries.next().await else { return false };
-        answers.push(answer);
+        replicas.extend(answer.get_details().cloned());
     }
     true
 }

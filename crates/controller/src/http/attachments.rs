@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachment_commands::{execute_command, needs_list_check, wait_for_stored_list, write_command},
+    attachment_commands::{execute_command, wait_for_stored_list, write_command},
     attachment_requests::{
         SOCKET_TIMEOUT, build_attachment, check_gateway, check_socket, is_gateway_registered,
         parse_id,
@@ -81,7 +81,13 @@ async fn attach_volume(
         }
         // No client has its URI, so the end needs no confirmation.
         Err(_) if previous.attachments.find_by_id(id).is_none() => {
-            write_command(&context, &name, &Command::Detach(Some(id))).await?;
+            write_command(&context, &name, &Command::Detach(Some(id))).await.map_err(
+                |mut it| {
+                    it.0.message =
+                        format!("cannot remove the unused attachment {id}: {}", it.0.message);
+                    it
+                },
+            )?;
             context.metadata.forget_writes::<VolumeRecord>(&name).await?;
         }
         Err(_) => {}
@@ -141,7 +147,7 @@ async fn evacuate_gateway(
         .map(|stored| (&stored.record, stored.record.attachments.has_gateway(&gateway)))
         .filter(|&(record, is_attached)| {
             is_attached
-                || needs_list_check(record)
+                || !record.is_list_committed()
                 || record.find_awaited_gateway() == Some(&gateway)
         })
         .map(|(record, is_attached)| (record.name.clone(), is_attached))

@@ -2,7 +2,7 @@
 //!
 //! Every command has one path. It reads the record and calls `apply_command`. A takeover's first swap
 //! writes a result that `has_list_change`. The command succeeds once the record is confirmed and its
-//! list `is_list_stored`, unless the metadata store was restarted or rebuilt meanwhile.
+//! list `is_list_durable`, unless the metadata store was restarted or rebuilt meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,8 @@ use super::{
 };
 use crate::{
     id::{AttachmentId, Name},
-    record::VolumeRecord,
+    message::ReplicaDetails,
+    record::{Availability, VolumeRecord},
 };
 
 /// Bounds the size of a volume's record.
@@ -23,7 +24,7 @@ const MAX_DETACHED_ID_COUNT: usize = 16;
 pub enum Command {
     /// Adds an explicit attachment. With `is_migration`, one other gateway keeps its attachments.
     Attach { attachment: Attachment, is_migration: bool },
-    /// Ends one attachment, or all.
+    /// Ends one attachment, or all. A migration's gateway loses its readers with its last writer.
     Detach(Option<AttachmentId>),
     /// Ends the attachments of a gateway.
     Evacuate(Name),
@@ -82,18 +83,45 @@ impl VolumeRecord {
         Ok(record)
     }
 
-    /// Returns the owning gateway if the takeover that writes `changed` would interrupt a writer of
-    /// it, and ends none. That gateway needs the metadata store to acquire the volume again, so the
-    /// command first waits for it in `Attachments::unconfirmed_gateways`.
+    /// Returns the owning gateway if the takeover that writes `changed` would interrupt a client that
+    /// stays attached to it. A reader does not count if that gateway loses its last writer.
+    pub fn find_interrupted_gateway(&self, changed: &Self) -> Option<&Name> {
+        let gateway = get_owning_gateway(self).filter(|_| changed.has_list_change())?;
+        let has_writer = self.attachments.iter_on_gateway(gateway).any(Attachment::is_writer);
+        let mut entries = self.attachments.iter_on_gateway(gateway);
+        entries
+            .any(|it| changed.keeps_attachment(it) && (it.is_writer() || !has_writer))
+            .then_some(gateway)
+    }
+
+    /// Like `find_interrupted_gateway`, unless the change must fence a writer of that gateway. It needs
+    /// the metadata store to acquire the volume again, so the command first waits for it in
+    /// `Attachments::unconfirmed_gateways`.
     pub fn needs_owner_probe(&self, changed: &Self) -> Option<&Name> {
-        let is_kept = |entry: &Attachment| {
-            changed.attachments.find_by_id(entry.id).is_some_and(|it| it.gateway == entry.gateway)
-        };
-        let mut writers = self.attachments.iter_writers();
-        let is_deferrable = changed.has_list_change()
-            && writers.clone().all(is_kept)
-            && (changed.attachments.is_shared || !self.attachments.is_shared);
-        get_owning_gateway(self).filter(|&it| is_deferrable && writers.any(|w| w.gateway == *it))
+        self.find_interrupted_gateway(changed).filter(|&gateway| {
+            let mut writers = self.attachments.iter_writers().filter(|it| it.gateway == *gateway);
+            let is_deferrable = changed.attachments.is_shared || !self.attachments.is_shared;
+            is_deferrable && writers.all(|it| changed.keeps_attachment(it))
+        })
+    }
+
+    fn keeps_attachment(&self, entry: &Attachment) -> bool {
+        self.attachments.find_by_id(entry.id).is_some_and(|it| it.gateway == entry.gateway)
+    }
+
+    /// Returns whether `replicas` show that a successor can serve the volume whenever the present
+    /// owner can. That one may know the exact acked position, which alone proves a restarted member.
+    pub fn can_replace_owner(&self, replicas: &[ReplicaDetails]) -> bool {
+        let Some(head) = &self.membership.head else { return !replicas.is_empty() };
+        let is_owner_unproven = head.epoch != self.membership.epoch
+            && matches!(self.status.report.availability, Availability::Unavailable { .. });
+        let is_restart_harmless = is_owner_unproven || self.is_clean_release();
+        let members = replicas.iter().filter(|ReplicaDetails { member, summary, .. }| {
+            summary.is_intact()
+                && (head.members.contains(member)
+                    || (is_restart_harmless && head.find_member(&member.node).is_some()))
+        });
+        members.count() >= head.count_takeover_quorum()
     }
 
     /// It replaces only the implicit attachments whose processes have closed their connections.
@@ -152,7 +180,15 @@ impl VolumeRecord {
             attachments.detached_ids.insert(0, id);
             attachments.detached_ids.truncate(MAX_DETACHED_ID_COUNT);
         }
+        let writer = attachments.find_by_id(id).filter(|it| it.is_writer()).cloned();
         attachments.remove_entries(|entry| entry.id == id);
+        // These readers would keep moving the volume between the two gateways.
+        if let Some(Attachment { gateway, .. }) = writer
+            && attachments.is_migrating()
+            && attachments.iter_writers().all(|other| other.gateway != gateway)
+        {
+            attachments.remove_entries(|entry| entry.gateway == gateway);
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use super::{Access, Attachment, AttachmentState, Attachments, Principal};
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
+    lineage::Generation,
     message::ReplicaDetails,
     record::VolumeRecord,
 };
@@ -70,6 +71,17 @@ impl AttachmentList {
         ListVersion { epoch: self.epoch, digest: u32::from_le_bytes(digest) }
     }
 
+    /// Returns whether the ancestors show that no change after `epoch` has ended an entry or the sharing.
+    fn has_only_additions_after(&self, epoch: Epoch) -> bool {
+        let is_subset = |ancestor: &ListVersion| {
+            let mut subset = Self { epoch: ancestor.epoch, ..self.clone() };
+            subset.entries.retain(|entry| entry.listed_epoch <= ancestor.epoch);
+            subset.compute_version() == *ancestor
+                || Self { is_shared: false, ..subset }.compute_version() == *ancestor
+        };
+        self.ancestors.iter().take_while(|it| is_subset(it)).any(|it| it.epoch <= epoch)
+    }
+
     /// Returns whether this list lacks `entry`, although that is not newer.
     fn has_ended(&self, entry: &ListEntry) -> bool {
         entry.listed_epoch <= self.epoch && self.entries.iter().all(|it| it.id != entry.id)
@@ -133,36 +145,61 @@ impl VolumeRecord {
         epoch != previous.attachments.epoch && (is_shared || !self.attachments.is_empty())
     }
 
-    /// Returns whether `replicas` show that no owner with another list can acknowledge a request,
-    /// and that a rebuild would find this list or a successor. Removed members do not count.
+    /// Returns whether the head's owner had the present list, which all its members have then stored.
+    pub fn is_list_committed(&self) -> bool {
+        self.get_head_epoch() >= self.attachments.epoch
+    }
+
+    fn get_head_epoch(&self) -> Epoch {
+        self.membership.head.as_ref().map(|head| head.epoch).unwrap_or_default()
+    }
+
+    /// Returns whether `replicas` show that no owner with another list can acknowledge a request.
+    /// Such an owner can still send a write to the other members, and its successor may adopt that.
     ///
     /// Requires a confirmed record: an absent replica may have a list that a restored one has lost.
-    pub fn is_list_stored<'a>(
-        &self,
-        replicas: impl IntoIterator<Item = &'a ReplicaDetails>,
-    ) -> bool {
+    pub fn is_list_stored(&self, replicas: &[ReplicaDetails]) -> bool {
+        let head = self.membership.head.as_ref();
+        self.has_list_on_members(head.map_or(1, Generation::count_takeover_quorum), replicas)
+    }
+
+    /// Like `is_list_stored`, and each end of an attachment is as durable as a write. No later write
+    /// of its client can be adopted: a committed generation forks before it, or every member refuses it.
+    pub fn is_list_durable(&self, replicas: &[ReplicaDetails]) -> bool {
+        if self.is_list_committed() {
+            true
+        } else if self.attachments.build_list().has_only_additions_after(self.get_head_epoch()) {
+            self.is_list_stored(replicas)
+        } else {
+            // No owner sends a write before its first commit.
+            let count_without_head = self.specification.min_write_replicas;
+            let head = self.membership.head.as_ref();
+            self.has_list_on_members(
+                head.map_or(count_without_head, |it| it.members.len()),
+                replicas,
+            )
+        }
+    }
+
+    /// Returns whether `required_count` members have the list, or all that are not removed.
+    fn has_list_on_members(&self, required_count: usize, replicas: &[ReplicaDetails]) -> bool {
         let list = self.attachments.build_list();
-        let (nodes, quorum): (Vec<_>, _) = match &self.membership.head {
+        let nodes: Vec<_> = match &self.membership.head {
             Some(head) => {
                 let nodes = head.members.iter().map(|member| &member.node);
-                (
-                    nodes.filter(|it| !self.is_member_removed(it)).collect(),
-                    head.count_takeover_quorum(),
-                )
+                nodes.filter(|it| !self.is_member_removed(it)).collect()
             }
-            None => {
-                (self.membership.assignments.iter().map(|assignment| &assignment.node).collect(), 1)
-            }
+            None => self.membership.assignments.iter().map(|assignment| &assignment.node).collect(),
         };
-        let stored = replicas.into_iter().filter(|details| {
+        let stored = replicas.iter().filter(|details| {
             nodes.contains(&&details.member.node) && details.label.attachments == list
         });
-        stored.count() >= quorum.min(nodes.len())
+        stored.count() >= required_count.min(nodes.len())
     }
 
     /// Returns whether `replicas` have every write that the head has acknowledged, whichever nodes are
     /// lost: all members, or all but one of three or more, have not restarted, and so were not rolled
-    /// back. They have every detach too, unless it succeeded while they were running and unreachable.
+    /// back. One of them has each successful detach too; see `is_list_durable`.
     pub fn has_running_members(&self, replicas: &[ReplicaDetails]) -> bool {
         self.membership.head.as_ref().is_some_and(|head| {
             let is_running =

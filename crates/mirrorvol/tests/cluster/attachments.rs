@@ -40,9 +40,9 @@ impl TestCluster {
 
     /// The test's own process outlives a simulated power loss, and so would keep its attachment.
     pub fn forget_clients(&self, volume: &str) {
-        // After a restart of etcd, the command cannot confirm its change without the volume's nodes.
+        // The command cannot confirm its change without the volume's nodes.
         if let Err(error) = self.run_command(&["volume", "detach", volume]) {
-            assert!(error.to_string().contains("have not confirmed its record"), "{error}");
+            assert!(error.to_string().contains("client may still use it"), "{error}");
         }
         assert_eq!(self.get_status(volume).attachments, []);
         self.forget_bindings();

@@ -214,7 +214,7 @@ fn resize_fails_while_a_partitioned_former_owner_can_accept_connections() {
 }
 
 #[test]
-fn repeated_detach_and_evacuation_fail_until_a_replica_has_stored_the_end() {
+fn repeated_detach_and_evacuation_fail_until_the_end_is_as_durable_as_a_write() {
     let cluster = TestCluster::start_for_guests();
     cluster.create_attachment("vm", "gateway-0", &[]);
     cluster.stop(&["node"]);
@@ -224,9 +224,39 @@ fn repeated_detach_and_evacuation_fail_until_a_replica_has_stored_the_end() {
         cluster.assert_refused(command, UNCONFIRMED);
     }
     cluster.start_processes(&NODES[..1]);
+    cluster.assert_refused(commands[1], UNCONFIRMED);
+    cluster.start_processes(&NODES[1..2]);
     for command in commands {
         wait_until("the command succeeds", || cluster.run_command(command));
     }
+}
+
+#[test]
+fn detach_needs_no_operator_after_the_loss_of_a_rack_and_the_gateway() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.pause(&["gateway-0", NODES[0]]);
+    cluster.run(&["volume", "detach", "vm"]);
+    Guest::start(&cluster.create_attachment("vm", "gateway-1", &[]).1).verify_block(1);
+}
+
+#[test]
+fn failed_commands_do_not_prolong_the_outage_of_a_running_guest() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let (reader_id, _) = cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+    let disk = cluster.try_attach_uri(&uri, "vm").unwrap();
+    disk.write_blocks(0..1);
+    cluster.kill(&["node"]);
+    let attach = ["volume", "attach", "vm", "--gateway", "gateway-1", "--migrate"];
+    cluster.assert_refused(&attach, UNCHANGED);
+    cluster.start_processes(&NODES[..1]);
+    cluster.assert_refused(&["volume", "detach", "vm", "--attachment", &reader_id], UNCHANGED);
+    cluster.start_processes(&NODES[1..2]);
+    disk.write_blocks(1..2);
+    disk.verify_writes();
 }
 
 /// The gateway cannot distinguish its partition from an outage of etcd, through which I/O continues.

@@ -7,6 +7,7 @@ use mirrorvol_core::{
     block::ChecksumKey,
     continuity::Term,
     id::{Incarnation, Name, OwnerId, VolumeId},
+    message::ReplicaDetails,
     record::{Owner, OwnerKind, VolumeRecord},
     replica::VolumeDescriptor,
 };
@@ -118,7 +119,7 @@ impl Controller {
             self.take_over_volume(changed, world);
         } else if changed != record {
             world.metadata.update_record(|record| *record = changed);
-        } else if is_confirmed && self.is_list_stored(&record, world) {
+        } else if is_confirmed && record.is_list_durable(&self.query_replicas(&record, world)) {
             finish_command(pending, world);
             return false;
         } else {
@@ -139,9 +140,9 @@ impl Controller {
         }
     }
 
-    fn is_list_stored(&self, record: &VolumeRecord, world: &World) -> bool {
+    fn query_replicas(&self, record: &VolumeRecord, world: &World) -> Vec<ReplicaDetails> {
         let replicas = world.replicas[&record.volume.id].0.iter().zip(self.blocked_replicas);
-        record.is_list_stored(replicas.filter(|(_, is_blocked)| !is_blocked).map(|entry| entry.0))
+        replicas.filter(|(_, is_blocked)| !is_blocked).map(|entry| entry.0.clone()).collect()
     }
 
     /// Acquires the volume with `record`, fences the replicas that it can reach, and releases it.
@@ -177,7 +178,7 @@ impl Controller {
         if let Some(record) = world.read_current_record()
             && record.attachments.is_empty()
             && world.metadata.is_confirmed()
-            && self.is_list_stored(&record, world)
+            && record.is_list_stored(&self.query_replicas(&record, world))
         {
             world.oracle.note_detach(&world.oracle.list_served_guests());
             self.commands.clear();

@@ -241,3 +241,28 @@ fn change_that_ends_no_writer_first_awaits_the_writers_gateway() {
         assert_eq!(fixture.record.needs_owner_probe(&changed).is_some(), expected, "{command:?}");
     }
 }
+
+#[test]
+fn detach_of_a_migrations_idle_side_first_awaits_the_owners_gateway() {
+    let mut fixture = Fixture::start();
+    fixture.open_by_name(0, 1, WRITABLE);
+    let destination = fixture.attach_writer(1, SOCKET, true).unwrap();
+    let command = Command::Detach(Some(destination.id));
+    let changed = fixture.record.apply_command(&command, true).unwrap();
+    assert_eq!(fixture.record.needs_owner_probe(&changed), Some(&get_gateway_name(0)));
+}
+
+#[test]
+fn detach_of_either_writer_ends_a_migration_that_has_readers() {
+    for kept_index in [0, 1] {
+        let mut fixture = Fixture::start();
+        let writers = [0, 1].map(|index| fixture.attach_writer(index, SOCKET, index == 1).unwrap());
+        for gateway in [0, 1] {
+            let attachment = fixture.build_attachment(gateway, SOCKET, Access::ReadOnly);
+            fixture.run_command(Command::Attach { attachment, is_migration: false }).unwrap();
+        }
+        fixture.run_command(Command::Detach(Some(writers[1 - kept_index].id))).unwrap();
+        let gateways = fixture.record.attachments.iter_all().map(|entry| &entry.gateway);
+        assert_eq!(Vec::from_iter(gateways), [&get_gateway_name(kept_index); 2]);
+    }
+}

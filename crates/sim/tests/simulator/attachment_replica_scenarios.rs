@@ -6,11 +6,17 @@ use mirrorvol_core::{
     coordinator::{Action, Coordinator},
     id::{AttachmentId, Incarnation, OwnerId, VolumeId},
     lineage::WriteQuorum,
+    message::ReplicaDetails,
     rebuild::RebuildRefusal,
     record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
 use mirrorvol_policy::assessment::is_marked_outdated;
-use mirrorvol_sim::{cluster::Process, naming::NodeIndex, simulation::Fault};
+use mirrorvol_sim::{
+    cluster::Process,
+    naming::{HostIndex, NodeIndex},
+    oracle::{Operation, OperationKind},
+    simulation::Fault,
+};
 
 use crate::{
     attachment_fixture::{build_volume, get_gateway_name},
@@ -44,10 +50,17 @@ impl Script {
         self.run_for(3 * SECOND);
     }
 
-    fn is_list_stored_on(&self, nodes: &[NodeIndex]) -> bool {
+    fn query_replicas(&self, nodes: &[NodeIndex]) -> Vec<ReplicaDetails> {
         let get_node = |&node| self.simulation.cluster.get_node(node).unwrap();
-        let replicas = nodes.iter().map(|it| get_node(it).describe_replica(VolumeId(0)).unwrap());
-        self.get_record().is_list_stored(&Vec::from_iter(replicas))
+        nodes.iter().map(|it| get_node(it).describe_replica(VolumeId(0)).unwrap()).collect()
+    }
+
+    fn is_list_stored_on(&self, nodes: &[NodeIndex]) -> bool {
+        self.get_record().is_list_stored(&self.query_replicas(nodes))
+    }
+
+    fn is_list_durable_on(&self, nodes: &[NodeIndex]) -> bool {
+        self.get_record().is_list_durable(&self.query_replicas(nodes))
     }
 
     /// Stores the end of the writer only on A.
@@ -268,14 +281,87 @@ fn takeover_stores_a_converted_list_once() {
     assert!(!script.get_record().attachments.is_converted && script.is_list_stored_on(&[A]));
 }
 
-/// A documented limit: B and C show neither a restart nor that they have missed the detach.
+/// A partition leaves `reachable_nodes` and etcd to the successor, and the other nodes to the former
+/// owner. Returns that one's host if the detach succeeds.
+fn try_detach_writer(script: &mut Script, reachable_nodes: &[NodeIndex]) -> Option<HostIndex> {
+    let former_host = script.host;
+    let absent_nodes = [A, B, C].into_iter().filter(|node| !reachable_nodes.contains(node));
+    script.cut_off_host(former_host, &[Process::Metadata]);
+    script.cut_off_host(
+        former_host,
+        &Vec::from_iter(reachable_nodes.iter().copied().map(Process::Node)),
+    );
+    script.cut_off_host(former_host + 1, &Vec::from_iter(absent_nodes.map(Process::Node)));
+    let command = Command::Detach(Some(AttachmentId(1)));
+    script.update_record(|record| *record = record.apply_command(&command, true).unwrap());
+    script.attach_writer();
+    script.run_for(3 * SECOND);
+    script.crash_writer();
+    script.is_list_durable_on(reachable_nodes).then_some(former_host)
+}
+
+const REACHABLE_NODE_SETS: [&[NodeIndex]; 3] = [&[A], &[A, B], &[A, B, C]];
+
 #[test]
-fn detach_while_two_nodes_were_cut_off_is_reverted_by_the_loss_of_the_third_and_of_etcd() {
+fn write_after_a_successful_detach_is_never_adopted() {
+    for nodes in REACHABLE_NODE_SETS {
+        let mut script = Script::start_with_attachments();
+        let expected = script.write_block(BLOCKS[0]);
+        let Some(former_host) = try_detach_writer(&mut script, nodes) else {
+            assert_eq!(nodes, [A], "the detach failed with a write quorum");
+            continue;
+        };
+        script
+            .submit_operation(former_host, Operation::from_block(OperationKind::Write, BLOCKS[0]));
+        script.run_for(SECOND);
+        script.inject_fault(Fault::CrashHost(former_host));
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCKS[0]), Some(expected), "nodes={nodes:?}");
+    }
+}
+
+#[test]
+fn successful_detach_outlasts_the_loss_of_a_member_and_of_etcd() {
+    for nodes in REACHABLE_NODE_SETS {
+        let mut script = Script::start_with_attachments();
+        let Some(former_host) = try_detach_writer(&mut script, nodes) else { continue };
+        script.inject_fault(Fault::CrashHost(former_host));
+        script.cut_power(&[A]);
+        script.inject_fault(Fault::WipeDisk(A));
+        script.start_nodes(&[A]);
+        let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
+        assert!(!list_ids(&rebuilt).contains(&1), "nodes={nodes:?}: {:?}", rebuilt.attachments);
+    }
+}
+
+#[test]
+fn read_only_volume_confirms_additions_to_its_list_and_no_removal() {
     let mut script = Script::start_with_attachments();
-    script.detach_writer_on_one_replica();
+    script.cut_power(&[B, C]);
+    for (command, expected) in [
+        (build_attach_command(3, Access::ReadOnly), true),
+        (Command::Share(true), true),
+        (Command::Detach(Some(AttachmentId(3))), false),
+        (build_attach_command(4, Access::ReadOnly), false),
+    ] {
+        script.run_command(command.clone());
+        assert_eq!(script.is_list_durable_on(&[A]), expected, "{command:?}");
+    }
+}
+
+#[test]
+fn owner_that_has_proved_a_restarted_member_is_not_replaceable() {
+    let mut script = Script::start_with_attachments();
+    let can_replace_owner = |script: &Script, nodes| {
+        script.get_record().can_replace_owner(&script.query_replicas(nodes))
+    };
+    script.cut_power(&[B, C]);
+    assert!(can_replace_owner(&script, &[A]) && !can_replace_owner(&script, &[]));
     script.cut_power(&[A]);
-    script.inject_fault(Fault::WipeDisk(A));
     script.start_nodes(&[A]);
-    let rebuilt = script.simulation.cluster.derive_record(&[A]).unwrap();
-    assert!(list_ids(&rebuilt).contains(&1), "{:?}", rebuilt.attachments);
+    assert!(script.read_block(BLOCKS[0]).is_some() && !can_replace_owner(&script, &[A]));
+    script.crash_writer();
+    script.attach_writer();
+    script.assert_unavailable();
+    assert!(can_replace_owner(&script, &[A]));
 }
