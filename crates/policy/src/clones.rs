@@ -2,14 +2,20 @@
 
 use mirrorvol_api::{CloneStatus, VolumeStatus};
 use mirrorvol_core::{
-    block::BLOCK_LENGTH,
+    bitmap::BlockSet,
+    block::{BLOCK_LENGTH, Extent},
     clones::{CloneParent, CloneState},
     id::{Name, SnapshotId, VolumeId, join_names},
     record::VolumeRecord,
     snapshot::{Snapshot, SnapshotError, SnapshotRequest},
 };
 
+pub use crate::losses::list_unreadable_snapshots;
 use crate::{observations::is_metadata_outdated, view::View};
+
+/// The most parents that one read of a new clone can need. Each adds a round trip.
+pub const MAX_CHAIN_DEPTH: usize = 64;
+const MAX_LISTED_RANGE_COUNT: usize = 8;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum SourceError {
@@ -26,6 +32,11 @@ pub enum SourceError {
     Provisional,
     #[error("it has lost blocks, which no clone could copy; see `mirrorvol snapshot list`")]
     Incomplete,
+    #[error(
+        "it ends a chain of {MAX_CHAIN_DEPTH} clones that are not flat, which is the limit; run \
+         `mirrorvol volume flatten {volume} --wait` first"
+    )]
+    ChainTooDeep { volume: Name },
 }
 
 /// Returns snapshot `name`, if nothing that was requested or begun so far can delete it.
@@ -44,8 +55,12 @@ pub fn check_source<'a>(
         Err(SourceError::Unconfirmed)
     } else if list.is_provisional {
         Err(SourceError::Provisional)
-    } else if list.lost_ranges.contains_key(&snapshot.id) {
+    } else if list.lost_ranges.contains_key(&snapshot.id)
+        || !list_inherited_losses(view, record).is_empty()
+    {
         Err(SourceError::Incomplete)
+    } else if iterate_unflat_clones(view, record).nth(MAX_CHAIN_DEPTH - 1).is_some() {
+        Err(SourceError::ChainTooDeep { volume: record.name.clone() })
     } else {
         Ok(snapshot)
     }
@@ -86,11 +101,47 @@ pub fn find_parent_record<'a>(view: &'a View, parent: &CloneParent) -> Option<&'
     candidates.map(|stored| &stored.record).find(|record| record.volume.id == parent.volume_id)
 }
 
+/// Yields the state of `record`, of its parent's volume and so on, up to the first that needs no parent.
+/// Each comes with the record of that parent.
+fn iterate_unflat_clones<'a>(
+    view: &'a View,
+    record: &'a VolumeRecord,
+) -> impl Iterator<Item = (&'a CloneState, Option<&'a VolumeRecord>)> {
+    let find_link = |record: &'a VolumeRecord| {
+        let state = record.clone_state.as_deref().filter(|state| !state.is_flat())?;
+        Some((state, find_parent_record(view, &state.parent)))
+    };
+    std::iter::successors(find_link(record), move |link| find_link(link.1?))
+}
+
+/// Returns the blocks that an ancestor has lost, and that the copies have yet to pass. The clone and
+/// each of its snapshots lack them, unless a write has replaced them.
+pub fn list_inherited_losses(view: &View, record: &VolumeRecord) -> BlockSet {
+    let (mut losses, mut blocks) = (BlockSet::default(), 0..u64::MAX);
+    for (state, parent_record) in iterate_unflat_clones(view, record) {
+        // While the cursor is unknown, the clone may be flat.
+        let Some(cursor) = state.progress.cursor else { break };
+        let parent = &state.parent;
+        blocks = parent.get_layout().clip_blocks(blocks, cursor);
+        let lost_extents = match parent_record.filter(|it| !parent.is_lost(it)) {
+            Some(it) => parent.find_snapshot(it).map(|found| it.snapshots.list_lost_extents(found)),
+            None => (!state.is_at_last_block()).then(|| vec![Extent::from_range(blocks.clone())]),
+        };
+        for extent in lost_extents.into_iter().flatten() {
+            losses.insert_range(
+                extent.first_block.max(blocks.start)..extent.get_end().min(blocks.end),
+            );
+        }
+    }
+    losses
+}
+
 /// Returns why the copy of a clone cannot finish.
 pub fn find_copy_error(view: &View, record: &VolumeRecord) -> Option<String> {
     let state = record.clone_state.as_ref().filter(|state| !state.is_flat())?;
-    // While the cursor is unknown, the clone may be flat and its parent long deleted.
+    // After a rebuild or a promotion, the clone may be flat and its parent long deleted.
     let is_missing = state.progress.cursor.is_some()
+        && !state.is_at_last_block()
         && find_parent_record(view, &state.parent).is_none_or(|it| state.parent.is_lost(it));
     let missing_error = is_missing.then(|| "the parent snapshot is missing or damaged".into());
     missing_error.or_else(|| state.progress.error.clone())
@@ -98,7 +149,7 @@ pub fn find_copy_error(view: &View, record: &VolumeRecord) -> Option<String> {
 
 pub fn describe_clone(view: &View, record: &VolumeRecord) -> Option<CloneStatus> {
     let state = record.clone_state.as_deref()?;
-    let CloneState { parent, is_urgent, progress } = state;
+    let CloneState { parent, is_urgent, progress, .. } = state;
     let parent_record = record.needs_parent().then(|| find_parent_record(view, parent)).flatten();
     let volume_name = parent_record.map_or(&parent.volume_name, |it| &it.name);
     Some(CloneStatus {
@@ -120,8 +171,36 @@ pub fn explain_copy_error(status: &mut VolumeStatus) {
     let volume = source.split('@').next().unwrap_or_default();
     status.options.push(format!(
         "See `mirrorvol volume status {volume}` and `mirrorvol node list`. The copy resumes once the \
-         snapshot is readable and this volume's nodes have space. Reads of blocks that neither \
-         volume can supply fail until they are overwritten, which in turn fails while this \
-         volume has snapshots."
+         snapshot is readable and this volume's nodes have space. It ends once all replicas are \
+         in sync. Reads of blocks that neither volume can supply fail until they are \
+         overwritten, which in turn fails while this volume has snapshots."
+    ));
+}
+
+/// Adds the way to give up the blocks that an ancestor has lost. It needs no change of that ancestor.
+pub fn explain_inherited_losses(view: &View, record: &VolumeRecord, status: &mut VolumeStatus) {
+    let losses = list_inherited_losses(view, record);
+    let mut runs = losses.iterate_ranges(0..u64::MAX).map(|run| {
+        let [start, end] =
+            [run.start, run.end].map(|block| record.volume.size_bytes.min(block * BLOCK_LENGTH));
+        format!("{} bytes at offset {start}", end - start)
+    });
+    let mut ranges = Vec::from_iter(runs.by_ref().take(MAX_LISTED_RANGE_COUNT));
+    if ranges.is_empty() {
+        return;
+    }
+    ranges.extend(runs.next().map(|_| "more, which are listed after these".into()));
+    let volume = &record.name;
+    let snapshot_steps = match record.snapshots.published.is_empty() {
+        true => String::new(),
+        false => format!(
+            " First save each snapshot of {volume} with `mirrorvol volume export {volume}@SNAPSHOT \
+             --output FILE --skip-corrupt-blocks`, and delete it; treat any clone of it like this one."
+        ),
+    };
+    status.options.push(format!(
+        "An ancestor has lost blocks within: {}. To give them up, overwrite those that the guest \
+         cannot read. The copy then finishes, and releases the parent.{snapshot_steps}",
+        ranges.join(", ")
     ));
 }

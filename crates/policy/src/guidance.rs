@@ -71,7 +71,7 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if !status.discarded_writes.is_empty() {
         explain_discarded_writes(status);
     }
-    explain_losses(assessment, status);
+    explain_losses(view, assessment, status);
     status.options.extend(list_quarantine_options(assessment));
     let needs_node = record.membership.assignments.len() < REPLICA_COUNT
         || record

@@ -11,7 +11,12 @@ use mirrorvol_core::{
     snapshot::Snapshot,
 };
 
-use crate::{assessment::Assessment, remedies::list_nodes};
+use crate::{
+    assessment::Assessment,
+    clones::{list_dependent_clones, list_inherited_losses},
+    remedies::list_nodes,
+    view::View,
+};
 
 pub fn count_volume_blocks(record: &VolumeRecord) -> u64 {
     record.status.lost_blocks.count_client_blocks(record.volume.get_client_block_count())
@@ -29,15 +34,21 @@ pub fn list_volume_ranges(record: &VolumeRecord) -> Vec<ByteRange> {
     convert_extents(&record.status.lost_blocks.client_runs, record.volume.size_bytes)
 }
 
-pub fn list_unreadable_snapshots(record: &VolumeRecord) -> Vec<UnreadableSnapshot> {
-    let describe_snapshot = |snapshot: &Snapshot| UnreadableSnapshot {
-        name: snapshot.name.clone(),
-        lost_ranges: convert_extents(
-            &record.snapshots.list_lost_extents(snapshot),
-            snapshot.size_bytes,
-        ),
+/// Includes the blocks that a clone's snapshots need from an ancestor which has lost them.
+pub fn list_unreadable_snapshots(view: &View, record: &VolumeRecord) -> Vec<UnreadableSnapshot> {
+    let inherited_losses = list_inherited_losses(view, record);
+    let describe_snapshot = |snapshot: &Snapshot| {
+        let mut extents = record.snapshots.list_lost_extents(snapshot);
+        if !inherited_losses.is_empty() {
+            let mut losses = inherited_losses.clone();
+            extents.iter().for_each(|extent| losses.insert_range(extent.to_range()));
+            extents = losses.iterate_ranges(0..u64::MAX).map(Extent::from_range).collect();
+        }
+        let lost_ranges = convert_extents(&extents, snapshot.size_bytes);
+        (!lost_ranges.is_empty())
+            .then(|| UnreadableSnapshot { name: snapshot.name.clone(), lost_ranges })
     };
-    record.iter_unreadable_snapshots().map(describe_snapshot).collect()
+    record.snapshots.published.iter().filter_map(describe_snapshot).collect()
 }
 
 fn convert_extents(extents: &[Extent], size_bytes: u64) -> Vec<ByteRange> {
@@ -50,14 +61,14 @@ fn convert_extents(extents: &[Extent], size_bytes: u64) -> Vec<ByteRange> {
 }
 
 /// Adds the reasons and options for lost blocks, and for the writes that wait because of them.
-pub fn explain_losses(assessment: &Assessment, status: &mut VolumeStatus) {
+pub fn explain_losses(view: &View, assessment: &Assessment, status: &mut VolumeStatus) {
     if assessment.has_lost_blocks() || !status.unreadable_snapshots.is_empty() {
         status.options.extend(list_recovery_options(assessment));
     }
     if status.lost_block_count > 0 {
         explain_volume_losses(assessment.record, status);
     }
-    explain_snapshot_losses(assessment.record, status);
+    explain_snapshot_losses(view, assessment.record, status);
     explain_waiting_writes(assessment, status);
     if assessment.record.snapshots.is_pool_unreadable {
         explain_unreadable_pool(status);
@@ -111,7 +122,7 @@ fn explain_volume_losses(record: &VolumeRecord, status: &mut VolumeStatus) {
     ));
 }
 
-fn explain_snapshot_losses(record: &VolumeRecord, status: &mut VolumeStatus) {
+fn explain_snapshot_losses(view: &View, record: &VolumeRecord, status: &mut VolumeStatus) {
     let names = join_names(record.iter_unreadable_snapshots().map(|it| &it.name));
     if !names.is_empty() {
         append_reason(status, &format!("these snapshots are damaged or incomplete: {names}"));
@@ -136,9 +147,19 @@ fn explain_snapshot_losses(record: &VolumeRecord, status: &mut VolumeStatus) {
                 snapshot.id
             )
         };
+        let clones = list_dependent_clones(view, |parent| {
+            parent.volume_id == record.volume.id && parent.snapshot_id == snapshot.id
+        });
+        let condition = clones.first().map_or_else(String::new, |clone| {
+            format!(
+                " That is refused while a clone needs it: delete its {} clone(s), or give up the lost \
+                 blocks in each, as `mirrorvol volume status {clone}` describes.",
+                clones.len()
+            )
+        });
         format!(
             "No write to the volume repairs {name}, and no replica is deleted while it exists. \
-             {consequence} run `mirrorvol snapshot delete {name}`."
+             {consequence} run `mirrorvol snapshot delete {name}`.{condition}"
         )
     }));
 }

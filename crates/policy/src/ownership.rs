@@ -87,7 +87,7 @@ impl OwnershipScheduler {
             let copy_urgency = match needs_owner(view, &assessment) {
                 _ if is_metadata_outdated(view, record) => continue,
                 true => None,
-                false if record.needs_parent() && assessment.state >= VolumeState::Degraded => {
+                false if can_copy_advance(&assessment) => {
                     record.clone_state.as_ref().map(|state| state.is_urgent)
                 }
                 false => continue,
@@ -226,6 +226,16 @@ fn is_retry_ineffective(view: &View, assessment: &Assessment) -> bool {
             state == ReplicaState::Offline
                 || find_current_report(view, record, &assignment.node).is_some()
         })
+}
+
+/// A copy that has passed all blocks waits for the offline replicas. Another owner would only read
+/// the clone again.
+fn can_copy_advance(assessment: &Assessment) -> bool {
+    let record = assessment.record;
+    let awaits_replicas =
+        record.clone_state.iter().any(|it| it.is_at_last_block() && it.progress.error.is_some())
+            && assessment.iter_replicas().any(|(_, state)| state == ReplicaState::Offline);
+    record.needs_parent() && assessment.state >= VolumeState::Degraded && !awaits_replicas
 }
 
 /// Hashes everything that can give an owner new work.

@@ -15,7 +15,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::{
     assessment::{Assessment, is_discarded, is_scrub_pending, may_have_unreported_lag},
-    clones::{describe_clone, explain_copy_error},
+    clones::{describe_clone, explain_copy_error, explain_inherited_losses},
     guidance::explain_state,
     lineage::MIXED_IMAGE_DESCRIPTION,
     losses, reverts,
@@ -111,7 +111,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
         lost_block_count: losses::count_volume_blocks(record),
         lost_ranges: losses::list_volume_ranges(record),
         lost_snapshot_block_count: losses::count_snapshot_blocks(record),
-        unreadable_snapshots: losses::list_unreadable_snapshots(record),
+        unreadable_snapshots: losses::list_unreadable_snapshots(view, record),
         is_loss_check_pending: losses::is_check_pending(record),
         discarded_writes: (record.status.discarded_writes.get_files().iter())
             .map(|file| DiscardedWrites { node: file.node.clone(), path: file.path.clone() })
@@ -133,6 +133,7 @@ pub fn describe_volume(view: &View, assessment: &Assessment) -> VolumeStatus {
     }
     reverts::explain_revert(record, &mut status);
     explain_copy_error(&mut status);
+    explain_inherited_losses(view, record, &mut status);
     if record.specification.is_importing {
         explain_import(record, &mut status);
     }

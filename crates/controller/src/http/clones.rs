@@ -74,6 +74,7 @@ fn reject_source(name: impl std::fmt::Display, error: SourceError) -> Failure {
         SourceError::Deleting => ErrorCode::NotFound,
         SourceError::Unconfirmed => ErrorCode::Conflict,
         SourceError::Provisional => ErrorCode::VolumeUnavailable,
+        SourceError::ChainTooDeep { .. } => ErrorCode::LimitExceeded,
         SourceError::Incomplete => ErrorCode::SnapshotDamaged,
     };
     Failure::new(code, message)
@@ -91,8 +92,7 @@ impl Source {
         let snapshot = snapshot.map_err(|error| reject_source(&name, error))?;
         check_resolved_snapshot(&name.snapshot, Some(snapshot.id))?;
         let (parent, area) = CloneParent::new(&record, snapshot, SnapshotArea::DEFAULT);
-        let mut state = CloneState::new(parent);
-        state.progress.cursor = Some(0);
+        let state = CloneState::for_new_clone(parent, format);
         Ok(Self { state: format.gate_value(Feature::Clones, state)?, area })
     }
 

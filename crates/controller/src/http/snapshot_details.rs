@@ -1,10 +1,12 @@
-//! The fields of a `SnapshotStatus` that its volume's record does not have: its space and its group.
+//! The fields of a `SnapshotStatus` that its volume's record does not have: its space, its group, and
+//! the losses of a clone's ancestors.
 
 use std::collections::HashMap;
 
 use futures_util::future::join_all;
 use mirrorvol_api::SnapshotStatus;
 use mirrorvol_core::{id::Name, snapshot::Snapshot};
+use mirrorvol_policy::clones::list_unreadable_snapshots;
 
 use crate::context::Context;
 
@@ -12,7 +14,8 @@ pub fn format_group_id(group_id: &u64) -> String {
     format!("{group_id:016x}")
 }
 
-/// Fills in `used_bytes` and `group_snapshots`. Each of `snapshots` has its volume's name.
+/// Fills in `used_bytes`, `group_snapshots` and a clone's `lost_ranges`. Each of `snapshots` has its
+/// volume's name.
 pub async fn add_details(
     context: &Context,
     mut snapshots: Vec<(&Name, &mut SnapshotStatus)>,
@@ -22,6 +25,15 @@ pub async fn add_details(
     let volumes = snapshots.chunk_by_mut(|left, right| left.0 == right.0).map(async |snapshots| {
         let stored = context.watcher.read_state().view.volumes.get(snapshots[0].0).cloned();
         let Some(stored) = stored else { return };
+        if stored.record.needs_parent() {
+            for it in list_unreadable_snapshots(&context.watcher.read_state().view, &stored.record)
+            {
+                let found = snapshots.iter_mut().find(|(_, status)| status.name == it.name);
+                found
+                    .into_iter()
+                    .for_each(|(_, status)| status.lost_ranges.clone_from(&it.lost_ranges));
+            }
+        }
         let mut statuses = HashMap::<_, _>::from_iter(
             snapshots.iter_mut().map(|(_, status)| (status.id.clone(), &mut status.used_bytes)),
         );

@@ -2,6 +2,9 @@
 //!
 //! A sweep passes an unreadable block, so that as little as possible depends on a damaged parent. The
 //! cursor stays before that block, and a later sweep tries it again.
+//!
+//! The sweep needs only a writable volume. The cursor waits for all replicas, and so does the progress
+//! that releases the parent, since an operator can promote any of them.
 
 use std::time::Duration;
 
@@ -10,13 +13,15 @@ use super::{
     layer_io::LayerIo,
     range_fill::{FillEvent, RangeFill},
 };
-use crate::{block::BLOCK_LENGTH, coordinator::IoError};
+use crate::{block::BLOCK_LENGTH, coordinator::IoError, counter::Sequence};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// A write that takes this much longer than the fastest one has waited in a node's queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(4);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// Applies while the copy waits for its replicas or for the record.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Whether the owner may copy now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +68,10 @@ pub struct Flattener {
     error: Option<String>,
     retry_time: Duration,
     retry_delay: Duration,
+    /// The next cursor, which is valid for a replica that has the write of this sequence.
+    pending_cursor: Option<(u64, Sequence)>,
+    /// No write of the final cursor is later than this one.
+    final_sequence: Option<Sequence>,
     next_cursor_time: Duration,
     next_report_time: Duration,
     /// What the record should have. It changes at a bounded rate.
@@ -79,6 +88,8 @@ impl Default for Flattener {
             error: None,
             retry_time: Duration::ZERO,
             retry_delay: MIN_RETRY_DELAY,
+            pending_cursor: None,
+            final_sequence: None,
             next_cursor_time: Duration::ZERO,
             next_report_time: Duration::ZERO,
             progress: CopyProgress::default(),
@@ -86,7 +97,17 @@ impl Default for Flattener {
     }
 }
 
+/// Returns whether every assigned replica has the write `sequence`.
+fn poll_replicas(io: &mut LayerIo, sequence: Sequence) -> bool {
+    io.host.poll_deadline(io.host.get_time() + POLL_INTERVAL);
+    io.host.find_replicated_sequence().is_ok_and(|it| it >= sequence)
+}
+
 impl Flattener {
+    pub fn has_no_error(&self) -> bool {
+        self.progress.error.is_none() && self.error.is_none()
+    }
+
     pub fn run_pass(&mut self, io: &mut LayerIo, mode: CopyMode) {
         let now = io.host.get_time();
         if std::mem::replace(&mut self.mode, mode) != mode {
@@ -102,14 +123,8 @@ impl Flattener {
         {
             self.fail_sweep(io, error.to_string());
         }
-        let (cursor, block_count) = (io.map.get_cursor(), io.map.layout.block_count);
-        let is_flat = cursor == Some(block_count);
-        let error = match mode {
-            _ if is_flat => None,
-            CopyMode::LowSpace => Some("a node of the clone is low on space".into()),
-            _ => self.error.clone(),
-        };
-        let progress = CopyProgress { cursor, error };
+        let progress = self.compute_progress(io, mode);
+        let is_flat = progress.cursor == Some(io.map.layout.block_count);
         if progress != self.progress
             && (is_flat
                 || progress.error != self.progress.error
@@ -119,6 +134,26 @@ impl Flattener {
             self.next_report_time = now + io.config.cursor_interval * factor;
             self.progress = progress;
         }
+    }
+
+    fn compute_progress(&mut self, io: &mut LayerIo, mode: CopyMode) -> CopyProgress {
+        let (next_cursor, block_count) = (io.map.compute_next_cursor(), io.map.layout.block_count);
+        if io.map.get_cursor() == Some(block_count) {
+            let sequence = *self.final_sequence.get_or_insert(io.host.get_acked_sequence());
+            if poll_replicas(io, sequence) || self.progress.cursor == Some(block_count) {
+                return CopyProgress { cursor: Some(block_count), error: None };
+            }
+        }
+        let error = match io.host.find_replicated_sequence() {
+            Err(node) if next_cursor == block_count => {
+                Some(format!("the replica on {node} may need the parent until it is in sync"))
+            }
+            _ if mode == CopyMode::LowSpace => Some("a node of the clone is low on space".into()),
+            _ => self.error.clone(),
+        };
+        // A cursor in the record makes the next owner trust the header.
+        let is_header_valid = io.map.get_cursor().is_some() && !io.map.is_header_stale();
+        CopyProgress { cursor: is_header_valid.then(|| next_cursor.min(block_count - 1)), error }
     }
 
     fn advance_sweep(&mut self, io: &mut LayerIo, mode: CopyMode) -> Result<(), IoError> {
@@ -160,17 +195,28 @@ impl Flattener {
     }
 
     fn advance_cursor(&mut self, io: &mut LayerIo) -> Result<(), IoError> {
+        let (false, Some(cursor)) = (io.map.poll_header_transfer()?, io.map.get_cursor()) else {
+            return Ok(());
+        };
         let next_cursor = io.map.compute_next_cursor();
-        if !io.map.poll_header_transfer()?
-            && io
-                .map
-                .get_cursor()
-                .is_some_and(|cursor| cursor < next_cursor || io.map.is_header_lost)
-            && (self.sweep.is_none() || io.host.poll_deadline(self.next_cursor_time))
+        let needs_rewrite = io.map.is_header_lost || io.map.is_header_stale();
+        if (cursor == next_cursor && !needs_rewrite)
+            || (self.sweep.is_some() && !io.host.poll_deadline(self.next_cursor_time))
         {
-            self.next_cursor_time = io.host.get_time() + io.config.cursor_interval;
-            io.map.write_cursor(io.host);
+            return Ok(());
         }
+        let (pending_cursor, sequence) =
+            *self.pending_cursor.get_or_insert((next_cursor, io.host.get_acked_sequence()));
+        let new_cursor = if poll_replicas(io, sequence) {
+            self.pending_cursor = None;
+            pending_cursor.max(cursor)
+        } else if needs_rewrite {
+            cursor
+        } else {
+            return Ok(());
+        };
+        self.next_cursor_time = io.host.get_time() + io.config.cursor_interval;
+        io.map.write_cursor(io.host, new_cursor);
         Ok(())
     }
 

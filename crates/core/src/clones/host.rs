@@ -8,6 +8,8 @@ use crate::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent},
     coordinator::{IoError, IoReply, IoRequest},
+    counter::Sequence,
+    id::Name,
 };
 
 /// Identifies a request of a client to the layer, or of the layer to the volume.
@@ -53,6 +55,9 @@ pub enum ParentError {
     /// Other blocks may be readable.
     #[error("a block of the parent snapshot has no valid copy")]
     Corrupt,
+    /// No wait helps.
+    #[error("the parent snapshot {0} is missing or damaged")]
+    Lost(String),
     #[error("the parent snapshot is unreadable: {0}")]
     Unavailable(String),
 }
@@ -67,6 +72,12 @@ pub trait CloneHost {
     fn request_pass(&mut self);
 
     fn get_write_policy(&self) -> WritePolicy;
+
+    fn get_acked_sequence(&self) -> Sequence;
+
+    /// Returns the last write that is durable on every assigned replica, or the node of one that is
+    /// absent or needs a resync.
+    fn find_replicated_sequence(&self) -> Result<Sequence, Name>;
 
     /// Starts a request like a client's, at any address of the replica. A read sees every write that
     /// is sequenced by now, and returns only acknowledged data.

@@ -3,14 +3,14 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    CloneHost, CopyMode, CopyProgress, Handle, MapLayout, ParentError, ParentReply,
+    CloneHost, CloneState, CopyMode, CopyProgress, Handle, MapLayout, ParentError, ParentReply,
     allocation::AllocationQuery,
     flattener::Flattener,
     layer_io::{ClientWrites, CloneConfig, LayerIo},
     map::CloneMap,
     parent_access::ParentAccess,
     read::ClientRead,
-    write::ClientWrite,
+    write::{ClientWrite, list_zeroed_blocks},
 };
 use crate::{
     block::{Extent, cover_bytes},
@@ -72,14 +72,18 @@ impl CloneLayer {
 
     /// Replaces the first read of the map, if no block is unset.
     pub fn mark_flat(&mut self) {
-        self.map.store_cursor(self.map.layout.block_count);
+        self.map.mark_flat();
         self.flattener.progress.cursor = self.map.get_cursor();
     }
 
     /// Returns whether the copy has work that has not failed.
     pub fn is_copying(&self) -> bool {
-        let CopyProgress { cursor, error } = self.get_progress();
-        *cursor != Some(self.map.layout.block_count) && error.is_none()
+        (!self.map.is_flat() || self.map.is_header_stale()) && self.flattener.has_no_error()
+    }
+
+    /// Precedes each pass. `state` is that of the stored record.
+    pub fn follow_record(&mut self, state: &CloneState) {
+        self.map.follow_record(state);
     }
 
     pub fn get_layout(&self) -> MapLayout {
@@ -92,18 +96,23 @@ impl CloneLayer {
 
     /// Returns whether a pass would have no effect.
     pub fn is_idle(&self) -> bool {
-        self.get_progress().cursor == Some(self.map.layout.block_count)
-            && self.operations.is_empty()
-            && self.map.is_idle()
+        self.map.is_flat() && self.operations.is_empty() && self.map.is_idle()
     }
 
-    /// Returns false if a request for `bytes` may go to the volume directly.
-    pub fn is_needed_for(&self, bytes: &Range<u64>) -> bool {
+    /// Returns false if `request` may go to the volume directly.
+    pub fn is_needed_for(&self, request: &IoRequest) -> bool {
+        let bytes = &request.get_bytes();
+        let may_need_marks = || {
+            !self.map.is_flat()
+                && matches!(request, IoRequest::Write { .. } | IoRequest::WriteZeros { .. })
+                && list_zeroed_blocks(request).count_in_range(0..self.map.layout.block_count) > 0
+        };
         let is_preceded = |(other, operation): &(Range<u64>, Operation)| {
             operation.is_waiting_write() && overlap_ranges(other, bytes)
         };
         !bytes.is_empty()
-            && (!self.map.clip_blocks(cover_bytes(bytes).to_range()).is_empty()
+            && (self.map.is_ahead_of_cursor(cover_bytes(bytes).to_range())
+                || may_need_marks()
                 || self.operations.values().any(is_preceded))
     }
 

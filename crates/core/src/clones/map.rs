@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    CloneHost, Handle, MapLayout,
+    CloneHost, CloneState, Handle, MapLayout,
     host::{build_read, build_write, extract_data},
     layout::{PAGE_BLOCKS, decode_page, encode_header, encode_page, get_page_range},
 };
@@ -19,7 +19,7 @@ use crate::{
 #[derive(Clone, PartialEq, Hash)]
 enum Transfer {
     ReadHeader,
-    WriteHeader { cursor: u64 },
+    WriteHeader { cursor: u64, frees_pages: bool },
     ReadPage { page_index: u64 },
     WritePage { page_index: u64, new_marks: BlockSet },
 }
@@ -37,6 +37,15 @@ pub struct CloneMap {
     cursor: Option<u64>,
     /// No member can read the header, so it is written again if the cursor is known.
     pub is_header_lost: bool,
+    /// The header has a cursor that this owner has discarded, or the pages are yet to be freed.
+    is_header_stale: bool,
+    /// `CloneState::has_all_marks`.
+    can_restart: bool,
+    /// A replica was promoted, and no owner has checked its header since. If it was partly resynced,
+    /// it may have a cursor without the blocks before it.
+    is_header_unchecked: bool,
+    /// The record shows the clone as flat, so no write needs a mark.
+    is_flat: bool,
     /// The blocks that may be unset, and of which the parent may have data.
     candidates: BlockSet,
     /// The acknowledged marks.
@@ -59,6 +68,10 @@ impl CloneMap {
             layout,
             cursor: None,
             is_header_lost: false,
+            is_header_stale: false,
+            can_restart: false,
+            is_header_unchecked: false,
+            is_flat: false,
             candidates,
             marks: BlockSet::default(),
             loaded_pages: BlockSet::default(),
@@ -72,9 +85,32 @@ impl CloneMap {
         self.cursor
     }
 
-    /// Returns the part of `blocks` in which a zero block needs a mark.
-    pub fn clip_blocks(&self, blocks: Range<u64>) -> Range<u64> {
-        self.layout.clip_blocks(blocks, self.cursor.unwrap_or(0))
+    pub fn is_flat(&self) -> bool {
+        self.is_flat
+    }
+
+    pub fn mark_flat(&mut self) {
+        self.store_cursor(self.layout.block_count);
+        (self.is_flat, self.marks) = (true, BlockSet::default());
+    }
+
+    /// A record from before the acquisition may lack a promotion, but no header is read that early.
+    pub fn follow_record(&mut self, state: &CloneState) {
+        self.can_restart = state.has_all_marks.is_some_and(|it| *it);
+        self.is_header_unchecked = state.progress.cursor.is_none();
+        if !self.is_flat && state.is_flat() && self.cursor == Some(self.layout.block_count) {
+            self.mark_flat();
+            self.is_header_stale = true;
+        }
+    }
+
+    pub fn is_header_stale(&self) -> bool {
+        self.is_header_stale
+    }
+
+    /// Returns whether the cursor has yet to pass one of `blocks`.
+    pub fn is_ahead_of_cursor(&self, blocks: Range<u64>) -> bool {
+        !self.layout.clip_blocks(blocks, self.cursor.unwrap_or(0)).is_empty()
     }
 
     pub fn find_candidate(&self, blocks: Range<u64>) -> Option<u64> {
@@ -102,7 +138,7 @@ impl CloneMap {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.transfers.is_empty() && !self.is_header_lost
+        self.transfers.is_empty() && !self.is_header_lost && !self.is_header_stale
     }
 
     /// Begins a pass.
@@ -111,6 +147,14 @@ impl CloneMap {
         for (block, (handle, transfer)) in std::mem::take(&mut self.transfers) {
             match (host.poll_request(handle), transfer) {
                 (None, transfer) => _ = self.transfers.insert(block, (handle, transfer)),
+                (Some(Err(IoError::Corrupt { .. })), Transfer::ReadHeader) if self.can_restart => {
+                    self.discard_cursor();
+                }
+                (Some(Ok(_)), Transfer::ReadHeader)
+                    if self.can_restart && self.is_header_unchecked =>
+                {
+                    self.discard_cursor();
+                }
                 (Some(Err(error)), transfer) => {
                     self.forget_transfer(&transfer);
                     // A transfer is shared, and each client's request has its own timeout.
@@ -119,7 +163,10 @@ impl CloneMap {
                 (Some(Ok(reply)), Transfer::ReadHeader) => {
                     self.store_cursor(self.layout.decode_cursor(&extract_data(reply)));
                 }
-                (Some(Ok(_)), Transfer::WriteHeader { cursor }) => self.store_cursor(cursor),
+                (Some(Ok(_)), Transfer::WriteHeader { cursor, frees_pages }) => {
+                    self.store_cursor(cursor);
+                    self.is_header_stale = self.is_flat && !frees_pages;
+                }
                 (Some(Ok(reply)), Transfer::ReadPage { page_index }) => {
                     self.store_marks(&decode_page(page_index, &extract_data(reply)));
                     self.loaded_pages.insert_range(page_index..page_index + 1);
@@ -139,10 +186,13 @@ impl CloneMap {
         }
     }
 
-    pub fn store_cursor(&mut self, cursor: u64) {
+    fn store_cursor(&mut self, cursor: u64) {
         self.cursor = Some(cursor);
         self.candidates.remove_range(0..cursor);
-        self.marks.remove_range(0..cursor);
+    }
+
+    fn discard_cursor(&mut self) {
+        (self.cursor, self.is_header_stale) = (Some(0), true);
     }
 
     fn store_marks(&mut self, marks: &BlockSet) {
@@ -152,6 +202,9 @@ impl CloneMap {
 
     /// Forgets the header and the pages, because a write of an earlier owner has changed one.
     pub fn discard_cache(&mut self, host: &mut dyn CloneHost) {
+        if self.is_flat {
+            return;
+        }
         (self.cursor, self.loaded_pages) = Default::default();
         for (handle, _) in std::mem::take(&mut self.transfers).into_values() {
             host.cancel_request(handle);
@@ -196,7 +249,7 @@ impl CloneMap {
         if !self.poll_header(host)? {
             return Ok(false);
         }
-        let (mut is_known, mut remaining) = (true, self.clip_blocks(0..u64::MAX));
+        let (mut is_known, mut remaining) = (true, 0..self.layout.block_count);
         while let Some(block) =
             blocks.iterate_from(remaining.start).next().filter(|it| remaining.contains(it))
         {
@@ -224,8 +277,10 @@ impl CloneMap {
         host: &mut dyn CloneHost,
         blocks: &BlockSet,
     ) -> Result<bool, IoError> {
+        if self.is_flat {
+            return Ok(true);
+        }
         let mut unmarked = blocks.clone();
-        unmarked.remove_range(0..self.cursor.unwrap_or(0));
         unmarked.remove_range(self.layout.block_count..u64::MAX);
         unmarked.remove_all(&self.marks);
         if !unmarked.is_empty() && self.poll_pages(host, &unmarked)? {
@@ -267,23 +322,24 @@ impl CloneMap {
         Ok(self.transfers.contains_key(&self.layout.header_block))
     }
 
-    /// Returns the highest cursor that the header may have.
+    /// Returns the first block that may be unset.
     pub fn compute_next_cursor(&self) -> u64 {
         self.candidates.find_first().unwrap_or(self.layout.block_count)
     }
 
-    /// Requires that the header is not being read or written. The last cursor also frees the pages.
-    pub fn write_cursor(&mut self, host: &mut dyn CloneHost) {
-        let (cursor, pages) = (self.compute_next_cursor(), self.layout.get_pages());
+    /// Requires that the header is not being read or written. For a flat clone it frees the pages too.
+    pub fn write_cursor(&mut self, host: &mut dyn CloneHost, cursor: u64) {
+        let (frees_pages, pages) = (self.is_flat, self.layout.get_pages());
         let mut writes = vec![build_write(self.layout.header_block, encode_header(cursor))];
-        if cursor == self.layout.block_count {
+        if frees_pages {
             writes.push(IoRequest::WriteZeros {
                 offset_bytes: pages.start * BLOCK_LENGTH,
                 length_bytes: (pages.end - pages.start) * BLOCK_LENGTH,
                 keep_allocated: false,
             });
         }
-        let transfer = (host.start_direct_writes(writes), Transfer::WriteHeader { cursor });
+        let transfer =
+            (host.start_direct_writes(writes), Transfer::WriteHeader { cursor, frees_pages });
         self.transfers.insert(self.layout.header_block, transfer);
     }
 }

@@ -9,7 +9,10 @@
 //!
 //! Invariants, at every position:
 //! - A block's content is the parent's if the block is unset, and the volume's otherwise.
-//! - A write that can make a block zero is sequenced only after that block's mark is acknowledged.
+//! - Until the record shows the clone as flat, a write that can make a block zero is sequenced only
+//!   after that block's mark is acknowledged, also below the cursor. So any lower cursor is valid too.
+//! - The cursor passes a block only once every assigned replica has it, since a resync target gets
+//!   new writes ahead of the blocks that it has missed.
 //! - A **fill** writes the parent's content only to a block that is unset when the write is sequenced.
 //! - While the clone has a snapshot, a block is filled before it is marked or changed. So a snapshot
 //!   never saves an unset block, and a fill completes all snapshots without saving anything.

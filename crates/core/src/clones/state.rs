@@ -1,11 +1,12 @@
 //! A clone's parent and progress in the volume record.
 //!
-//! The map on the replicas is the authority. The record's copy of its cursor decides only whether the
-//! parent may be deleted, and whether an owner needs the layer. A promotion and a rebuild forget it.
+//! The map on the replicas is the authority. The record's progress decides only whether the parent
+//! may be deleted, and whether an owner needs the layer. A promotion and a rebuild forget it.
 
 use super::MapLayout;
 use crate::{
     block::BLOCK_LENGTH,
+    format::{ActiveFormat, Feature, Gated},
     id::{Name, SnapshotId, VolumeId},
     record::{Availability, VolumeRecord},
     snapshot::{Snapshot, SnapshotArea},
@@ -78,7 +79,8 @@ impl std::fmt::Display for CloneParent {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct CopyProgress {
-    /// No block before this one is unset. `None` until an owner has read the map.
+    /// No block before this one is unset. `None` until an owner has read the map. It stays at the
+    /// last block until every assigned replica has the whole copy.
     pub cursor: Option<u64>,
     /// Why the copy waits, or has skipped blocks.
     pub error: Option<String>,
@@ -91,12 +93,36 @@ pub struct CloneState {
     pub is_urgent: bool,
     /// The owner changes this.
     pub progress: CopyProgress,
+    /// Every block that a client has zeroed has its mark, so the copy can restart at block 0. Owners of
+    /// format 6 omit the marks below the cursor, and a flat clone's pages are freed.
+    pub has_all_marks: Option<Gated<bool, 7>>,
 }
 
 impl CloneState {
     /// Returns the state of a clone whose progress is unknown.
     pub fn new(parent: CloneParent) -> Self {
-        Self { parent, is_urgent: false, progress: CopyProgress::default() }
+        Self { parent, is_urgent: false, progress: CopyProgress::default(), has_all_marks: None }
+    }
+
+    /// Returns the state of a clone that has never had an owner.
+    pub fn for_new_clone(parent: CloneParent, format: &ActiveFormat) -> Self {
+        Self {
+            progress: CopyProgress { cursor: Some(0), error: None },
+            has_all_marks: format.gate_value(Feature::CompleteZeroMarks, true).ok(),
+            ..Self::new(parent)
+        }
+    }
+
+    pub fn store_progress(&mut self, progress: CopyProgress) {
+        self.progress = progress;
+        if self.is_flat() {
+            self.has_all_marks = None;
+        }
+    }
+
+    /// Returns whether the copy is flat, or waits for a replica, or lacks only its last block.
+    pub fn is_at_last_block(&self) -> bool {
+        self.progress.cursor >= Some(self.parent.get_layout().block_count - 1)
     }
 
     pub fn is_flat(&self) -> bool {

@@ -14,6 +14,9 @@ use crate::{
     bitmap::BlockSet,
     block::{BLOCK_BYTES, BLOCK_LENGTH, Extent, cover_bytes},
     coordinator::{AllocationRun, IoError, IoReply, IoRequest},
+    counter::Sequence,
+    format::{ActiveFormat, Format},
+    id::{Name, SnapshotId, VolumeId},
 };
 
 const LAYOUT: MapLayout = MapLayout { header_block: 1 << 30, block_count: 1 << 30 };
@@ -38,6 +41,9 @@ struct MemoryHost {
     held_writes: Vec<Handle>,
     holds_queries: bool,
     lost_parent_block: Option<u64>,
+    /// A read of it fails until it is written.
+    lost_block: Option<u64>,
+    absent_node: Option<Name>,
     results: BTreeMap<Handle, Result<IoReply, IoError>>,
     client_result: Option<Result<IoReply, IoError>>,
     queries: VecDeque<(u64, ParentQuery)>,
@@ -57,6 +63,7 @@ impl MemoryHost {
             }
             IoRequest::WriteZeros { .. } => self.blocks.retain(|block, _| !blocks.contains(block)),
             IoRequest::Write { data, .. } => {
+                self.lost_block.take_if(|block| blocks.contains(block));
                 for (offset, &byte) in bytes.zip(&data) {
                     let block = self
                         .blocks
@@ -106,7 +113,22 @@ impl CloneHost for MemoryHost {
         WritePolicy::Overwrite
     }
 
+    fn get_acked_sequence(&self) -> Sequence {
+        Sequence(self.request_count)
+    }
+
+    fn find_replicated_sequence(&self) -> Result<Sequence, Name> {
+        self.absent_node.clone().map_or(Ok(self.get_acked_sequence()), Err)
+    }
+
     fn start_request(&mut self, request: IoRequest) -> Handle {
+        if let Some(block) =
+            self.lost_block.filter(|it| it * BLOCK_LENGTH == request.get_bytes().start)
+        {
+            self.request_count += 1;
+            self.results.insert(Handle(self.request_count), Err(IoError::Corrupt { block }));
+            return Handle(self.request_count);
+        }
         self.start_direct_writes(vec![request])
     }
 
@@ -150,11 +172,26 @@ fn build_trim(blocks: Range<u64>) -> IoRequest {
 struct Fixture {
     host: MemoryHost,
     layer: CloneLayer,
+    /// That of the record.
+    state: CloneState,
 }
 
 impl Fixture {
     fn new() -> Self {
-        Self { host: MemoryHost::default(), layer: CloneLayer::new(LAYOUT, CloneConfig::default()) }
+        let name: Name = "parent".parse().unwrap();
+        let parent = CloneParent {
+            volume_id: VolumeId(1),
+            volume_name: name.clone(),
+            snapshot_id: SnapshotId(1),
+            snapshot_name: name,
+            size_bytes: LAYOUT.block_count * BLOCK_LENGTH,
+            map_block: LAYOUT.header_block,
+        };
+        Self {
+            host: MemoryHost::default(),
+            layer: CloneLayer::new(LAYOUT, CloneConfig::default()),
+            state: CloneState::for_new_clone(parent, &ActiveFormat::new(Format::NEWEST)),
+        }
     }
 
     fn replace_owner(&mut self) {
@@ -169,11 +206,15 @@ impl Fixture {
         {
             self.layer.handle_parent_reply(id, self.host.answer_query(query));
         }
+        self.layer.follow_record(&self.state);
         self.layer.run_pass(&mut self.host, mode);
+        if *self.layer.get_progress() != CopyProgress::default() {
+            self.state.store_progress(self.layer.get_progress().clone());
+        }
     }
 
     fn execute_request(&mut self, request: IoRequest) -> IoReply {
-        if !self.layer.is_needed_for(&request.get_bytes()) {
+        if !self.layer.is_needed_for(&request) {
             return self.host.execute_request(request);
         }
         self.layer.submit_request(Handle(0), request);
@@ -220,6 +261,30 @@ impl Fixture {
     fn finish_held_writes(&mut self, result: Result<IoReply, IoError>) {
         let handles = self.host.held_writes.drain(..);
         self.host.results.extend(handles.map(|handle| (handle, result.clone())));
+    }
+
+    fn get_stored_cursor(&self) -> u64 {
+        self.host.blocks.get(&LAYOUT.header_block).map_or(0, |it| LAYOUT.decode_cursor(it))
+    }
+
+    /// Copies up to the parent's last block, and then trims `FIRST_BLOCK`, which is below the cursor.
+    fn trim_copied_block(&mut self) {
+        self.host.lost_parent_block = Some(LAYOUT.block_count - 1);
+        while self.get_stored_cursor() < LAYOUT.block_count - 1 {
+            self.run_pass(CopyMode::Paced);
+        }
+        self.host.lost_parent_block = None;
+        self.trim_blocks(FIRST_BLOCK..FIRST_BLOCK + 1);
+    }
+
+    /// Checks the blocks around the trimmed one, before and after the end of the copy.
+    fn assert_trim_is_retained(&mut self) {
+        for _ in 0..2 {
+            self.replace_owner();
+            assert_eq!(self.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 2), [0, PARENT_BYTE]);
+            self.finish_copy();
+        }
+        assert!(self.state.is_flat(), "the copy has stopped with {:?}", self.state.progress);
     }
 
     fn finish_copy(&mut self) {
@@ -411,4 +476,47 @@ fn atomic_write_of_zeros_replaces_a_lost_block_of_the_parent() {
     fixture.host.lost_parent_block = Some(FIRST_BLOCK + 1);
     fixture.trim_blocks(FIRST_BLOCK..FIRST_BLOCK + 3);
     assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 4), [0, 0, 0, PARENT_BYTE]);
+}
+
+#[test]
+fn copy_restarts_after_the_loss_of_the_header_and_keeps_a_trim_below_the_cursor() {
+    let mut fixture = Fixture::new();
+    fixture.trim_copied_block();
+    fixture.host.lost_block = Some(LAYOUT.header_block);
+    fixture.assert_trim_is_retained();
+}
+
+#[test]
+fn copy_does_not_restart_if_an_owner_of_format_6_may_have_omitted_marks() {
+    let mut fixture = Fixture::new();
+    fixture.state = CloneState::for_new_clone(fixture.state.parent, &ActiveFormat::new(Format(6)));
+    fixture.host.lost_block = Some(LAYOUT.header_block);
+    fixture.finish_copy();
+    assert_eq!((fixture.state.progress.cursor, fixture.host.blocks.len()), (None, 0));
+}
+
+#[test]
+fn promoted_replica_that_has_the_cursor_without_a_copied_block_reads_the_parent() {
+    let mut fixture = Fixture::new();
+    fixture.trim_copied_block();
+    fixture.host.blocks.remove(&(FIRST_BLOCK + 1));
+    fixture.state.progress = CopyProgress::default();
+    // This owner ends before it has rewritten the header.
+    fixture.replace_owner();
+    (0..2).for_each(|_| fixture.run_pass(CopyMode::LowSpace));
+    fixture.host.blocks.insert(LAYOUT.header_block, layout::encode_header(PAGE_BLOCKS).into());
+    fixture.assert_trim_is_retained();
+}
+
+#[test]
+fn cursor_and_parent_wait_for_an_absent_replica() {
+    let mut fixture = Fixture::new();
+    fixture.host.absent_node = Some("node-c".parse().unwrap());
+    fixture.finish_copy();
+    assert!(fixture.state.is_at_last_block() && !fixture.state.is_flat());
+    assert!(fixture.state.progress.error.as_ref().is_some_and(|it| it.contains("node-c")));
+    assert_eq!(fixture.get_stored_cursor(), 0);
+    fixture.host.absent_node = None;
+    fixture.run_passes(CopyMode::Paced);
+    assert!(fixture.state.is_flat());
 }

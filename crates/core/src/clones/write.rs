@@ -35,7 +35,7 @@ pub struct ClientWrite {
     handle: Option<Handle>,
 }
 
-fn list_zeroed_blocks(request: &IoRequest) -> BlockSet {
+pub fn list_zeroed_blocks(request: &IoRequest) -> BlockSet {
     let (bytes, mut blocks) = (request.get_bytes(), BlockSet::default());
     let IoRequest::Write { data, .. } = request else {
         blocks.insert_range(cover_bytes(&bytes).to_range());

@@ -94,6 +94,8 @@ define_features! {
     Clones = 6, "clones";
     /// A node's registration names its host, and etcd has a record of each gateway and controller.
     Inventory = 6, "hosts and lists of stopped daemons";
+    /// A clone's record shows that its copy can restart without the cursor.
+    CompleteZeroMarks = 7, "restarts of a clone's copy";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

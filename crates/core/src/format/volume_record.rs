@@ -156,6 +156,8 @@ define_stored_struct!(StoredCloneState for CloneState {
     parent: StoredCloneParent,
     is_urgent: bool,
     progress: StoredCopyProgress,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    has_all_marks: Option<Gated<bool, 7>>,
 });
 
 define_stored_struct!(StoredCopyProgress for CopyProgress {

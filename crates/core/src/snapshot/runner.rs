@@ -135,6 +135,18 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
         &self.record
     }
 
+    pub fn get_snapshots(&self) -> &[Snapshot] {
+        &self.snapshots
+    }
+
+    /// Returns a block for which a replica has failed the latest round.
+    pub fn find_corrupt_block(&self) -> Option<u64> {
+        self.failures.iter().find_map(|(_, error)| match *error {
+            QueryError::Corrupt { block } => Some(block),
+            _ => None,
+        })
+    }
+
     /// Returns the index of the assignment that runs the query, or that has answered it.
     pub fn get_assignment_index(&self) -> usize {
         (self.first_index + self.attempt_count) % self.record.membership.assignments.len().max(1)

@@ -67,7 +67,7 @@ fn create_parent(cluster: &TestCluster) -> Model {
 }
 
 /// Starts a cluster in which only `volume flatten` copies a block within a test's duration.
-fn start_without_copies(options: &[&str]) -> TestCluster {
+pub fn start_without_copies(options: &[&str]) -> TestCluster {
     let cluster = TestCluster::start_with_options(Topology::default(), options);
     for role in ["gateway", "controller"] {
         cluster.stop(&[role]);
@@ -77,7 +77,7 @@ fn start_without_copies(options: &[&str]) -> TestCluster {
     cluster
 }
 
-fn get_clone(cluster: &TestCluster, name: &str) -> CloneStatus {
+pub fn get_clone(cluster: &TestCluster, name: &str) -> CloneStatus {
     cluster.get_status(name).clone.expect("the volume is a clone")
 }
 
@@ -151,6 +151,26 @@ fn clone_and_its_descendants_keep_their_content_until_and_after_they_are_flat() 
 }
 
 #[test]
+fn parent_outlasts_a_replica_that_missed_the_copy() {
+    let cluster = start_without_copies(&[]);
+    let model = create_parent(&cluster);
+    cluster.run(&["volume", "create", "vm", "--from", "base@image"]);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.stop(&[NODE_C]);
+    cluster.run(&["volume", "flatten", "vm"]);
+    cluster.wait_for_status("vm", "waits for the stopped node", |status| {
+        status.clone.iter().flat_map(|it| &it.error).any(|error| error.contains(NODE_C))
+    });
+    assert_parent_is_pinned(&cluster, "clones: vm.");
+
+    cluster.stop(&[NODE_A, NODE_B]);
+    cluster.start_processes(&[NODE_C]);
+    cluster.wait_for_state("vm", VolumeState::Unavailable);
+    cluster.run(&["volume", "force-promote", "vm", "--node", NODE_C, "--accept-data-loss"]);
+    model.assert_volume(&cluster, "vm");
+}
+
+#[test]
 fn replica_that_missed_the_copy_gives_the_parent_or_an_error_but_never_zeros() {
     let cluster = start_without_copies(&[]);
     let mut model = create_parent(&cluster);
@@ -159,9 +179,13 @@ fn replica_that_missed_the_copy_gives_the_parent_or_an_error_but_never_zeros() {
     change_blocks(&disk, &mut model, 3 * MIB);
     cluster.detach("vm", disk);
 
+    // Only a rollback leaves an assigned replica without the copy of a flat clone.
     cluster.stop(&[NODE_C]);
+    let backup = cluster.back_up_data_dir(NODE_C);
+    cluster.start_processes(&[NODE_C]);
     cluster.run(&["volume", "flatten", "vm", "--wait"]);
-    cluster.stop(&[NODE_A, NODE_B]);
+    cluster.stop(&["node"]);
+    cluster.restore_data_dir(NODE_C, &backup);
     cluster.start_processes(&[NODE_C]);
     let export_replica = ["replica", "export", "vm", "--node", NODE_C];
     cluster.wait_for_status("vm", "has only the stale replica", |it| {

@@ -5,8 +5,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, MAX_MESSAGE_BLOCKS},
-    clones::CloneConfig,
+    clones::{CloneConfig, CloneState},
     coordinator::IoError,
+    format::{ActiveFormat, Format},
 };
 
 use super::{
@@ -36,6 +37,11 @@ pub fn generate_clones(
         let added_count =
             rng.u64(..2) * rng.u64(..sector_count - COLD_BLOCK * BLOCK_LENGTH / SECTOR_BYTES);
         convert_to_clone(record, (sector_count - added_count) * SECTOR_BYTES, AREA);
+        // A quarter of the clones are from before format 7.
+        let format = if rng.get_seed().is_multiple_of(4) { Format(6) } else { Format::NEWEST };
+        if let Some(state) = record.clone_state.as_deref_mut() {
+            *state = CloneState::for_new_clone(state.parent.clone(), &ActiveFormat::new(format));
+        }
     }
     config.coordinator.clones = CloneConfig {
         chunk_blocks: [1, 2, MAX_MESSAGE_BLOCKS][rng.usize(..3)],

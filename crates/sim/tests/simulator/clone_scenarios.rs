@@ -3,10 +3,13 @@
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_LENGTH, Extent},
+    clones::CloneState,
+    format::{ActiveFormat, Format},
+    message::Request,
     snapshot::{SnapshotArea, SnapshotReadError},
 };
 use mirrorvol_sim::{
-    cluster::{convert_to_clone, create_record},
+    cluster::{Message, convert_to_clone, create_record},
     content::{Layout, Stamp},
     oracle::{Operation, OperationKind},
     simulation::{Fault, ParentBehavior, Query},
@@ -16,18 +19,83 @@ use crate::script::{A, B, C, SECOND, Script};
 
 const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
 
-/// Starts with a clone that has a snapshot, and whose parent fails every query.
-fn start_unfinished_clone() -> Script {
+/// Starts with a clone that was created in `format`, and whose parent fails every query.
+fn start_clone_in_format(format: Format) -> Script {
     let mut record = create_record(0, BLOCK_COUNT * BLOCK_LENGTH, 2, &[A, B, C]);
     let area = SnapshotArea { first_block: BLOCK_COUNT, end_block: 4 * BLOCK_COUNT, slot_count: 3 };
     convert_to_clone(&mut record, BLOCK_COUNT * BLOCK_LENGTH, area);
+    let state = record.clone_state.as_deref_mut().expect("the volume is a clone");
+    *state = CloneState::for_new_clone(state.parent.clone(), &ActiveFormat::new(format));
     let mut script = Script::start_with_record(1, 3, record, Layout::new(0..3));
     script.simulation.parent.behavior.error_percent = 100;
     script.attach_writer();
+    script.wait_until_in_sync(&[A, B, C]);
+    script
+}
+
+/// Starts with a clone that has a snapshot, and whose parent fails every query.
+pub fn start_unfinished_clone() -> Script {
+    let mut script = start_clone_in_format(Format::NEWEST);
     script.request_snapshot("first");
     script.wait_for_snapshot_count(1);
     script.wait_until_in_sync(&[A, B, C]);
     script
+}
+
+/// Leaves the clone flat, and C stopped and assigned again, without any of the copy.
+pub fn finish_copy_without_c(script: &mut Script) {
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.unassign_c();
+    script.simulation.parent.behavior.error_percent = 0;
+    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    script.assign_node(C);
+}
+
+fn hold_resyncs(script: &mut Script) {
+    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+}
+
+/// Promotes C after the loss of A and B, and checks a block that only the parent has data for.
+fn assert_promoted_c_reads_parent(script: &mut Script) {
+    script.cut_power(&[A, B]);
+    script.crash_writer();
+    script.release_messages();
+    assert!(!script.get_summary(C).is_intact(), "the resync of C is not running");
+    script.force_promote(C);
+    assert_eq!(script.read_block(1), Some(Stamp::PARENT));
+}
+
+#[test]
+fn replica_that_is_promoted_during_its_resync_has_no_cursor_past_its_blocks() {
+    let mut script = start_clone_in_format(Format(6));
+    script.write_block(0);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.simulation.parent.behavior =
+        ParentBehavior { corrupt_block: Some(3), ..Default::default() };
+    script.wait_until("block 1 is copied", |it| it.get_stored_stamp(A, 1) == Stamp::PARENT);
+    hold_resyncs(&mut script);
+    script.start_nodes(&[C]);
+    script.wait_until("the resync of C begins", |it| !it.get_summary(C).is_intact());
+    script.simulation.parent.behavior = ParentBehavior::default();
+    script.wait_until("the copy has passed all blocks", |script| {
+        script.get_record().clone_state.iter().any(|state| state.is_at_last_block())
+    });
+    script.run_for(SECOND);
+    assert_promoted_c_reads_parent(&mut script);
+}
+
+#[test]
+fn parent_stays_pinned_until_an_absent_replica_has_the_copy() {
+    let mut script = start_clone_in_format(Format(6));
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.simulation.parent.behavior.error_percent = 0;
+    script.run_for(60 * SECOND);
+    assert_eq!(script.get_stored_stamp(A, 1), Stamp::PARENT);
+    assert!(script.get_record().is_parent_pinned());
+    script.start_nodes(&[C]);
+    script.wait_until("the parent is released", |it| !it.get_record().is_parent_pinned());
+    assert_eq!(script.get_stored_stamp(C, 1), Stamp::PARENT);
 }
 
 #[test]
@@ -60,9 +128,7 @@ fn block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten
 #[test]
 fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
     let mut script = start_unfinished_clone();
-    script.inject_fault(Fault::ShutDownNode(C));
-    script.simulation.parent.behavior.error_percent = 0;
-    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    finish_copy_without_c(&mut script);
     script.lose_blocks_without_c(&[1]);
     script.start_nodes(&[A, B]);
     script.attach_writer();
@@ -78,9 +144,7 @@ fn snapshot_is_not_restored_from_a_block_that_a_replica_has_not_filled() {
 #[test]
 fn clone_needs_its_parent_again_after_the_promotion_of_a_replica_that_missed_the_copy() {
     let mut script = start_unfinished_clone();
-    script.inject_fault(Fault::ShutDownNode(C));
-    script.simulation.parent.behavior.error_percent = 0;
-    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    finish_copy_without_c(&mut script);
     script.cut_power(&[A, B]);
     script.crash_writer();
     script.start_nodes(&[C]);
@@ -108,7 +172,6 @@ fn write_that_waits_for_the_parent_ends_with_its_client() {
 
 /// Seed 100397 of `--snapshots --clones` reaches this state too.
 #[test]
-#[should_panic(expected = "the copy cannot finish without its cursor")]
 fn clone_becomes_flat_after_the_loss_of_its_header() {
     let mut script = start_unfinished_clone();
     script.simulation.parent.behavior =
@@ -118,6 +181,7 @@ fn clone_becomes_flat_after_the_loss_of_its_header() {
     });
     script.inject_fault(Fault::ShutDownNode(C));
     script.lose_blocks_without_c(&[BLOCK_COUNT]);
+    script.remove_node(C);
     script.simulation.parent.behavior = ParentBehavior::default();
     script.start_nodes(&[A, B]);
     script.attach_writer();

@@ -1,20 +1,11 @@
 //! Snapshots under a record that lacks the snapshot area, or the comparison of the members.
 
-use mirrorvol_core::{
-    bitmap::REGION_BLOCKS,
-    block::{BLOCK_LENGTH, Extent},
-    record::StoredRecord,
-    snapshot::{SnapshotArea, SnapshotReadError},
-};
+use mirrorvol_core::{block::Extent, record::StoredRecord, snapshot::SnapshotReadError};
 use mirrorvol_policy::assessment::is_marked_outdated;
-use mirrorvol_sim::{
-    cluster::{Process, convert_to_clone, create_record},
-    content::{Layout, Stamp},
-    naming::NodeIndex,
-    simulation::{Fault, Query},
-};
+use mirrorvol_sim::{cluster::Process, content::Stamp, naming::NodeIndex, simulation::Query};
 
 use crate::{
+    clone_scenarios::{finish_copy_without_c, start_unfinished_clone},
     script::{A, B, C, SECOND, Script},
     scrub_scenarios::{BLOCK, install_verified_block},
 };
@@ -229,20 +220,8 @@ fn partial_creation_after_the_last_deletion_is_not_taken_for_format_2() {
 /// A rebuild after a loss of etcd leaves every record without `are_members_compared`.
 #[test]
 fn replica_that_has_missed_a_fill_contradicts_no_snapshot_of_an_uncompared_clone() {
-    const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
-    let mut record = create_record(0, BLOCK_COUNT * BLOCK_LENGTH, 2, &[A, B, C]);
-    let area = SnapshotArea { first_block: BLOCK_COUNT, end_block: 4 * BLOCK_COUNT, slot_count: 3 };
-    convert_to_clone(&mut record, BLOCK_COUNT * BLOCK_LENGTH, area);
-    let mut script = Script::start_with_record(1, 3, record, Layout::new(0..3));
-    script.simulation.parent.behavior.error_percent = 100;
-    script.attach_writer();
-    script.request_snapshot("first");
-    script.wait_for_snapshot_count(1);
-    script.wait_until_in_sync(&[A, B, C]);
-
-    script.inject_fault(Fault::ShutDownNode(C));
-    script.simulation.parent.behavior.error_percent = 0;
-    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    let mut script = start_unfinished_clone();
+    finish_copy_without_c(&mut script);
     script.release_writer();
     script.start_nodes(&[C]);
     script.update_record(|record| {

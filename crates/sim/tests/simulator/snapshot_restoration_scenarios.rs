@@ -32,7 +32,7 @@ impl Script {
         script
     }
 
-    fn unassign_c(&mut self) {
+    pub fn unassign_c(&mut self) {
         self.update_record(|record| {
             record.membership.assignments.retain(|it| it.node != get_node_name(C))
         });

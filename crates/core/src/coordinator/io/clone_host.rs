@@ -13,6 +13,8 @@ use crate::{
         volume_access::VolumeAccess,
         window::Serial,
     },
+    counter::Sequence,
+    id::Name,
     record::{OwnerKind, VolumeRecord},
 };
 
@@ -41,6 +43,24 @@ impl CloneHost for Host<'_, '_> {
             true => self.io.snapshots.get_write_policy(),
             false => WritePolicy::Wait,
         }
+    }
+
+    fn get_acked_sequence(&self) -> Sequence {
+        self.volume.get_window().get_acked_sequence()
+    }
+
+    /// A quarantined replica gets no writes, and pins the parent by itself.
+    fn find_replicated_sequence(&self) -> Result<Sequence, Name> {
+        let membership = &self.volume.get_record().membership;
+        let nodes = membership.assignments.iter().map(|assignment| &assignment.node);
+        let mut nodes =
+            nodes.filter(|&node| membership.quarantined.iter().all(|it| it.node != *node));
+        nodes.try_fold(self.get_acked_sequence(), |sequence, node| {
+            let mut followers = self.volume.list_replicas().filter(|it| it.is_follower());
+            let progress =
+                followers.find(|it| it.get_node() == node).and_then(|it| it.get_progress());
+            Ok(sequence.min(progress.ok_or_else(|| node.clone())?.durable_sequence))
+        })
     }
 
     fn start_request(&mut self, request: IoRequest) -> Handle {
@@ -136,7 +156,7 @@ impl Io {
             // An earlier owner's error applies until the cursor moves.
             && (progress.error.is_some() || progress.cursor != state.progress.cursor)
         {
-            state.progress = progress.clone();
+            state.store_progress(progress.clone());
         }
     }
 
@@ -153,8 +173,7 @@ impl Io {
         id: RequestId,
         request: IoRequest,
     ) -> Option<IoRequest> {
-        let Some(layer) =
-            self.clone_layer.as_mut().filter(|layer| layer.is_needed_for(&request.get_bytes()))
+        let Some(layer) = self.clone_layer.as_mut().filter(|layer| layer.is_needed_for(&request))
         else {
             return Some(request);
         };
@@ -182,6 +201,7 @@ impl Io {
     pub(super) fn run_clone_layer(&mut self, volume: &mut VolumeAccess) {
         let Some(layer) = &mut self.clone_layer else { return };
         layer.set_header_lost(self.losses.is_lost(layer.get_layout().header_block));
+        volume.get_record().clone_state.iter().for_each(|state| layer.follow_record(state));
         if layer.is_idle() {
             return;
         }
