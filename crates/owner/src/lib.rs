@@ -3,6 +3,7 @@
 //! An [`OwnerPool`] holds what a shard's volumes share. It creates an [`OwnedVolumeHandle`] for each
 //! takeover, and [`VolumeClients`] gives the connections' requests to each in turn.
 
+mod ancestor;
 mod client;
 mod driver;
 mod ended_owners;
@@ -13,6 +14,7 @@ mod parent_reader;
 mod pool;
 mod process;
 mod reconnection;
+mod record_lookup;
 mod replica_selector;
 mod saved_acked_positions;
 mod slow_nodes;

@@ -1,85 +1,102 @@
 //! Reads a clone's parent. The clones of one snapshot share a reader on each shard, and `ParentCache`.
+//!
+//! The parent may be a snapshot of a clone too. A query then walks the chain of ancestors in a loop.
 
 use std::{
     collections::HashMap,
     ops::Range,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use bytes::Bytes;
-use futures_util::{
-    FutureExt, TryFutureExt,
-    future::{BoxFuture, try_join_all},
-};
+use futures_util::future::try_join_all;
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_BYTES, BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS},
-    clones::{CloneParent, ParentError, ParentPriority, ParentQuery, ParentReply},
+    clones::{
+        CloneParent, ParentError, ParentPriority, ParentQuery, ParentReply, copy_blocks,
+        list_parent_runs,
+    },
     id::{SnapshotId, VolumeId},
-    record::VolumeRecord,
-    snapshot::{ReadPriority, Snapshot, SnapshotReadError},
+    snapshot::{ReadPriority, SnapshotReadError},
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::timeout;
 
 use crate::{
-    OwnerPool, SnapshotReader,
+    OwnerPool,
+    ancestor::{Ancestor, COPY_RETRY_DURATION},
     parent_cache::{CacheKey, GUEST_UNIT_BLOCKS},
+    snapshot_reader::CorruptionPolicy,
 };
 
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The least time between two searches for the parent's record.
-const OPEN_INTERVAL: Duration = Duration::from_secs(1);
-/// A copy reports its error after this long, and then tries again by itself.
-const COPY_RETRY_DURATION: Duration = Duration::from_secs(3);
+type SharedValues<T> = Mutex<HashMap<(VolumeId, SnapshotId), Weak<T>>>;
 
-pub type ParentReaders = Mutex<HashMap<(VolumeId, SnapshotId), Weak<ParentReader>>>;
-
-/// The readers of one version of the parent's name.
-struct OpenParent {
-    snapshot: Snapshot,
-    foreground: Arc<SnapshotReader>,
-    background: Arc<SnapshotReader>,
-    _watch: AbortOnDropHandle<()>,
+#[derive(Default)]
+pub struct ParentReaders {
+    readers: SharedValues<ParentReader>,
+    ancestors: SharedValues<Ancestor>,
 }
 
-#[derive(Clone)]
-enum OpenError {
-    /// etcd shows that the snapshot is gone.
-    Lost,
-    Unknown(String),
+fn get_or_create_shared<T>(
+    values: &SharedValues<T>,
+    parent: &CloneParent,
+    create_value: impl FnOnce() -> T,
+) -> Arc<T> {
+    let (mut values, key) = (values.lock(), (parent.volume_id, parent.snapshot_id));
+    values.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let value = Arc::new(create_value());
+        values.retain(|_, value| value.strong_count() > 0);
+        values.insert(key, Arc::downgrade(&value));
+        value
+    })
 }
 
-type OpenResult = Result<Arc<OpenParent>, OpenError>;
+/// `error` is that of `Ancestor::run_query`.
+fn convert_error(error: SnapshotReadError) -> ParentError {
+    match error {
+        SnapshotReadError::Corrupt { .. } => ParentError::Corrupt,
+        SnapshotReadError::Parent(error) => error,
+        error => ParentError::Unavailable(error.to_string()),
+    }
+}
 
 pub struct ParentReader {
     pool: OwnerPool,
     parent: CloneParent,
-    /// The latest result of `open_parent`, and its time.
-    opened: tokio::sync::Mutex<Option<(OpenResult, Instant)>>,
+    /// The parent, its parent and so on, as far as a query has needed them.
+    ancestors: Mutex<Vec<Arc<Ancestor>>>,
 }
 
 impl OwnerPool {
     pub fn get_parent_reader(&self, parent: &CloneParent) -> Arc<ParentReader> {
-        let (mut readers, key) =
-            (self.get_parent_readers().lock(), (parent.volume_id, parent.snapshot_id));
-        readers.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (pool, parent) = (self.clone(), parent.clone());
-            let reader = Arc::new(ParentReader { pool, parent, opened: Default::default() });
-            readers.retain(|_, reader| reader.strong_count() > 0);
-            readers.insert(key, Arc::downgrade(&reader));
-            reader
+        get_or_create_shared(&self.get_parent_readers().readers, parent, || ParentReader {
+            pool: self.clone(),
+            parent: parent.clone(),
+            ancestors: Mutex::default(),
         })
     }
 }
 
 impl ParentReader {
-    /// Reads the parent's record and the addresses of its nodes, so that reads need no etcd afterwards.
+    /// Requires that the ancestor at `depth - 1` has a parent.
+    fn get_ancestor(&self, depth: usize) -> Arc<Ancestor> {
+        let mut ancestors = self.ancestors.lock();
+        if depth == ancestors.len() {
+            let source = ancestors.last().map_or(&self.parent, |it| it.get_parent());
+            let create_ancestor = || Ancestor::new(self.pool.clone(), source.clone());
+            let shared = &self.pool.get_parent_readers().ancestors;
+            let ancestor = get_or_create_shared(shared, source, create_ancestor);
+            ancestors.push(ancestor);
+        }
+        ancestors[depth].clone()
+    }
+
+    /// Opens every ancestor that a read can need, so that reads need no etcd afterwards.
     pub async fn prepare_reads(&self) {
-        while let Err(OpenError::Unknown(_)) = self.get_open_parent(false).await {
-            sleep(OPEN_INTERVAL).await;
+        let mut depth = 0;
+        while self.get_ancestor(depth).prepare_queries().await {
+            depth += 1;
         }
     }
 
@@ -134,14 +151,15 @@ impl ParentReader {
             let unit = start..self.parent.get_layout().block_count.min(start + unit_blocks);
             let blocks = unit.start.max(extent.first_block)..unit.end.min(extent.get_end());
             let load = async {
+                let (unit, policy) = (Vec::from_iter(unit), CorruptionPolicy::Fail);
+                let data = self.read_blocks(&unit, read_priority, policy).await;
                 // The reply's buffer can be much larger than the unit.
-                let data = self.read_extent(Extent::from_range(unit), read_priority).await?;
-                Ok(Bytes::copy_from_slice(&data))
+                Ok(Bytes::copy_from_slice(&data.map_err(convert_error)?))
             };
             let to_index = |block: u64| (block - start) as usize * BLOCK_BYTES;
             match units.get_or_insert_async(&self.get_key(start), load).await {
                 Ok(data) => Ok(data.slice(to_index(blocks.start)..to_index(blocks.end))),
-                // The corrupt block may be another one of the unit.
+                // The corrupt block may be another one of the unit, or an absent replica may have it.
                 Err(ParentError::Corrupt) => {
                     self.read_extent(Extent::from_range(blocks), read_priority).await
                 }
@@ -154,128 +172,115 @@ impl ParentReader {
         Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 
-    /// Bypasses the cache. The future is boxed because the parent may be a snapshot of a clone too.
-    pub fn read_extent(
+    /// Bypasses the cache.
+    pub async fn read_extent(
         &self,
         extent: Extent,
         priority: ReadPriority,
-    ) -> BoxFuture<'_, Result<Bytes, ParentError>> {
-        let read = self.run_query(priority, move |reader, snapshot| async move {
-            reader.read_extents(&snapshot, &[extent]).await
-        });
-        let fetched_bytes = &self.pool.get_process().parent_cache.fetched_bytes;
-        read.inspect_ok(|data| _ = fetched_bytes.inc_by(data.len() as u64)).boxed()
+    ) -> Result<Bytes, ParentError> {
+        let blocks = Vec::from_iter(extent.to_range());
+        let parts = blocks.chunk_by(|_, next| !next.is_multiple_of(MAX_MESSAGE_BLOCKS));
+        let reads =
+            Vec::from_iter(parts.map(|it| self.read_blocks(it, priority, CorruptionPolicy::Wait)));
+        let mut parts = try_join_all(reads).await.map_err(convert_error)?;
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+    }
+
+    /// Bypasses the cache. `blocks` meet the conditions of `SnapshotRead::for_blocks`.
+    pub(crate) async fn read_blocks(
+        &self,
+        blocks: &[u64],
+        priority: ReadPriority,
+        policy: CorruptionPolicy,
+    ) -> Result<Bytes, SnapshotReadError> {
+        let (mut data, mut depth, mut missing_blocks) = (Vec::new(), 0, blocks.to_vec());
+        loop {
+            let ancestor = self.get_ancestor(depth);
+            let read = ancestor.run_query(priority, |reader, snapshot| {
+                let blocks = missing_blocks.clone();
+                async move { reader.read_own_blocks(&snapshot, blocks, policy).await }
+            });
+            let (part, unset_blocks) = match read.await {
+                Ok(output) => output,
+                Err(error) => {
+                    self.find_flat_ancestor(depth, priority, error).await?;
+                    (depth, missing_blocks) = (0, blocks.to_vec());
+                    continue;
+                }
+            };
+            let runs = list_parent_runs(&missing_blocks, &part, &unset_blocks);
+            if depth == 0 {
+                self.pool.get_process().parent_cache.fetched_bytes.inc_by(part.len() as u64);
+                if runs.is_empty() {
+                    return Ok(part);
+                }
+                data = part.to_vec();
+            } else {
+                replace_blocks(&mut data, blocks, &missing_blocks, &part);
+                if runs.is_empty() {
+                    return Ok(data.into());
+                }
+            }
+            missing_blocks = runs.iter().flat_map(|run| run.1.to_range()).collect();
+            depth += 1;
+        }
     }
 
     /// Returns a superset of those of `blocks` that are not zero. It bypasses the cache.
-    pub fn find_data(
+    pub async fn find_data(
         &self,
         blocks: Range<u64>,
         priority: ReadPriority,
-    ) -> BoxFuture<'_, Result<BlockSet, ParentError>> {
-        let scan = self.run_query(priority, move |reader, snapshot| {
-            let blocks = blocks.clone();
-            async move { reader.find_data(&snapshot, blocks).await }
-        });
-        scan.boxed()
-    }
-
-    /// A reader finds no record after a rename, and none with the snapshot for a while after a loss of
-    /// etcd. Only `open_parent` tells those from a deletion.
-    async fn run_query<T, F: Future<Output = Result<T, SnapshotReadError>>>(
-        &self,
-        priority: ReadPriority,
-        query: impl Fn(Arc<SnapshotReader>, Snapshot) -> F,
-    ) -> Result<T, ParentError> {
-        let (deadline, mut has_failed) =
-            (Instant::now() + self.get_retry_duration(priority), false);
-        loop {
-            let cause = match self.get_open_parent(has_failed).await {
-                Ok(open) => {
-                    let reader = match priority {
-                        ReadPriority::Foreground => open.foreground.clone(),
-                        ReadPriority::Background => open.background.clone(),
-                    };
-                    match query(reader, open.snapshot.clone()).await {
-                        Ok(output) => return Ok(output),
-                        Err(SnapshotReadError::Corrupt { .. }) => return Err(ParentError::Corrupt),
-                        Err(SnapshotReadError::Parent(error)) => return Err(error),
-                        Err(error) => error.to_string(),
-                    }
-                }
-                Err(OpenError::Lost) => {
-                    let message = format!("{} is missing or damaged", self.parent);
-                    return Err(ParentError::Unavailable(message));
-                }
-                Err(OpenError::Unknown(cause)) => cause,
-            };
-            if Instant::now() >= deadline {
-                return Err(ParentError::Unavailable(format!("{}: {cause}", self.parent)));
-            }
-            has_failed = true;
-            sleep(RETRY_DELAY).await;
-        }
-    }
-
-    fn get_retry_duration(&self, priority: ReadPriority) -> Duration {
-        match priority {
-            ReadPriority::Foreground => self.pool.get_process().config.io_timeout,
-            ReadPriority::Background => COPY_RETRY_DURATION,
-        }
-    }
-
-    /// With `has_failed` it searches for the record again, and keeps the readers if etcd cannot tell.
-    async fn get_open_parent(&self, has_failed: bool) -> OpenResult {
-        let mut opened = self.opened.lock().await;
-        if let Some((result, time)) = &*opened
-            && (time.elapsed() < OPEN_INTERVAL || (result.is_ok() && !has_failed))
-        {
-            return result.clone();
-        }
-        let result = match (self.open_parent().await, opened.as_ref()) {
-            (Err(OpenError::Unknown(_)), Some((Ok(former), _))) => Ok(former.clone()),
-            (result, _) => result,
-        };
-        opened.insert((result, Instant::now())).0.clone()
-    }
-
-    async fn find_record(&self) -> Result<Option<VolumeRecord>, mirrorvol_metadata::Error> {
-        let (metadata, id) = (&self.pool.get_process().metadata, self.parent.volume_id);
-        let stored = metadata.read_record(&self.parent.volume_name).await?;
-        if let Some(stored) = stored.filter(|stored| stored.record.volume.id == id) {
-            return Ok(Some(stored.record));
-        }
-        // A rebuild rewrites the records before it clears the cluster's mark.
-        metadata.check_cluster().await?;
-        let records = metadata.list_entries::<VolumeRecord>().await?.into_iter();
-        Ok(records.map(|stored| stored.value).find(|record| record.volume.id == id))
-    }
-
-    async fn open_parent(&self) -> OpenResult {
-        let record = self.find_record().await.map_err(|it| OpenError::Unknown(it.to_string()))?;
-        let record = record.filter(|it| !self.parent.is_lost(it)).ok_or(OpenError::Lost)?;
-        let unlisted = || OpenError::Unknown("its volume's snapshots are not listed yet".into());
-        let snapshot = self.parent.find_snapshot(&record).ok_or_else(unlisted)?.clone();
-        let [foreground, background] =
-            [ReadPriority::Foreground, ReadPriority::Background].map(|it| {
-                let reader = SnapshotReader::new(
-                    self.pool.clone(),
-                    record.clone(),
-                    self.get_retry_duration(it),
-                );
-                reader.store_watched_record(record.clone());
-                Arc::new(reader.with_priority(it))
+    ) -> Result<BlockSet, ParentError> {
+        let mut all_blocks = BlockSet::default();
+        all_blocks.insert_range(blocks);
+        let (mut found, mut depth, mut unknown_blocks) =
+            (BlockSet::default(), 0, all_blocks.clone());
+        while let Some(bounds) = unknown_blocks.find_bounds() {
+            let ancestor = self.get_ancestor(depth);
+            let scan = ancestor.run_query(priority, |reader, snapshot| {
+                let blocks = bounds.clone();
+                async move { reader.find_own_data(&snapshot, blocks).await }
             });
-        let mut watch = self.pool.get_process().metadata.watch_entry::<VolumeRecord>(&record.name);
-        let readers = [foreground.clone(), background.clone()];
-        let watch_record = async move {
-            while let Some(entry) = watch.recv().await {
-                if let Some(stored) = entry.filter(|it| it.value.volume.id == record.volume.id) {
-                    readers.iter().for_each(|it| it.store_watched_record(stored.value.clone()));
+            match scan.await {
+                Ok((mut data_blocks, unset_blocks)) => {
+                    data_blocks.retain_all(&unknown_blocks);
+                    found.insert_all(&data_blocks);
+                    unknown_blocks.retain_all(&unset_blocks);
+                    depth += 1;
+                }
+                Err(error) => {
+                    self.find_flat_ancestor(depth, priority, error).await.map_err(convert_error)?;
+                    (depth, unknown_blocks) = (0, all_blocks.clone());
                 }
             }
-        };
-        let _watch = AbortOnDropHandle::new(tokio::spawn(watch_record));
-        Ok(Arc::new(OpenParent { snapshot, foreground, background, _watch }))
+        }
+        Ok(found)
+    }
+
+    /// Returns `error`, which is that of the ancestor at `depth`, unless a nearer one has become flat
+    /// and so may have released it.
+    async fn find_flat_ancestor(
+        &self,
+        depth: usize,
+        priority: ReadPriority,
+        error: SnapshotReadError,
+    ) -> Result<(), SnapshotReadError> {
+        let may_be_released = matches!(error, SnapshotReadError::Parent(_));
+        for nearer_depth in (0..depth).rev().filter(|_| may_be_released) {
+            match self.get_ancestor(nearer_depth).adopt_flat_record(priority).await {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => break,
+            }
+        }
+        Err(error)
+    }
+}
+
+/// Replaces `new_blocks` by `new_data` in `data`, which has `blocks`. Both lists ascend.
+pub fn replace_blocks(data: &mut [u8], blocks: &[u64], new_blocks: &[u64], new_data: &[u8]) {
+    for (block, content) in new_blocks.iter().zip(new_data.chunks_exact(BLOCK_BYTES)) {
+        copy_blocks(data, blocks.partition_point(|it| it < block) as u64, content);
     }
 }

@@ -1,18 +1,23 @@
 //! Drives `QueryRunner`s against real nodes, etcd and time, and reports the corrupt copies that
 //! they find.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS, cover_bytes, iterate_blocks},
-    clones::{CloneQuery, ParentError, copy_blocks, list_parent_runs},
+    clones::{CloneQuery, list_parent_runs},
     coordinator::{AllocationRun, Event, IoRequest},
     format::Feature,
     id::Name,
-    record::{StoredRecord, VolumeRecord},
+    record::{Availability, VolumeRecord},
     snapshot::{
         MAP_PAGE_ENTRIES, MapCache, PageAddress, QueryError, QueryRunner, ReadPriority, RecordRead,
         RunnerStep, Snapshot, SnapshotQuery, SnapshotRead, SnapshotReadError, SnapshotScan,
@@ -26,8 +31,12 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{OwnerPool, ParentReader, replica_selector::ReplicaSelector};
+use crate::{
+    OwnerPool, ParentReader, parent_reader::replace_blocks, record_lookup::find_record,
+    replica_selector::ReplicaSelector,
+};
 
 /// A read waits for at most this many loads by others: of the layers, the summary and the page.
 const MAX_AWAITED_LOAD_COUNT: usize = 3;
@@ -43,6 +52,14 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Applies while the record lacks `are_members_compared`, so that each query reads every replica.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What a read does if its block is corrupt on the replicas that answer, and another is absent.
+#[derive(Clone, Copy, PartialEq)]
+pub enum CorruptionPolicy {
+    Wait,
+    /// For a read of more blocks than its client needs.
+    Fail,
+}
+
 pub struct SnapshotReader {
     pool: OwnerPool,
     record: Arc<Mutex<Arc<VolumeRecord>>>,
@@ -53,8 +70,9 @@ pub struct SnapshotReader {
     retry_duration: Duration,
     priority: ReadPriority,
     selector: Mutex<ReplicaSelector>,
-    /// Of a clone. It is opened by its first read.
+    /// Of a clone. It is opened by its first read, or by `parent_preparation`.
     parent: Option<Arc<ParentReader>>,
+    parent_preparation: OnceLock<AbortOnDropHandle<()>>,
     permits: Semaphore,
     report_times: Mutex<BTreeMap<Name, Instant>>,
 }
@@ -66,27 +84,43 @@ impl SnapshotReader {
     }
 
     pub fn new(pool: OwnerPool, record: VolumeRecord, retry_duration: Duration) -> Self {
+        let parent = record.clone_state.as_ref().map(|state| pool.get_parent_reader(&state.parent));
+        Self {
+            parent,
+            ..Self::for_own_blocks(pool, record, retry_duration, ReadPriority::Background)
+        }
+    }
+
+    /// Returns a reader for `read_own_blocks` and `find_own_data` only.
+    pub(crate) fn for_own_blocks(
+        pool: OwnerPool,
+        record: VolumeRecord,
+        retry_duration: Duration,
+        priority: ReadPriority,
+    ) -> Self {
         let first_index = u8::from_le_bytes(generate_random_bytes()).into();
         Self {
-            parent: record.clone_state.as_ref().map(|state| pool.get_parent_reader(&state.parent)),
+            parent: None,
+            parent_preparation: OnceLock::new(),
             pool,
             record: Arc::new(Mutex::new(record.into())),
             watched_record: Mutex::default(),
             next_refresh_time: Mutex::new(Instant::now() + REFRESH_INTERVAL),
             retry_duration,
-            priority: ReadPriority::Background,
+            priority,
             selector: Mutex::new(ReplicaSelector::new(first_index)),
             permits: Semaphore::new(MAX_RUNNING_QUERIES),
             report_times: Mutex::default(),
         }
     }
 
-    pub fn with_priority(self, priority: ReadPriority) -> Self {
-        Self { priority, ..self }
-    }
-
-    /// Also caches the address of each assigned node while etcd works.
+    /// While etcd works, it also caches the address of each assigned node, and opens a clone's ancestors.
     pub fn store_watched_record(&self, record: VolumeRecord) {
+        if let Some(parent) = self.parent.clone().filter(|_| record.needs_parent()) {
+            let prepare_reads = async move { parent.prepare_reads().await };
+            self.parent_preparation
+                .get_or_init(|| AbortOnDropHandle::new(tokio::spawn(prepare_reads)));
+        }
         record
             .membership
             .assignments
@@ -95,12 +129,34 @@ impl SnapshotReader {
         *self.watched_record.lock() = Some(record.into());
     }
 
-    /// A watch can lag behind the read that returned `known`.
-    fn find_later_record(&self, known: &VolumeRecord) -> RecordRead {
+    /// Returns the record that follows `known`. One that lacks `snapshots` counts only if it is current.
+    async fn read_next_record(&self, known: &VolumeRecord, snapshots: &[Snapshot]) -> RecordRead {
+        let has_snapshots = |record: &VolumeRecord| {
+            let list = &record.snapshots;
+            snapshots
+                .iter()
+                .all(|it| list.find_readable(&it.name).is_ok_and(|found| found.id == it.id))
+        };
+        // A watch can lag behind the read that returned `known`.
         let watched = self.watched_record.lock().clone();
         let later =
             watched.filter(|it| it.volume.id == known.volume.id && it.version > known.version);
-        later.map_or(RecordRead::Failed, RecordRead::Found)
+        if let Some(record) = later.filter(|it| has_snapshots(it)) {
+            return RecordRead::Found(record);
+        }
+        let is_expected = |it: &VolumeRecord| it.version >= known.version && has_snapshots(it);
+        let is_list_unknown = |it: &VolumeRecord| {
+            it.snapshots.is_unconfirmed
+                || matches!(it.status.report.availability, Availability::MetadataOutdated { .. })
+        };
+        let metadata = &self.pool.get_process().metadata;
+        match find_record(metadata, &known.name, known.volume.id, is_expected).await {
+            Ok(Some(record)) if has_snapshots(&record) || !is_list_unknown(&record) => {
+                RecordRead::Found(record.into())
+            }
+            Ok(None) => RecordRead::Missing,
+            Ok(Some(_)) | Err(_) => RecordRead::Failed,
+        }
     }
 
     /// Returns `bytes` of `snapshot`, in parts.
@@ -143,43 +199,46 @@ impl SnapshotReader {
         blocks: Vec<u64>,
     ) -> Result<Bytes, SnapshotReadError> {
         loop {
-            let (data, unset_blocks) = self.read_own_blocks(snapshot, blocks.clone()).await?;
+            let policy = CorruptionPolicy::Wait;
+            let (data, unset_blocks) =
+                self.read_own_blocks(snapshot, blocks.clone(), policy).await?;
             let runs = list_parent_runs(&blocks, &data, &unset_blocks);
             let Some(parent) = self.parent.as_ref().filter(|_| !runs.is_empty()) else {
                 return Ok(data);
             };
-            match try_join_all(runs.iter().map(|run| parent.read_extent(run.1, self.priority)))
-                .await
-            {
-                Ok(parts) => {
+            let parent_blocks = Vec::from_iter(runs.iter().flat_map(|run| run.1.to_range()));
+            match parent.read_blocks(&parent_blocks, self.priority, policy).await {
+                Ok(parent_data) => {
                     let mut data = data.to_vec();
-                    runs.iter().zip(parts).for_each(|(run, it)| copy_blocks(&mut data, run.0, &it));
+                    replace_blocks(&mut data, &blocks, &parent_blocks, &parent_data);
                     return Ok(data.into());
                 }
-                Err(error) => self.adopt_flat_record(error).await?,
+                Err(error) if self.adopt_flat_record().await != Some(true) => return Err(error),
+                Err(_) => {}
             }
         }
     }
 
-    /// Returns `error` unless the clone has become flat, and so may have released its parent.
-    async fn adopt_flat_record(&self, error: ParentError) -> Result<(), SnapshotReadError> {
-        let known = self.record.lock().clone();
-        match self.pool.get_process().metadata.read_record(&known.name).await {
-            Ok(Some(StoredRecord { record, .. }))
-                if record.volume.id == known.volume.id && !record.needs_parent() =>
-            {
-                *self.record.lock() = record.into();
-                Ok(())
-            }
-            _ => Err(error.into()),
-        }
+    pub(crate) fn needs_parent(&self) -> bool {
+        self.record.lock().needs_parent()
+    }
+
+    /// Returns whether the clone has become flat, and so may have released its parent, or `None` if
+    /// etcd cannot tell. Later queries then report no block as unset.
+    pub(crate) async fn adopt_flat_record(&self) -> Option<bool> {
+        let (metadata, known) = (&self.pool.get_process().metadata, self.record.lock().clone());
+        let record = find_record(metadata, &known.name, known.volume.id, |_| true).await.ok()?;
+        let Some(record) = record.filter(|it| !it.needs_parent()) else { return Some(false) };
+        *self.record.lock() = record.into();
+        Some(true)
     }
 
     /// Also returns the blocks whose zeros stand for the content of a clone's parent.
-    async fn read_own_blocks(
+    pub(crate) async fn read_own_blocks(
         &self,
         snapshot: &Snapshot,
         blocks: Vec<u64>,
+        policy: CorruptionPolicy,
     ) -> Result<(Bytes, BlockSet), SnapshotReadError> {
         let _permit = self.permits.acquire().await;
         let (process, record) = (self.pool.get_process(), self.get_record());
@@ -200,7 +259,7 @@ impl SnapshotReader {
             .with_index(index.clone(), uses_summaries);
         let query = CloneQuery::new(query, &record, snapshot.id, range);
         let mut runner = self.create_runner(query, record, &[snapshot]);
-        let result = self.drive_runner(&mut runner).await;
+        let result = self.drive_runner(&mut runner, policy).await;
         cache.lock_entries().store_index(
             address,
             &index,
@@ -215,12 +274,8 @@ impl SnapshotReader {
         snapshot: &Snapshot,
         blocks: Range<u64>,
     ) -> Result<BlockSet, SnapshotReadError> {
-        let create_query = |record: &VolumeRecord| {
-            let scan = SnapshotScan::for_data(record, snapshot.id, blocks.clone());
-            CloneQuery::new(scan, record, snapshot.id, blocks.clone())
-        };
         loop {
-            let (mut found, unset_blocks) = self.run_query(&[snapshot], create_query).await?;
+            let (mut found, unset_blocks) = self.find_own_data(snapshot, blocks.clone()).await?;
             let Some((parent, range)) = self.parent.as_ref().zip(unset_blocks.find_bounds()) else {
                 return Ok(found);
             };
@@ -230,9 +285,25 @@ impl SnapshotReader {
                     found.insert_all(&parent_blocks);
                     return Ok(found);
                 }
-                Err(error) => self.adopt_flat_record(error).await?,
+                Err(error) if self.adopt_flat_record().await != Some(true) => {
+                    return Err(error.into());
+                }
+                Err(_) => {}
             }
         }
+    }
+
+    /// Like `find_data`, without a clone's parent. Also returns the blocks that may be unset.
+    pub(crate) async fn find_own_data(
+        &self,
+        snapshot: &Snapshot,
+        blocks: Range<u64>,
+    ) -> Result<(BlockSet, BlockSet), SnapshotReadError> {
+        let create_query = |record: &VolumeRecord| {
+            let scan = SnapshotScan::for_data(record, snapshot.id, blocks.clone());
+            CloneQuery::new(scan, record, snapshot.id, blocks)
+        };
+        self.run_query(&[snapshot], create_query).await
     }
 
     /// Returns those of `blocks` that a write changed between `old` and the later `new`.
@@ -282,7 +353,8 @@ impl SnapshotReader {
     ) -> Result<Q::Output, SnapshotReadError> {
         let _permit = self.permits.acquire().await;
         let record = self.get_record();
-        self.drive_runner(&mut self.create_runner(create_query(&record), record, snapshots)).await
+        let mut runner = self.create_runner(create_query(&record), record, snapshots);
+        self.drive_runner(&mut runner, CorruptionPolicy::Wait).await
     }
 
     fn get_record(&self) -> Arc<VolumeRecord> {
@@ -310,6 +382,7 @@ impl SnapshotReader {
     async fn drive_runner<Q: SnapshotQuery>(
         &self,
         runner: &mut QueryRunner<Q>,
+        policy: CorruptionPolicy,
     ) -> Result<Q::Output, SnapshotReadError> {
         let mut retry_deadline = None;
         let mut step = runner.start_round();
@@ -320,16 +393,18 @@ impl SnapshotReader {
                         self.pool.get_links().call_admin_with_timeout(&node, request, timeout);
                     runner.handle_reply(call.await.map_err(|error| error.to_string()))
                 }
+                RunnerStep::ReadRecord
+                    if policy == CorruptionPolicy::Fail
+                        && let Some(block) = runner.find_corrupt_block() =>
+                {
+                    RunnerStep::Finish(Err(SnapshotReadError::Corrupt { block }))
+                }
                 RunnerStep::ReadRecord => {
                     let deadline =
                         *retry_deadline.get_or_insert(Instant::now() + self.retry_duration);
                     sleep(RETRY_DELAY).await;
-                    let metadata = &self.pool.get_process().metadata;
-                    let read = match metadata.read_record(&runner.get_record().name).await {
-                        Ok(Some(stored)) => RecordRead::Found(stored.record.into()),
-                        Ok(None) => RecordRead::Missing,
-                        Err(_) => self.find_later_record(runner.get_record()),
-                    };
+                    let read =
+                        self.read_next_record(runner.get_record(), runner.get_snapshots()).await;
                     let step = runner.handle_record(read, Instant::now() >= deadline);
                     *self.record.lock() = runner.get_record().clone();
                     step
