@@ -55,7 +55,7 @@ A larger delta writes past the volume's size, and grows the volume last. The und
 
 The sweep follows the replacement of a lost directory. Before it, an absent replica could still bring the directory back, and the import could commit without its trimmed blocks.
 The exception is a replacement without any snapshot, after the headers and the record were lost too. The first version missed that (seed 440058622 of `reverts`), and the sweep now precedes it.
-A growth before the sweep makes those blocks part of the volume, whose content is then already a declared mixture.
+A growth before the sweep made those blocks part of the volume, also without any damage, so it is [refused](bugs/growth-exposed-undone-import.md) until then.
 
 ## Bulk deletions
 

@@ -23,9 +23,10 @@ mod snapshot;
 mod snapshot_list;
 mod upgrade;
 mod volume;
+mod volume_reference;
 
 pub use self::{
     access::*, attachment::*, backup::*, clone::*, cluster::*, error::*, graph::*, limits::*,
     lineage::*, load::*, node::*, recovery::*, snapshot::*, snapshot_list::*, upgrade::*,
-    volume::*,
+    volume::*, volume_reference::*,
 };

@@ -12,7 +12,9 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{self as metadata, Client, Event, EventLevel, Leadership};
 use mirrorvol_owner::OwnerPool;
 use mirrorvol_policy::{
-    assessment::Assessment, placement::check_file_size_limits, status::describe_volume,
+    assessment::{Assessment, is_metadata_outdated},
+    placement::check_file_size_limits,
+    status::describe_volume,
 };
 use mirrorvol_telemetry::Health;
 use parking_lot::Mutex;
@@ -114,8 +116,28 @@ impl Context {
         Ok(stored)
     }
 
-    /// Changes a record, and returns once the view shows it. Refuses a change that extends the
-    /// images beyond a node's maximum file size.
+    /// Fails if a rebuild has refused `record`, or has yet to check it. It may then lack any part of the
+    /// volume's state, and no running owner follows it.
+    pub fn check_record_current(&self, record: &VolumeRecord) -> Result<(), Failure> {
+        if !is_metadata_outdated(&self.watcher.read_state().view, record) {
+            return Ok(());
+        }
+        let message = format!(
+            "the clients and snapshots of volume {} are unknown, because its record in etcd may be \
+             outdated; start all nodes, then run `mirrorvol cluster rebuild`",
+            record.name
+        );
+        Err(Failure::new(ErrorCode::NeedsRebuild, message))
+    }
+
+    /// Applies `check_record_current` to all records, since a refused one may lack any node or gateway.
+    pub fn check_all_records_current(&self) -> Result<(), Failure> {
+        let volumes = Vec::from_iter(self.watcher.read_state().view.volumes.values().cloned());
+        volumes.iter().try_for_each(|stored| self.check_record_current(&stored.record))
+    }
+
+    /// Changes a record, and returns once the view shows it. Refuses a record that is not current, and
+    /// a change that extends the images beyond a node's maximum file size.
     pub async fn update_volume(
         &self,
         name: &Name,
@@ -126,6 +148,20 @@ impl Context {
 
     /// Like `update_volume`, and writes through `metadata`.
     pub async fn update_volume_with(
+        &self,
+        metadata: &Client,
+        name: &Name,
+        mut change: impl FnMut(&mut VolumeRecord) -> Result<(), Failure>,
+    ) -> Result<StoredRecord, Failure> {
+        let change_current = |record: &mut VolumeRecord| {
+            self.check_record_current(record)?;
+            change(record)
+        };
+        self.update_unchecked_volume(metadata, name, change_current).await
+    }
+
+    /// Like `update_volume_with`, also for a record that is not current. No command may use it.
+    pub async fn update_unchecked_volume(
         &self,
         metadata: &Client,
         name: &Name,

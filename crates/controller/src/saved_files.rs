@@ -29,7 +29,7 @@ pub async fn report_saved_file(
         }
         Ok(())
     };
-    context.update_volume(name, add_file).await.map(drop)
+    context.update_unchecked_volume(&context.metadata, name, add_file).await.map(drop)
 }
 
 /// Reports every file on `nodes` whose volume `is_selected`. The files outlive a loss of etcd, and

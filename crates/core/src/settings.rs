@@ -6,7 +6,7 @@
 use crate::{
     clones::{CloneParent, CloneState},
     format::{ActiveFormat, Feature, FeatureDisabled, Gated},
-    id::Name,
+    id::{Name, OwnerId},
     labels::Labels,
     message::ReplicaDetails,
     record::{IoLimits, VolumeRecord},
@@ -39,6 +39,16 @@ impl VolumeLabel {
     pub fn get_settings_version(&self) -> Option<u64> {
         self.settings.as_ref().map(|settings| settings.properties.version)
     }
+}
+
+/// Returns the last label of the latest owner. A rebuild's fence replaces the owner's epoch without
+/// changing the label, so up to its epoch only the versions order the labels.
+pub fn find_newest_label(replicas: &[ReplicaDetails]) -> Option<&VolumeLabel> {
+    let ownerless_fences = replicas.iter().filter(|it| it.fence.owner_id == OwnerId::NONE);
+    let min_epoch = ownerless_fences.map(|it| it.fence.epoch).max().unwrap_or_default();
+    let newest = (replicas.iter())
+        .max_by_key(|it| (it.fence.epoch.max(min_epoch), it.label.get_settings_version()));
+    newest.map(|details| &details.label)
 }
 
 impl VolumeRecord {
@@ -81,9 +91,8 @@ impl VolumeRecord {
 
     /// Returns the label of the latest owner, if it has a change that this restored record lacks.
     fn find_newer_label<'a>(&self, replicas: &'a [ReplicaDetails]) -> Option<&'a VolumeLabel> {
-        let newest =
-            replicas.iter().max_by_key(|it| (it.fence.epoch, it.label.get_settings_version()))?;
-        Some(&newest.label).filter(|it| it.get_settings_version() > self.get_settings_version())
+        find_newest_label(replicas)
+            .filter(|it| it.get_settings_version() > self.get_settings_version())
     }
 
     /// Returns the volume's name, if it was renamed after the backup that holds this record.

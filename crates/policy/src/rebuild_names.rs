@@ -3,23 +3,35 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_core::id::Name;
+use mirrorvol_core::{id::Name, message::ReplicaDetails, record::VolumeRecord};
 
 use crate::{
     observations::is_marked_outdated,
     rebuild_plan::{FleetSurvey, append_id},
 };
 
+/// Returns the name that the volume of an untrusted `record` got after etcd's backup.
+pub(crate) fn find_newer_name<'a>(
+    survey: &'a FleetSurvey,
+    record: &VolumeRecord,
+) -> Option<&'a Name> {
+    let replicas = survey.replicas.get(&record.volume.id)?;
+    record.find_newer_name(replicas).filter(|_| survey.is_outdated || is_marked_outdated(record))
+}
+
+/// Returns the newer name in `replicas`, unless a rebuild has given it to `record` with the id appended.
+pub fn find_unapplied_name<'a>(
+    record: &VolumeRecord,
+    replicas: &'a [ReplicaDetails],
+) -> Option<&'a Name> {
+    record.find_newer_name(replicas).filter(|name| append_id(name, record.volume.id) != record.name)
+}
+
 /// Returns indexes of `survey.records`, each with the name that the record gets at that step. No step's
 /// name is taken after the earlier steps. A volume whose name stays taken gets its id appended.
 pub fn plan_renames(survey: &FleetSurvey) -> Vec<(usize, Name)> {
     let records = Vec::from_iter(survey.records.iter().map(|stored| &stored.record));
-    let newer_names = Vec::from_iter(records.iter().map(|record| {
-        let replicas = survey.replicas.get(&record.volume.id)?;
-        record
-            .find_newer_name(replicas)
-            .filter(|_| survey.is_outdated || is_marked_outdated(record))
-    }));
+    let newer_names = Vec::from_iter(records.iter().map(|record| find_newer_name(survey, record)));
     let mut claim_counts = BTreeMap::<_, usize>::new();
     for (record, newer_name) in records.iter().zip(&newer_names) {
         *claim_counts.entry(newer_name.unwrap_or(&record.name)).or_default() += 1;

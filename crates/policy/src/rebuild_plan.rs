@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use mirrorvol_api::VolumeReference;
 use mirrorvol_core::{
     continuity::Term,
     counter::Epoch,
@@ -16,13 +17,16 @@ use mirrorvol_core::{
     },
     record::{Availability, OwnerReport, StoredRecord, VolumeRecord},
     replica::Fence,
+    settings::find_newest_label,
 };
 
 use super::lineage::is_newer_than_record;
-use crate::observations::is_marked_outdated;
+use crate::{observations::is_marked_outdated, rebuild_names::find_newer_name};
 
 /// More than one volume can use, since each takeover is a write to etcd.
 const EPOCHS_PER_MILLISECOND: u64 = 1000;
+
+const NAME_REFUSAL: &str = "its name belongs to another volume's record, which is refused; resolve that refusal and rebuild again";
 
 /// Returns `FleetSurvey::min_epoch` for a rebuild at the Unix time `rebuild_ms`.
 pub fn compute_min_epoch(rebuild_ms: u64) -> Epoch {
@@ -60,63 +64,120 @@ pub struct RebuildStep {
     pub result: Result<String, String>,
 }
 
-/// Whether volumes without a record carry the name of a volume.
-#[derive(Clone, Copy)]
+/// Whether the replicas of other volumes carry the name of a volume.
+#[derive(Clone, Copy, PartialEq)]
 enum NameUse {
     Unique,
     /// One of them is not partly deleted, and so may be its successor.
     SharedWithWholeVolume,
     /// Each of them is partly deleted, so the volume may be their successor.
     Ambiguous,
+    /// The volume has its id appended, and may get its name once another volume's refusal is resolved.
+    AwaitsRefusal,
 }
 
 /// Returns the steps, and the number of records that need none.
 pub fn plan_rebuild(survey: &FleetSurvey) -> (Vec<RebuildStep>, usize) {
-    let recorded_ids: BTreeSet<_> =
-        survey.records.iter().map(|stored| stored.record.volume.id).collect();
-    let orphans = survey.replicas.iter().filter(|(id, replicas)| {
-        !recorded_ids.contains(id)
-            && replicas.iter().any(|it| it.summary.lineage.get_last().is_some())
-    });
-    let mut orphans_by_name: BTreeMap<&Name, Vec<&[ReplicaDetails]>> = BTreeMap::new();
-    for (_, replicas) in orphans {
-        let newest = replicas.iter().max_by_key(|it| it.fence.epoch).expect("a replica exists");
-        orphans_by_name.entry(&newest.label.name).or_default().push(replicas);
+    let claims = NameClaims::new(survey);
+    let (steps, unchanged_count) = plan_steps(survey, &claims, &BTreeSet::new());
+    // A rebuild under another name is final, and disconnects the clients that follow the name.
+    let refused_steps = steps.iter().filter(|step| step.result.is_err());
+    let refused_names = refused_steps.map(|step| claims.get_claimed_name(&step.volume));
+    let awaited_names = BTreeSet::from_iter(refused_names.filter(|it| claims.is_contested(it)));
+    match awaited_names.is_empty() {
+        true => (steps, unchanged_count),
+        false => plan_steps(survey, &claims, &awaited_names),
     }
-    let count_whole = |volumes: &[&[ReplicaDetails]]| {
-        volumes.iter().filter(|replicas| !is_partly_deleted(survey, replicas)).count()
-    };
+}
 
+/// The replicas of the volumes that have no record under their name, by that name.
+struct NameClaims<'a> {
+    orphans: BTreeMap<&'a Name, Vec<&'a [ReplicaDetails]>>,
+    renamed: BTreeMap<&'a Name, Vec<&'a [ReplicaDetails]>>,
+    /// The name of each of those volumes, by that name with its id appended.
+    claimed_names: BTreeMap<Name, &'a Name>,
+}
+
+impl<'a> NameClaims<'a> {
+    fn new(survey: &'a FleetSurvey) -> Self {
+        let records = survey.records.iter().map(|stored| &stored.record);
+        let records = BTreeMap::from_iter(records.map(|record| (record.volume.id, record)));
+        let (orphans, renamed, claimed_names) = Default::default();
+        let mut claims = Self { orphans, renamed, claimed_names };
+        for (id, replicas) in &survey.replicas {
+            let (volumes, name) = match records.get(id) {
+                Some(record) => (&mut claims.renamed, find_newer_name(survey, record)),
+                None => (&mut claims.orphans, find_orphan_name(replicas)),
+            };
+            let Some(name) = name else { continue };
+            volumes.entry(name).or_default().push(replicas);
+            claims.claimed_names.insert(append_id(name, *id), name);
+        }
+        claims
+    }
+
+    fn get_claimed_name<'b>(&'b self, name: &'b Name) -> &'b Name {
+        self.claimed_names.get(name).copied().unwrap_or(name)
+    }
+
+    fn is_contested(&self, name: &Name) -> bool {
+        self.orphans.contains_key(name) || self.renamed.contains_key(name)
+    }
+
+    fn get_name_use(&self, survey: &FleetSurvey, name: &Name) -> NameUse {
+        let mut volumes =
+            self.orphans.get(name).into_iter().chain(self.renamed.get(name)).flatten();
+        match volumes.any(|replicas| !is_partly_deleted(survey, replicas)) {
+            true => NameUse::SharedWithWholeVolume,
+            false if self.is_contested(name) => NameUse::Ambiguous,
+            false => NameUse::Unique,
+        }
+    }
+}
+
+/// Returns `None` for replicas that have never had a generation.
+fn find_orphan_name(replicas: &[ReplicaDetails]) -> Option<&Name> {
+    let has_history = replicas.iter().any(|it| it.summary.lineage.get_last().is_some());
+    find_newest_label(replicas).filter(|_| has_history).map(|label| &label.name)
+}
+
+/// A volume that would get one of `awaited_names` with its id appended is refused.
+fn plan_steps(
+    survey: &FleetSurvey,
+    claims: &NameClaims,
+    awaited_names: &BTreeSet<&Name>,
+) -> (Vec<RebuildStep>, usize) {
+    let find_wait = |name: &Name| {
+        let claimed_name = claims.claimed_names.get(name)?;
+        awaited_names.contains(claimed_name).then_some(NameUse::AwaitsRefusal)
+    };
     let mut steps = Vec::from_iter(survey.records.iter().filter_map(|stored| {
-        let name_use = match orphans_by_name.get(&stored.record.name).map(|it| count_whole(it)) {
-            None => NameUse::Unique,
-            Some(0) => NameUse::Ambiguous,
-            Some(_) => NameUse::SharedWithWholeVolume,
-        };
+        let name = &stored.record.name;
+        let name_use = find_wait(name).unwrap_or_else(|| claims.get_name_use(survey, name));
         plan_recorded(survey, stored, name_use)
     }));
     let unchanged_count = survey.records.len() - steps.len();
     let recorded_names = BTreeSet::from_iter(survey.records.iter().map(|it| &it.record.name));
     let refused_steps = steps.iter().filter(|step| step.result.is_err());
     let refused_names = BTreeSet::from_iter(refused_steps.map(|step| step.volume.clone()));
-    for (name, volumes) in orphans_by_name {
-        let whole_count = count_whole(&volumes);
-        for replicas in &volumes {
+    for (&name, volumes) in &claims.orphans {
+        let whole_count = volumes.iter().filter(|it| !is_partly_deleted(survey, it)).count();
+        for replicas in volumes {
             let keeps_name =
                 volumes.len() == 1 || (whole_count == 1 && !is_partly_deleted(survey, replicas));
             steps.push(if refused_names.contains(name) {
-                let cause = "its name belongs to another volume's record, which is refused; resolve \
-                             that refusal and rebuild again";
                 RebuildStep {
                     volume: name.clone(),
                     write: None,
                     fences: Vec::new(),
-                    result: Err(cause.into()),
+                    result: Err(NAME_REFUSAL.into()),
                 }
             } else if recorded_names.contains(name) || !keeps_name {
-                plan_orphan(survey, append_id(name, replicas[0].volume.id), replicas)
+                let name = append_id(name, replicas[0].volume.id);
+                let name_use = find_wait(&name).unwrap_or(NameUse::Unique);
+                plan_orphan(survey, name, replicas, name_use)
             } else {
-                plan_orphan(survey, name.clone(), replicas)
+                plan_orphan(survey, name.clone(), replicas, NameUse::Unique)
             });
         }
     }
@@ -152,14 +213,14 @@ fn has_deleted_replica(survey: &FleetSurvey, record: &VolumeRecord) -> bool {
     members.any(|member| survey.answered_disks.get(&member.node) == Some(&member.disk_id))
 }
 
-/// Returns the only advice to delete a refused volume. `volume delete NAME` erases the volume of
-/// `record`, which may be the live successor of the one that the operator has deleted.
+/// Returns the only advice to delete a refused volume. It names the id, since a review shows names that
+/// etcd does not have yet. The volume may be the live successor of the one that the operator has deleted.
 fn advise_deletion(
     survey: &FleetSurvey,
     record: &VolumeRecord,
     refusal: &RebuildRefusal,
     name_use: NameUse,
-) -> &'static str {
+) -> String {
     let has_history = !matches!(refusal, RebuildRefusal::NoHistory | RebuildRefusal::NoReplica);
     // A move deletes a replica too, and only an absent node may have the generation that shows it.
     let have_all_answered = if has_history {
@@ -168,38 +229,40 @@ fn advise_deletion(
         (record.membership.assignments.iter().map(|entry| &entry.node).chain(&survey.absent_nodes))
             .all(|node| survey.answered_nodes.contains(node) || survey.lost_nodes.contains(node))
     };
-    match (name_use, have_all_answered && has_deleted_replica(survey, record)) {
-        (NameUse::Unique, true) => {
+    let command = format!(
+        "`mirrorvol volume delete {} --force --yes`",
+        VolumeReference::Id(record.volume.id)
+    );
+    let is_unique = matches!(name_use, NameUse::Unique | NameUse::AwaitsRefusal);
+    let lacks_replica = have_all_answered && has_deleted_replica(survey, record);
+    let may_be_empty = have_all_answered && !has_history;
+    let mut nodes = record.membership.assignments.iter().map(|entry| &entry.node);
+    if is_unique && lacks_replica {
+        format!(
             ". A member's disk lacks its replica: if it was deleted, and no volume of its name was \
-             created since, delete the volume with --force"
-        }
-        (NameUse::SharedWithWholeVolume, true) => {
+             created since, run {command}"
+        )
+    } else if name_use == NameUse::SharedWithWholeVolume && lacks_replica {
+        format!(
             ". A member's disk lacks its replica, and a whole volume has its name: if this one was \
-             deleted after the backup, delete it again with --force and rebuild again"
-        }
-        (NameUse::Unique, false) if have_all_answered && !has_history => {
-            ". If it was never written, or all its disks are lost for good, delete the volume with \
-             --force"
-        }
-        (NameUse::Unique, false) => "",
-        _ if have_all_answered && !has_history => {
-            if record
-                .membership
-                .assignments
-                .iter()
-                .all(|entry| survey.lost_nodes.contains(&entry.node))
-            {
-                ". All its nodes are named as lost, and another volume has its name: delete this \
-                 one with --force, and rebuild again without --lost-node"
-            } else {
-                ". Another volume has its name, but this one may be live on unmounted disks. If \
-                 those are gone, review a rebuild without --yes that names its nodes with --lost-node"
-            }
-        }
-        _ => {
-            ". Another volume has its name, but a deletion by name would erase this one, which may \
-             be live"
-        }
+             deleted after the backup, delete it again with {command} and rebuild again"
+        )
+    } else if is_unique && may_be_empty {
+        format!(". If it was never written, or all its disks are lost for good, run {command}")
+    } else if is_unique {
+        String::new()
+    } else if !may_be_empty {
+        ". Another volume has its name, but a deletion by name would erase this one, which may be live"
+            .into()
+    } else if nodes.all(|node| survey.lost_nodes.contains(node)) {
+        format!(
+            ". All its nodes are named as lost, and another volume has its name: delete this one with \
+             {command}, and rebuild again without --lost-node"
+        )
+    } else {
+        ". Another volume has its name, but this one may be live on unmounted disks. If those are \
+         gone, review a rebuild without --yes that names its nodes with --lost-node"
+            .into()
     }
 }
 
@@ -250,6 +313,7 @@ fn plan_recorded(
     };
     // A running owner may know a later version of the record, and then cannot use this one.
     if !is_marked
+        && name_use != NameUse::AwaitsRefusal
         && record.membership.owner.is_none()
         && record.specification.write_quorum == WriteQuorum::All
         && result.as_ref().is_ok_and(|rebuilt| {
@@ -267,7 +331,12 @@ fn has_given_up_writes(rebuilt: &VolumeRecord) -> bool {
     rebuilt.membership.min_acked_position_epoch == Some(rebuilt.membership.epoch)
 }
 
-fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) -> RebuildStep {
+fn plan_orphan(
+    survey: &FleetSurvey,
+    name: Name,
+    replicas: &[ReplicaDetails],
+    name_use: NameUse,
+) -> RebuildStep {
     let ReplicaDetails { volume, label, .. } = &replicas[0];
     let nodes = replicas.iter().map(|details| details.member.node.clone());
     let mut record = VolumeRecord::new(name, *volume, label.min_write_replicas, nodes);
@@ -278,7 +347,7 @@ fn plan_orphan(survey: &FleetSurvey, name: Name, replicas: &[ReplicaDetails]) ->
     fallback.membership.are_members_compared = false;
     fallback.membership.is_origin_unknown = true;
     let result = derive_record(survey, Some(&fallback), replicas);
-    build_step(survey, None, result, fallback, replicas, NameUse::Unique)
+    build_step(survey, None, result, fallback, replicas, name_use)
 }
 
 fn build_step(
@@ -298,7 +367,11 @@ fn build_step(
     let volume = fallback.name.clone();
     let result = result.map_err(|refusal| {
         describe_refusal(&refusal, replicas)
-            + advise_deletion(survey, &fallback, &refusal, name_use)
+            + &advise_deletion(survey, &fallback, &refusal, name_use)
+    });
+    let result = result.and_then(|record| match name_use {
+        NameUse::AwaitsRefusal => Err(NAME_REFUSAL.into()),
+        _ => Ok(record),
     });
     let (record, result) = match result {
         Ok(record) => {
@@ -380,6 +453,7 @@ fn describe_rebuild(
 mod tests {
     use mirrorvol_core::{
         counter::Sequence,
+        format::{ActiveFormat, Format},
         lineage::{ChangeReason, Generation},
         record::{Assignment, Branch},
     };
@@ -636,12 +710,36 @@ mod tests {
     }
 
     #[test]
+    fn orphan_is_not_renamed_while_its_namesake_is_refused() {
+        let mut survey = build_survey_with_deleted_predecessor();
+        survey.records.clear();
+        survey.answered_disks.clear();
+        let step = plan_rebuild(&survey).0.remove(1);
+        assert_eq!(step.result, Err(NAME_REFUSAL.into()));
+        assert!(is_marked_outdated(&step.write.unwrap().1));
+    }
+
+    #[test]
+    fn orphan_gets_its_newest_name_whichever_replicas_a_rebuild_has_fenced() {
+        let mut survey = build_survey();
+        let mut record = survey.records.remove(0).record;
+        record.name = "renamed".parse().unwrap();
+        record.edit_properties(&ActiveFormat::new(Format::NEWEST)).unwrap();
+        edit_replicas(&mut survey)[..2].iter_mut().for_each(|it| it.label = record.build_label());
+        for index in [2, 1, 0] {
+            let fence = Fence { epoch: Epoch(7), owner_id: OwnerId::NONE };
+            edit_replicas(&mut survey)[index].fence = fence;
+            assert_eq!(plan_rebuild(&survey).0[0].volume, record.name, "index={index}");
+        }
+    }
+
+    #[test]
     fn refusal_of_a_deleted_volume_names_the_forced_deletion() {
         let mut survey = build_survey();
         edit_replicas(&mut survey).truncate(1);
         survey.records.clear();
         let cause = plan_rebuild(&survey).0.remove(0).result.unwrap_err();
-        assert!(cause.contains("delete the volume with --force"), "{cause}");
+        assert!(cause.contains("volume delete id:0000000000000000 --force"), "{cause}");
     }
 
     /// Assigns a fourth node, which answers from `DiskId(7)` without a replica.

@@ -11,7 +11,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use mirrorvol_api::{
-    CreateVolumes, DeleteVolume, ErrorCode, ImportedBackup, ResizeVolume,
+    CreateVolumes, DeleteVolume, ErrorCode, ImportedBackup, ResizeVolume, VolumeReference,
     backup_stream::{BackupFrame, BackupHeader},
     routes::IMPORT_BACKUP,
 };
@@ -31,9 +31,9 @@ use super::{
     backup_upload::{Upload, write_blocks},
     creation::{confirm_import, create_volumes},
     deletion::delete_volume,
-    resize::resize_volume,
+    resize::execute_resize,
     revert::{find_stage, start_revert},
-    volume_state::wait_for_record,
+    volume_state::{check_snapshot_list, read_confirmed_volume, wait_for_record},
 };
 use crate::{
     actor::run_until_client_exit,
@@ -104,6 +104,7 @@ impl Import<'_> {
     }
 
     fn check_not_imported(&self, record: &VolumeRecord) -> Result<(), Failure> {
+        check_snapshot_list(self.context, record)?;
         let (volume, published) = (self.volume, &record.snapshots.published);
         let copy = published.iter().find(|it| it.get_content_id() == self.header.snapshot.id);
         let message = match (copy, record.specification.is_importing) {
@@ -113,7 +114,8 @@ impl Import<'_> {
             ),
             (None, true) => format!(
                 "an import of volume {volume} has not finished. If it was interrupted, run `mirrorvol \
-                 volume delete {volume} --force --yes`, and import the full backup again"
+                 volume delete {} --force --yes`, and import the full backup again",
+                VolumeReference::Id(record.volume.id)
             ),
             (Some(Snapshot { name, .. }), false) => format!(
                 "volume {volume} already has this backup, as snapshot {name}. To get that content, run \
@@ -154,13 +156,17 @@ impl Import<'_> {
 
     async fn apply_delta(&self, upload: &mut Upload) -> Result<ImportedBackup, Failure> {
         let Self { context, volume, id, .. } = *self;
-        let record = context.read_volume(volume).await.map_err(|failure| match failure.0.code {
-            ErrorCode::NotFound => {
-                append_message(failure, "The backup is a delta: import its full backup first")
-            }
-            _ => failure,
-        })?;
-        let base = self.find_base(&record.record)?.name.clone();
+        let record =
+            read_confirmed_volume(context, volume).await.map_err(|failure| {
+                match failure.0.code {
+                    ErrorCode::NotFound => append_message(
+                        failure,
+                        "The backup is a delta: import its full backup first",
+                    ),
+                    _ => failure,
+                }
+            })?;
+        let base = self.find_base(&record)?.name.clone();
         let build_goal = |record: &VolumeRecord| Ok(self.build_goal(Some(self.find_base(record)?)));
         let ownership = start_revert(context, volume, id, build_goal).await?;
         let (data_bytes, result) = self.write_snapshot(ownership, upload).await;
@@ -196,7 +202,7 @@ impl Import<'_> {
 
     async fn create_volume(&self, upload: &mut Upload) -> Result<ImportedBackup, Failure> {
         let Self { context, volume, id, .. } = *self;
-        if let Some(stored) = context.metadata.read_record(volume).await? {
+        if let Some(stored) = context.metadata.read_snapshot_record(volume).await? {
             self.check_not_imported(&stored.record)?;
             let message = format!(
                 "volume {volume} exists, and a full backup needs a new one; choose another name"
@@ -292,7 +298,7 @@ impl Import<'_> {
         if ownership.get_volume().get_status().record.volume.size_bytes < size_bytes {
             let request = ResizeVolume { size_bytes, reconnect: false };
             let _status =
-                resize_volume(State(context.clone()), Path(volume.clone()), Json(request)).await?;
+                execute_resize(context.clone(), volume.clone(), request, Some(id)).await?;
         }
         let request_commit = |record: &mut VolumeRecord| match record.request_import_commit(id) {
             true => Ok(()),

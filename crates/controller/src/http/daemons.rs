@@ -28,6 +28,7 @@ async fn remove_gateway(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
 ) -> Reply<Empty> {
+    context.check_all_records_current()?;
     remove_daemon::<GatewayRecord>(&context, DaemonRole::Gateway, &name).await
 }
 

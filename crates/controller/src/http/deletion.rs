@@ -12,15 +12,16 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use mirrorvol_api::{
     DeleteVolume, DeleteVolumes, DeletedVolumes, DeletionFailure, Empty, ErrorCode,
-    routes::{DELETE_VOLUME, DELETE_VOLUMES, MAX_DELETE_COUNT, VOLUME_ID_PREFIX},
+    VolumeReference,
+    routes::{DELETE_VOLUME, DELETE_VOLUMES, MAX_DELETE_COUNT},
 };
 use mirrorvol_core::{
     attachment::Command,
-    id::{Name, VolumeId},
+    id::Name,
     record::{StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{WriteOutcome, find_attempt};
-use mirrorvol_policy::assessment::is_marked_outdated;
+use mirrorvol_policy::{assessment::is_marked_outdated, rebuild_names::find_unapplied_name};
 use utoipa_axum::routes;
 
 use super::{
@@ -28,14 +29,15 @@ use super::{
     attachment_commands::{fence_refused_volume, wait_for_stored_list, write_command},
     clones::lock_unneeded_volume,
     snapshot_attachments::remove_attachments,
-    volume_pin::{find_removed_record, parse_volume_id},
-    volume_state::{check_record_current, read_detached_volume},
+    volume_pin::find_removed_record,
+    volume_state::read_detached_volume,
 };
 use crate::{
     context::Context,
     failure::Failure,
     pin::{check_resolved_volume, find_pinned_id, run_with_pin},
     reconciler::MAX_CONCURRENT_WRITES,
+    replicas::query_replicas,
     tombstone::build_tombstone,
 };
 
@@ -58,29 +60,14 @@ pub async fn delete_volume(
     Ok(Json(Empty {}))
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum VolumeReference {
-    Name(Name),
-    Id(VolumeId),
-}
-
-impl VolumeReference {
-    fn parse(text: &str) -> Result<Self, Failure> {
-        let reference = match text.strip_prefix(VOLUME_ID_PREFIX).and_then(parse_volume_id) {
-            Some(id) => Ok(Self::Id(id)),
-            None => text.parse().map(Self::Name),
-        };
-        reference.map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))
-    }
-
-    fn index_records<'a>(
-        records: impl Iterator<Item = &'a VolumeRecord>,
-    ) -> HashMap<Self, &'a VolumeRecord> {
-        let list_entries = |record: &'a VolumeRecord| {
-            [Self::Name(record.name.clone()), Self::Id(record.volume.id)].map(|it| (it, record))
-        };
-        records.flat_map(list_entries).collect()
-    }
+fn index_records<'a>(
+    records: impl Iterator<Item = &'a VolumeRecord>,
+) -> HashMap<VolumeReference, &'a VolumeRecord> {
+    let list_entries = |record: &'a VolumeRecord| {
+        let (name, id) = (record.name.clone(), record.volume.id);
+        [VolumeReference::Name(name), VolumeReference::Id(id)].map(|it| (it, record))
+    };
+    records.flat_map(list_entries).collect()
 }
 
 /// Deletes each of the volumes that it can, and lists the failures of the others.
@@ -94,15 +81,16 @@ async fn delete_volumes(
             format!("the request has {} volumes: give 1 to {MAX_DELETE_COUNT}", volumes.len());
         return Err(Failure::new(ErrorCode::InvalidRequest, message));
     }
-    let references = volumes.iter().map(|text| VolumeReference::parse(text));
-    let references = references.collect::<Result<Vec<_>, _>>()?;
+    let references = volumes.iter().map(|text| text.parse::<VolumeReference>());
+    let references = (references.collect::<Result<Vec<_>, _>>())
+        .map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
     context.metadata.check_cluster().await?;
     let deleted_records =
         find_attempt().map(|attempt| attempt.list_deleted_entries()).transpose()?;
-    let deleted = VolumeReference::index_records(deleted_records.iter().flatten());
+    let deleted = index_records(deleted_records.iter().flatten());
     let stored_records =
         Vec::from_iter(context.watcher.read_state().view.volumes.values().cloned());
-    let present = VolumeReference::index_records(stored_records.iter().map(|it| &it.record));
+    let present = index_records(stored_records.iter().map(|it| &it.record));
 
     let (context, request, mut seen_ids) = (&context, &DeleteVolume { force }, HashSet::new());
     let mut deletions = Vec::new();
@@ -166,7 +154,7 @@ async fn execute_deletion(
             context.read_volume(name).await?
         } else {
             let record = context.read_volume(name).await?.record;
-            check_record_current(context, &record).map_err(|mut failure| {
+            context.check_record_current(&record).map_err(|mut failure| {
                 failure.0.message += ". The name may belong to a live successor of a deleted volume, \
                                       so delete it only as the rebuild's report advises";
                 failure
@@ -190,6 +178,7 @@ async fn execute_deletion(
         }
         let is_obsolete = is_marked_outdated(&stored.record);
         if is_obsolete {
+            check_recorded_name(context, &stored.record).await?;
             fence_refused_volume(context, &stored.record).await?;
         } else if stored.record.attachments.is_empty() {
             wait_for_stored_list(context, name).await?;
@@ -203,6 +192,21 @@ async fn execute_deletion(
     let message =
         format!("volume {name} changed during each of {MAX_ATTEMPTS} attempts; try again");
     Err(Failure::new(ErrorCode::Contended, message))
+}
+
+/// Fails if the volume of a refused `record` was renamed after etcd's backup. The operator then knows it
+/// by another name, and may mean the volume that took this one.
+async fn check_recorded_name(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    let nodes = record.membership.assignments.iter().map(|entry| entry.node.clone()).collect();
+    let answers = query_replicas(context, nodes, record.volume.id).await;
+    let replicas = Vec::from_iter(answers.values().filter_map(|it| it.get_details().cloned()));
+    let Some(new_name) = find_unapplied_name(record, &replicas) else { return Ok(()) };
+    let message = format!(
+        "the outdated record {} belongs to the volume with id {}, which was renamed to {new_name}. \
+         Nothing was deleted: run `mirrorvol cluster rebuild --yes` first",
+        record.name, record.volume.id
+    );
+    Err(Failure::new(ErrorCode::NeedsRebuild, message))
 }
 
 /// Returns false if the record has changed since it was read.

@@ -14,10 +14,7 @@ use mirrorvol_core::{
 };
 use utoipa_axum::routes;
 
-use super::{
-    ApiRouter, Reply, replica_settings::wait_for_stored_settings,
-    volume_state::check_record_current,
-};
+use super::{ApiRouter, Reply, replica_settings::wait_for_stored_settings};
 use crate::{context::Context, failure::Failure};
 
 pub fn build_routes() -> ApiRouter {
@@ -55,7 +52,6 @@ async fn change_labels(
     context.metadata.check_cluster().await?;
     let mut removed_keys = Vec::new();
     let change = |record: &mut VolumeRecord| {
-        check_record_current(&context, record)?;
         let mut labels = record.get_labels().clone();
         removed_keys = Vec::from_iter(remove.iter().filter(|key| labels.remove(*key).is_some()));
         labels.extend(set.clone());

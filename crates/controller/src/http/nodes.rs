@@ -207,8 +207,10 @@ async fn remove_former_disk(
         };
         check_resolved_disk(&name, Some(disk_id))?;
         let records = view.volumes.values().map(|stored| &stored.record);
-        let affected = records.filter(|record| record.has_former_disk(&name, disk_id));
-        (disk_id, Vec::from_iter(affected.map(|record| record.name.clone())))
+        let mut affected = Vec::from_iter(records.filter(|it| it.has_former_disk(&name, disk_id)));
+        // A refused record ends the request, so it follows the others.
+        affected.sort_by_key(|record| is_marked_outdated(record));
+        (disk_id, Vec::from_iter(affected.into_iter().map(|record| record.name.clone())))
     };
     for volume in &volumes {
         let remove = |record: &mut VolumeRecord| {

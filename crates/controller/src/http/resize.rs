@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     replica_settings::wait_for_replicas,
-    volume_state::{check_record_current, read_status, wait_for_record},
+    volume_state::{read_status, wait_for_record},
 };
 use crate::{allocation::lock_allocations, context::Context, failure::Failure};
 
@@ -42,17 +42,25 @@ pub fn check_size(size_bytes: u64) -> Result<(), Failure> {
 
 /// Grows a volume. Replicas that are down grow when they return.
 #[utoipa::path(put, path = RESIZE_VOLUME.path, params(("volume" = String, Path)), request_body = ResizeVolume, responses((status = OK, body = VolumeStatus)))]
-pub async fn resize_volume(
+async fn resize_volume(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
     Json(request): Json<ResizeVolume>,
 ) -> Reply<VolumeStatus> {
-    let ResizeVolume { size_bytes, reconnect } = request;
+    execute_resize(context, name, request, None).await
+}
+
+/// `import_id` identifies the backup import that requests the growth.
+pub async fn execute_resize(
+    context: Arc<Context>,
+    name: Name,
+    ResizeVolume { size_bytes, reconnect }: ResizeVolume,
+    import_id: Option<u64>,
+) -> Reply<VolumeStatus> {
     check_size(size_bytes)?;
-    context.metadata.check_cluster().await?;
+    context.metadata.read_snapshot_record(&name).await?;
     let allocation_guard = lock_allocations(&context).await?;
     let grow = |record: &mut VolumeRecord| {
-        check_record_current(&context, record)?;
         let present_bytes = std::mem::replace(&mut record.volume.size_bytes, size_bytes);
         let Some(added_bytes) = size_bytes.checked_sub(present_bytes) else {
             let message = format!(
@@ -60,6 +68,12 @@ pub async fn resize_volume(
             );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         };
+        if added_bytes > 0 {
+            record.check_growth(import_id).map_err(|error| {
+                let message = format!("volume {name} cannot grow now: {error}");
+                Failure::new(Failure::from(error).0.code, message)
+            })?;
+        }
         let max_bytes = record.get_max_size_bytes();
         if size_bytes > max_bytes {
             let message = format!(

@@ -24,7 +24,7 @@ use super::{
     ApiRouter, Reply,
     idempotency::{get_request_random_id, has_earlier_writes},
     snapshot_requests::REQUEST_TIMEOUT,
-    volume_state::{check_available, read_detached_volume, wait_for_record},
+    volume_state::{check_available, read_confirmed_volume, read_detached_volume, wait_for_record},
 };
 use crate::{
     actor::edit_effects, context::Context, failure::Failure, ownership::Ownership,
@@ -132,7 +132,7 @@ async fn submit_revert(
     id: u64,
     request: RevertSnapshot,
 ) -> Result<(), Failure> {
-    let snapshot_id = context.read_volume(volume).await?.record.resolve_snapshot(name)?.id;
+    let snapshot_id = read_confirmed_volume(context, volume).await?.resolve_snapshot(name)?.id;
     check_resolved_snapshot(name, Some(snapshot_id))?;
     let expected_id = request.snapshot_id.unwrap_or_else(|| snapshot_id.to_string());
     let build_goal = |record: &VolumeRecord| {

@@ -27,7 +27,7 @@ use super::{
     snapshot_details::add_group_snapshots,
     snapshot_requests::REQUEST_TIMEOUT,
     snapshots::{check_requested_area, check_space, describe_snapshot},
-    volume_state::check_available,
+    volume_state::{check_available, check_snapshot_list},
 };
 use crate::{
     actor::{edit_effects, run_until_client_exit},
@@ -107,7 +107,7 @@ impl<'a> GroupCommand<'a> {
         }
         let format = context.metadata.get_active_format();
         let group_id = format.gate_value(Feature::GroupSnapshots, choose_group_id())?;
-        context.metadata.check_cluster().await?;
+        try_join_all(volumes.iter().map(|it| context.metadata.read_snapshot_record(it))).await?;
         let records =
             try_join_all(volumes.iter().map(|volume| context.read_volume(volume))).await?;
         let mut members = Vec::new();
@@ -214,6 +214,7 @@ impl<'a> GroupCommand<'a> {
     ) -> Result<(), Failure> {
         let context = self.context;
         for record in records {
+            check_snapshot_list(context, record)?;
             check_available(context, record)?;
             check_space(context, record)?;
             check_requested_area(context, record)?;

@@ -13,7 +13,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     clones::lock_unneeded_snapshots,
-    volume_state::{check_available, wait_for_record},
+    volume_state::{check_available, check_snapshot_list, wait_for_record},
 };
 use crate::{
     context::Context,
@@ -48,10 +48,11 @@ pub async fn execute_guarded_request(
     let (context, volume) = (context.clone(), volume.clone());
     let (_client_guard, client_exit) = oneshot::channel::<()>();
     let task = tokio::spawn(inherit_pin(async move {
-        context.metadata.check_cluster().await?;
+        context.metadata.read_snapshot_record(&volume).await?;
         let mut added = None;
         let change = |record: &mut VolumeRecord| {
             check_available(&context, record)?;
+            check_snapshot_list(&context, record)?;
             added = Some((add_request(record)?, Claim::new(&context, record.volume.id)));
             Ok(())
         };

@@ -12,7 +12,7 @@ use axum::{
     response::Response,
 };
 use mirrorvol_api::{
-    ErrorCode,
+    ErrorCode, parse_volume_id,
     routes::{LIST_VOLUMES, VOLUME_ID_HEADER, VOLUME_ID_PREFIX},
 };
 use mirrorvol_core::{
@@ -30,11 +30,6 @@ use crate::{context::Context, failure::Failure, pin::VolumePin};
 pub struct RequestedTarget {
     pub uri: Uri,
     pub volume_id: Option<VolumeId>,
-}
-
-pub fn parse_volume_id(text: &str) -> Option<VolumeId> {
-    let is_valid = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-    u64::from_str_radix(text, 16).ok().filter(|_| is_valid).map(VolumeId)
 }
 
 /// Returns the id in `/v1/volumes/id:ID...`, and the rest of the target. Clients may escape the colon.

@@ -6,10 +6,11 @@ use axum::Json;
 use mirrorvol_api::{ErrorCode, VolumeState, VolumeStatus};
 use mirrorvol_core::{
     attachment::Attachment,
-    id::Name,
+    id::{Name, join_names},
     record::{OwnerKind, StoredRecord, VolumeRecord},
+    snapshot::SnapshotError,
 };
-use mirrorvol_policy::{assessment::is_metadata_outdated, reverts::lacks_backup_content};
+use mirrorvol_policy::reverts::lacks_backup_content;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Reply;
@@ -83,21 +84,36 @@ pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<Stor
     }
 }
 
-/// Fails if the record may lack attachments or snapshots that the volume has.
 pub fn check_record_current(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    if !is_metadata_outdated(&context.watcher.read_state().view, record) {
+    context.check_record_current(record)
+}
+
+/// Fails if the record's list of snapshots may differ from the volume's.
+pub fn check_snapshot_list(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
+    context.check_record_current(record)?;
+    if !record.snapshots.is_unconfirmed {
         return Ok(());
     }
-    let message = format!(
-        "the clients and snapshots of volume {} are unknown, because its record in etcd may be \
-         outdated; start all nodes, then run `mirrorvol cluster rebuild`",
-        record.name
-    );
-    Err(Failure::new(ErrorCode::NeedsRebuild, message))
+    let names = join_names(record.snapshots.published.iter().map(|snapshot| &snapshot.name));
+    let message = format!("{}. The unconfirmed list has [{names}]", SnapshotError::UnconfirmedList);
+    Err(Failure::new(ErrorCode::VolumeUnavailable, message))
+}
+
+/// Returns a record that passes `check_snapshot_list`. After a rebuild, it waits briefly for an owner.
+pub async fn read_confirmed_volume(
+    context: &Context,
+    name: &Name,
+) -> Result<VolumeRecord, Failure> {
+    let mut record = context.read_volume(name).await?.record;
+    if record.snapshots.is_unconfirmed {
+        context.metadata.read_snapshot_record(name).await?;
+        record = context.read_volume(name).await?.record;
+    }
+    check_snapshot_list(context, &record).map(|()| record)
 }
 
 pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    check_record_current(context, record)?;
+    context.check_record_current(record)?;
     if let Some(attachment) = record.attachments.iter_all().next() {
         let Attachment { id, gateway, principal, .. } = attachment;
         let message = format!(

@@ -23,7 +23,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::{MAX_EVENTS_PER_SUBJECT, get_unix_time_ms};
 use mirrorvol_policy::{
-    assessment::{Assessment, is_marked_outdated},
+    assessment::Assessment,
     lineage::{Survey, describe_lineage},
     status,
 };
@@ -149,13 +149,6 @@ async fn set_write_quorum(
 ) -> Reply<VolumeStatus> {
     context.metadata.check_cluster().await?;
     let change = |record: &mut VolumeRecord| {
-        if is_marked_outdated(record) {
-            let message = format!(
-                "the record of volume {name} is outdated, so a running owner would not apply \
-                 write_quorum {write_quorum}; run `mirrorvol cluster rebuild` first"
-            );
-            return Err(Failure::new(ErrorCode::NeedsRebuild, message));
-        }
         if write_quorum == WriteQuorum::Majority
             && record.specification.min_write_replicas >= REPLICA_COUNT
         {

@@ -251,10 +251,32 @@ impl VolumeRecord {
 
     /// Requests the snapshot of the import `id`. Returns false unless that accepts writes.
     pub fn request_import_commit(&mut self, id: u64) -> bool {
-        let revert = self.snapshots.revert.as_deref_mut().filter(|it| {
+        let is_running = self.is_import_running(id);
+        let revert = self.snapshots.revert.as_deref_mut().filter(|_| is_running);
+        revert.map(|revert| revert.stage = RevertStage::Committing).is_some()
+    }
+
+    fn is_import_running(&self, id: u64) -> bool {
+        self.snapshots.revert.as_deref().is_some_and(|it| {
             (it.id, it.epoch) == (id, self.membership.epoch)
                 && matches!(it.stage, RevertStage::Importing | RevertStage::Committing)
-        });
-        revert.map(|revert| revert.stage = RevertStage::Committing).is_some()
+        })
+    }
+
+    /// Fails while an import's data may lie past the size. An owner zeroes that range before a revert
+    /// ends, a damaged snapshot is deleted, or a lost directory is replaced. Only the running import
+    /// `import_id` may make its data part of the volume.
+    pub fn check_growth(&self, import_id: Option<u64>) -> Result<(), SnapshotError> {
+        let list = &self.snapshots;
+        if let Some(id) = import_id {
+            self.is_import_running(id).then_some(()).ok_or(SnapshotError::RevertRunning)
+        } else if list.is_unconfirmed {
+            Err(SnapshotError::UnconfirmedList)
+        } else if list.find_active_revert().is_some() {
+            Err(SnapshotError::RevertRunning)
+        } else {
+            let damaged = list.published.iter().find(|it| list.damaged.contains(&it.id));
+            damaged.map_or(Ok(()), |it| Err(SnapshotError::Damaged(it.name.clone())))
+        }
     }
 }

@@ -115,3 +115,28 @@ fn damaged_snapshot_can_only_be_deleted() {
     assert_eq!(result, Err(SnapshotError::Damaged(name.clone())));
     assert_eq!(request_deletion(&mut record, &name), Ok(create_snapshot().id));
 }
+
+#[test]
+fn only_the_running_import_may_grow_a_volume_whose_tail_may_have_data() {
+    let mut record = create_record(512);
+    let check_growth =
+        |record: &VolumeRecord| [None, Some(7)].map(|id| record.check_growth(id).is_ok());
+    assert_eq!(check_growth(&record), [true, false]);
+    let goal = RevertGoal::Snapshot { id: create_snapshot().id, skips_lost_blocks: false };
+    let epoch = record.membership.epoch;
+    for (epoch, stage, expected) in [
+        (epoch, RevertStage::Importing, [false, true]),
+        (epoch.get_next(), RevertStage::Importing, [false, false]),
+        (epoch, RevertStage::Reverting(Default::default()), [false, false]),
+        (epoch, RevertStage::Ended(RevertOutcome::Cancelled), [true, false]),
+    ] {
+        let revert = Revert { id: 7, epoch: record.membership.epoch, goal: goal.clone(), stage };
+        let mut record = record.clone();
+        record.snapshots.revert = Some(crate::format::Gated::from_decoded(revert));
+        record.membership.epoch = epoch;
+        assert_eq!(check_growth(&record), expected, "epoch={epoch}, stage={stage:?}");
+    }
+    record.snapshots.published.push(create_snapshot());
+    record.snapshots.damaged.push(create_snapshot().id);
+    assert_eq!(record.check_growth(None), Err(SnapshotError::Damaged(parse_name("ab"))));
+}

@@ -1,11 +1,11 @@
 //! `mirrorvol volume delete`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use mirrorvol_api::{
-    DeleteVolume, DeleteVolumes, VolumeQuery,
+    DeleteVolume, DeleteVolumes, VolumeQuery, VolumeReference,
     routes::{self, VOLUME_ID_PREFIX},
 };
 use mirrorvol_core::id::Name;
@@ -18,8 +18,9 @@ use super::{
 
 #[derive(Args)]
 pub struct DeleteOptions {
+    /// A volume's name, or id:ID
     #[arg(required = true, value_name = "NAME")]
-    names: Vec<Name>,
+    names: Vec<VolumeReference>,
     /// Confirm the deletion
     #[arg(long)]
     yes: bool,
@@ -30,7 +31,7 @@ pub struct DeleteOptions {
 
 pub async fn delete_volumes(context: &Context, options: DeleteOptions) -> Result<()> {
     match options.names.as_slice() {
-        [name] => delete_one_volume(context, name, &options).await,
+        [VolumeReference::Name(name)] => delete_one_volume(context, name, &options).await,
         _ => delete_several_volumes(context, &options).await,
     }
 }
@@ -51,9 +52,14 @@ async fn delete_one_volume(context: &Context, name: &Name, options: &DeleteOptio
 
 async fn delete_several_volumes(context: &Context, options: &DeleteOptions) -> Result<()> {
     let all_volumes = list_volumes(context, VolumeQuery::default()).await?;
-    let mut volumes_by_name: HashMap<_, _> = all_volumes.iter().map(|it| (&it.name, it)).collect();
+    let volumes_by_reference =
+        HashMap::<_, _>::from_iter(all_volumes.iter().flat_map(|it| {
+            [(it.name.to_string(), it), (format!("{VOLUME_ID_PREFIX}{}", it.id), it)]
+        }));
+    let mut seen_ids = HashSet::new();
     let volumes = options.names.iter().map(|name| {
-        volumes_by_name.remove(name).with_context(|| {
+        let volume = volumes_by_reference.get(&name.to_string());
+        volume.filter(|it| seen_ids.insert(&it.id)).with_context(|| {
             format!("there is no volume {name}, or it is named twice. Nothing was changed")
         })
     });

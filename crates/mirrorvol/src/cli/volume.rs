@@ -5,13 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use mirrorvol_api::{
-    AcknowledgeWrites, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, Empty,
-    RenameVolume, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeQuery, VolumeStatus, routes,
+    AcknowledgeWrites, ApiError, CreateVolumes, CreatedVolumes, DEFAULT_MIN_WRITE_REPLICAS, Empty,
+    ErrorCode, RenameVolume, ResizeVolume, SetWriteQuorum, TakeOverVolume, VolumeQuery,
+    VolumeState, VolumeStatus, routes,
 };
-use mirrorvol_core::{id::Name, lineage::WriteQuorum};
+use mirrorvol_core::{id::Name, lineage::WriteQuorum, snapshot::SnapshotName};
 
 use super::{
     Context, POLL_INTERVAL,
@@ -283,6 +284,7 @@ async fn wait_for_existing_volumes(
 ) -> Result<HashSet<Name>> {
     let minimum = request.min_write_replicas.unwrap_or(DEFAULT_MIN_WRITE_REPLICAS);
     let requested_names: HashSet<_> = request.names.iter().collect();
+    let source_id = find_source_id(context, request).await?;
     let (mut last_count, mut progress_time) = (None, Instant::now());
     loop {
         let (unfinished, finished): (Vec<_>, Vec<_>) =
@@ -294,9 +296,19 @@ async fn wait_for_existing_volumes(
                     (Some(it.size_bytes), it.min_write_replicas) == (size_bytes, minimum)
                 })
                 .filter(|it| it.clone.as_ref().map(|it| &it.source) == request.source.as_ref())
+                .filter(|it| it.clone.iter().zip(&source_id).all(|(it, id)| it.source_id == *id))
                 .filter(|volume| volume.limits == request.limits && !volume.is_importing)
                 .filter(|volume| volume.labels == request.labels)
                 .partition(|volume| volume.generation == 0);
+        // Its record may be outdated, and belong to a deleted volume.
+        if let Some(VolumeStatus { name, reason, .. }) =
+            finished.iter().find(|volume| volume.state == VolumeState::Unavailable)
+        {
+            let reason = reason.as_deref().unwrap_or_default();
+            bail!(
+                "volume {name} exists, but is unavailable: {reason}; see `mirrorvol volume status {name}`"
+            );
+        }
         let Some(VolumeStatus { name, .. }) = unfinished.first() else {
             return Ok(finished.into_iter().map(|volume| volume.name).collect());
         };
@@ -315,6 +327,21 @@ async fn wait_for_existing_volumes(
              {CREATION_STALL_TIMEOUT:?}; see `mirrorvol volume status {name}`, and try again"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns `None` without a source, or if it was deleted, as it may be once its clones are flat.
+async fn find_source_id(context: &Context, request: &CreateVolumes) -> Result<Option<String>> {
+    let Some(source) = &request.source else { return Ok(None) };
+    let SnapshotName { volume, snapshot } = source.parse()?;
+    match context.api.fetch_value(routes::GET_SNAPSHOT, &[&volume, &snapshot]).await {
+        Ok(status) => Ok(Some(status.id)),
+        Err(error)
+            if error.downcast_ref().is_some_and(|it: &ApiError| it.code == ErrorCode::NotFound) =>
+        {
+            Ok(None)
+        }
+        Err(error) => Err(error),
     }
 }
 

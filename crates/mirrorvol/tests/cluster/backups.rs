@@ -285,6 +285,20 @@ fn interrupted_imports_are_undone() {
 }
 
 #[test]
+fn volume_does_not_grow_over_the_data_of_an_unfinished_import() {
+    let cluster = start_with_chain();
+    let shell = Shell(&cluster);
+    shell.run_script("for file in 1 2; do mirrorvol backup import copy --input $file; done");
+    let mut import = shell.start_partial_import("copy", "3", 6);
+    let resize = ["volume", "resize", "copy", "--size=32M"];
+    cluster.assert_refused(&resize, "has not ended");
+    import.kill().unwrap();
+    import.wait().unwrap();
+    wait_until("the import is undone", || cluster.run_command(&resize));
+    assert!(shell.read_image("copy")[(10 * MIB + 512) as usize..].iter().all(|&byte| byte == 0));
+}
+
+#[test]
 fn full_import_that_a_crash_has_interrupted_cannot_be_used_or_confirmed() {
     let cluster = start_with_chain();
     let shell = Shell(&cluster);

@@ -6,6 +6,7 @@ mod labels;
 mod lost_keys;
 mod preconditions;
 mod queries;
+mod refused_records;
 mod rename;
 mod resolved_names;
 mod streams;

@@ -95,3 +95,20 @@ fn resumed_removals_spare_a_node_with_another_disk() {
     assert_eq!(responses.each_ref().map(|it| it.get_error()), [(409, "conflict"); 2]);
     assert_eq!(read_state(), "up");
 }
+
+#[test]
+fn clone_of_an_earlier_snapshot_of_that_name_is_not_skipped_as_existing() {
+    let cluster = TestCluster::start(Topology::default());
+    let creation = ["volume", "create", "clone", "--from=vm@daily", "--skip-existing"];
+    cluster.create_volume("vm", MIB);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    cluster.run(&creation);
+    cluster.run(&creation);
+    cluster.run(&["volume", "flatten", "clone", "--wait"]);
+    wait_until("the source is deleted", || {
+        cluster.run_command(&["snapshot", "delete", "vm@daily", "--yes"])
+    });
+    cluster.run(&creation);
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    cluster.assert_refused(&creation, "already exists");
+}
