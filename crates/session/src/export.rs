@@ -1,6 +1,9 @@
 //! The submission and completion of a session's requests.
 
-use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
+use mirrorvol_core::{
+    clones::ParentError,
+    coordinator::{IoError, IoReply, IoRequest},
+};
 
 pub type FirstAttempt = mirrorvol_core::attachment::FirstAttempt<std::time::Instant>;
 
@@ -71,4 +74,19 @@ pub trait Export: Send {
     /// Earlier requests may be outstanding. `has_writes` tells whether any of its commands could
     /// change data.
     fn note_disconnect_command(&mut self, _has_writes: bool) {}
+}
+
+/// Returns whether the same request can succeed later. A frontend that can wait then repeats it.
+pub fn is_error_temporary(error: &IoError) -> bool {
+    match error {
+        IoError::Timeout
+        | IoError::NoSpace
+        | IoError::FormerDiskNeeded { .. }
+        | IoError::Parent(ParentError::Unavailable(_)) => true,
+        IoError::OutOfRange
+        | IoError::Corrupt { .. }
+        | IoError::ReadFailed { .. }
+        | IoError::Superseded
+        | IoError::Parent(ParentError::Corrupt | ParentError::Lost(_)) => false,
+    }
 }

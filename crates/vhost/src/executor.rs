@@ -14,7 +14,7 @@ use std::{
 use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
 use mirrorvol_session::{
     FirstAttempt, MAX_BATCH_BYTES, SEGMENT_BYTES, Submission, Window, compute_segment_charge,
-    split_range,
+    is_error_temporary, split_range,
 };
 use slab::Slab;
 use tokio::time::Instant;
@@ -361,9 +361,7 @@ impl<'a> Executor<'a> {
             }
             Ok(_) => Outcome::Succeeded,
             // QEMU cannot pause a guest for the errors of this device.
-            Err(IoError::Timeout | IoError::NoSpace | IoError::FormerDiskNeeded { .. }) => {
-                Outcome::Delayed
-            }
+            Err(error) if is_error_temporary(&error) => Outcome::Delayed,
             Err(error @ IoError::Superseded) => {
                 tracing::warn!(%error, "failed a guest's request");
                 Outcome::Failed

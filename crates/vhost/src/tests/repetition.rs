@@ -2,7 +2,10 @@
 
 use std::{os::unix::fs::FileExt, time::Duration};
 
-use mirrorvol_core::coordinator::{IoError, IoReply, IoRequest};
+use mirrorvol_core::{
+    clones::ParentError,
+    coordinator::{IoError, IoReply, IoRequest},
+};
 use mirrorvol_session::{FirstAttempt, MemoryPool, SEGMENT_BYTES};
 use zerocopy::IntoBytes;
 
@@ -123,4 +126,24 @@ async fn write_is_not_answered_before_an_earlier_long_write_that_it_overlaps() {
     }
     // After a crash the long write would replace the answered one.
     assert_eq!(device.queues[0].read_base(&device.memory), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_a_clones_parent_delays_a_request_and_its_loss_fails_it() {
+    let (file, pool) = (create_memory_file(), MemoryPool::default());
+    let (mut device, windows) =
+        (create_device(&file, true), [(); 2].map(|()| pool.open_window("test")));
+    let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
+    let mut executor = Executor::new(disk, &windows);
+    write_requests(&file, &[(VIRTIO_BLK_T_IN, 0, 512)]);
+    for (error, expected_count) in
+        [(ParentError::Unavailable("down".into()), 0), (ParentError::Lost("parent".into()), 1)]
+    {
+        let mut batch = Vec::new();
+        executor.take_heads(&mut device).unwrap();
+        executor.fill_batch(&mut device, &mut batch).unwrap();
+        executor.handle_result(&mut device, (batch[0].tag, Err(error.into()))).unwrap();
+        assert_eq!(device.queues[0].read_base(&device.memory), expected_count);
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
 }

@@ -110,6 +110,10 @@ impl CloneHost for Host<'_, '_> {
     }
 }
 
+fn is_gateway(volume: &mut VolumeAccess) -> bool {
+    volume.get_context().owner.kind == OwnerKind::Gateway
+}
+
 impl Io {
     /// Runs `operation` if the volume has a layer.
     fn access_layer(
@@ -126,7 +130,10 @@ impl Io {
     /// A flat clone gets a layer too: a promotion can commit between this record and the acquired one.
     pub fn create_clone_layer(&mut self, volume: &mut VolumeAccess) {
         let config = volume.get_context().config.clones;
-        self.is_copy_enabled = volume.get_context().owner.kind == OwnerKind::Gateway;
+        // In a migration the copy starts with a client's write. Before that, the other gateway may have
+        // the guest, and any write here would fail those that it has to repeat.
+        self.is_copy_enabled =
+            is_gateway(volume) && !volume.get_record().attachments.is_migrating();
         let state = volume.get_record().clone_state.as_ref();
         self.clone_layer = state.map(|it| CloneLayer::new(it.parent.get_layout(), config).into());
     }
@@ -173,6 +180,8 @@ impl Io {
         id: RequestId,
         request: IoRequest,
     ) -> Option<IoRequest> {
+        let is_write = matches!(request, IoRequest::Write { .. } | IoRequest::WriteZeros { .. });
+        self.is_copy_enabled |= is_write && is_gateway(volume);
         let Some(layer) = self.clone_layer.as_mut().filter(|layer| layer.is_needed_for(&request))
         else {
             return Some(request);
@@ -207,7 +216,8 @@ impl Io {
         }
         let is_urgent = volume.get_record().clone_state.as_ref().is_some_and(|it| it.is_urgent);
         let can_write = self.state.is_writable() && volume.is_record_current();
-        let mode = if !self.is_copy_enabled || !can_write || volume.is_draining() {
+        let is_enabled = self.is_copy_enabled || (is_urgent && is_gateway(volume));
+        let mode = if !is_enabled || !can_write || volume.is_draining() {
             CopyMode::Stopped
         } else if volume.list_replicas().any(|replica| replica.is_space_low()) {
             CopyMode::LowSpace

@@ -1,0 +1,195 @@
+//! Which migrations a destination starts, and which it refuses because their dirty page log was lost.
+
+use std::{
+    fs::File,
+    os::{
+        fd::AsRawFd,
+        unix::{fs::FileExt, net::UnixStream},
+    },
+};
+
+use futures_util::poll;
+use mirrorvol_bench::client::{
+    NbdUri,
+    vhost_user::driver::{DRIVER_FEATURES, create_shared_file},
+};
+use vhost::{
+    VhostBackend, VhostUserDirtyLogRegion,
+    vhost_user::{VhostUserFrontend, VhostUserVirtioFeatures},
+};
+
+use super::{
+    attach_guest,
+    scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel},
+};
+use crate::harness::{Disk, MIB, TestCluster, Topology};
+
+/// Those of a front end that logs dirty pages.
+const MIGRATION_FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
+pub const LOG_BYTES: u64 = MEMORY_BYTES / 4096 / 8;
+/// The first has only the marker in the ring.
+const FORMATS: [&str; 2] = ["--cluster-format=6", "--cluster-format=7"];
+
+fn send_log(guest: &ScriptedGuest, log: &File) {
+    let (mmap_size, mmap_handle) = (LOG_BYTES, log.as_raw_fd());
+    let region = VhostUserDirtyLogRegion { mmap_size, mmap_offset: 0, mmap_handle };
+    guest.call_backend(move |frontend| frontend.set_log_base(0, Some(region)));
+}
+
+pub fn start_logging(guest: &ScriptedGuest, log: &File) {
+    send_log(guest, log);
+    guest.call_backend(|frontend| frontend.set_features(MIGRATION_FEATURES));
+}
+
+/// Reconnects like a QEMU that is migrating its guest, or has done so. Returns once the gateway has
+/// opened the volume and read the queues.
+pub fn reconnect_with_log(guest: &mut ScriptedGuest, uri: &NbdUri, log: &File) {
+    guest.channel = connect_channel(uri);
+    Disk::block_on(guest.driver.start_queues(&guest.channel, MIGRATION_FEATURES)).unwrap();
+    send_log(guest, log);
+    Disk::block_on(guest.channel.read_config()).unwrap();
+    guest.call_backend(|frontend| frontend.get_features().map(drop));
+}
+
+struct Migration {
+    cluster: TestCluster,
+    source: ScriptedGuest,
+    source_uri: NbdUri,
+    destination_uri: NbdUri,
+    log: File,
+}
+
+impl Migration {
+    fn attach_gateways(format: &str) -> Self {
+        let topology = Topology { gateways: 2, ..Topology::default() };
+        let cluster = TestCluster::start_with_options(topology, &[format]);
+        cluster.create_volume("vm", MIB);
+        let source_uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
+        let mut source = ScriptedGuest::start(&source_uri);
+        let destination_uri = attach_guest(&cluster, "vm", "gateway-1", &["--migrate"]);
+        source.write_block(0, 1);
+        let log = create_shared_file(LOG_BYTES).unwrap();
+        Self { cluster, source, source_uri, destination_uri, log }
+    }
+
+    fn read_under_logging(&mut self) {
+        start_logging(&self.source, &self.log);
+        self.source.verify_block(0, 1);
+    }
+
+    fn crash_source_gateway(&self) {
+        self.cluster.kill(&["gateway-0"]);
+        self.cluster.start_processes(&["gateway-0"]);
+    }
+
+    /// QEMU clears the bits that it reads.
+    fn read_log(&self) {
+        self.log.write_all_at(&[0; LOG_BYTES as usize], 0).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_destination_starts(&self) {
+        let mut destination = self.source.copy_guest(&self.destination_uri);
+        destination.start_queues();
+        destination.verify_block(0, 1);
+        Disk::block_on(destination.channel.disconnect()).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_destination_is_refused(&self) {
+        let (cluster, mut destination) =
+            (&self.cluster, self.source.copy_guest(&self.destination_uri));
+        let (_announcements, backend_end) = UnixStream::pair().unwrap();
+        destination.call_backend(move |it| it.set_backend_request_fd(&backend_end.as_raw_fd()));
+        let id = cluster.get_status("vm").attachments[1].id.clone();
+        destination.start_write(1, 0, 2);
+        let mut start =
+            Box::pin(destination.driver.start_queues(&destination.channel, DRIVER_FEATURES));
+        assert!(Disk::block_on(async { poll!(&mut start) }).is_pending());
+        cluster.wait_for_status("vm", "has only the source", |it| it.attachments.len() == 1);
+        cluster.wait_for_log("gateway-1", "memory may be stale");
+        // QEMU would run the guest after a reply, and also after a close.
+        for command in ["restart", "kill"] {
+            cluster.control_processes(command, &["gateway-1"]).unwrap();
+        }
+        cluster.start_processes(&["gateway-1"]);
+        cluster.run(&["volume", "detach", "vm", "--attachment", &id]);
+        assert!(Disk::block_on(async { poll!(&mut start) }).is_pending());
+    }
+}
+
+#[test]
+fn destination_starts_unless_the_source_has_lost_its_dirty_log() {
+    for format in FORMATS {
+        let mut migration = Migration::attach_gateways(format);
+        // The migration is cancelled before the source reconnects.
+        migration.read_under_logging();
+        migration.crash_source_gateway();
+        migration.source.reconnect(&migration.source_uri);
+        migration.read_under_logging();
+        migration.source.stop_queues();
+        migration.assert_destination_starts();
+
+        // The source reconnects in time, and marks all pages.
+        migration.source.start_queues();
+        migration.read_under_logging();
+        migration.crash_source_gateway();
+        reconnect_with_log(&mut migration.source, &migration.source_uri, &migration.log);
+        migration.cluster.control_processes("restart", &["gateway-0"]).unwrap();
+        migration.source.stop_queues();
+        migration.assert_destination_starts();
+
+        // The source reconnects after the migration's end, so QEMU never reads that log.
+        migration.source.start_queues();
+        migration.read_under_logging();
+        migration.crash_source_gateway();
+        reconnect_with_log(&mut migration.source, &migration.source_uri, &migration.log);
+        migration.assert_destination_is_refused();
+        migration.source.verify_block(0, 1);
+    }
+}
+
+#[test]
+fn death_after_the_last_reply_is_refused_and_the_next_migration_is_not() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    migration.source.stop_queues();
+    migration.cluster.kill(&["gateway-0"]);
+    migration.assert_destination_is_refused();
+    migration.destination_uri = attach_guest(&migration.cluster, "vm", "gateway-1", &["--migrate"]);
+    migration.assert_destination_starts();
+}
+
+#[test]
+fn guest_leaves_a_gateway_that_died_during_a_cancelled_migration() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    migration.cluster.kill(&["gateway-0"]);
+    let id = &migration.cluster.get_status("vm").attachments[1].id;
+    migration.cluster.run(&["volume", "detach", "vm", "--attachment", id]);
+    migration.destination_uri = attach_guest(&migration.cluster, "vm", "gateway-1", &["--migrate"]);
+    migration.assert_destination_starts();
+}
+
+#[test]
+fn destination_starts_after_the_source_has_read_its_log_and_is_detached() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    migration.source.stop_queues();
+    migration.read_log();
+    let id = &migration.cluster.get_status("vm").attachments[0].id;
+    migration.cluster.run(&["volume", "detach", "vm", "--attachment", id]);
+    migration.assert_destination_starts();
+}
+
+#[test]
+fn paused_guest_migrates_after_a_restart_of_its_gateway() {
+    for format in FORMATS {
+        let mut migration = Migration::attach_gateways(format);
+        migration.source.stop_queues();
+        migration.crash_source_gateway();
+        migration.source.reconnect(&migration.source_uri);
+        start_logging(&migration.source, &migration.log);
+        migration.assert_destination_starts();
+    }
+}
