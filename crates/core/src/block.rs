@@ -9,8 +9,12 @@ use twox_hash::XxHash3_128;
 pub const BLOCK_BYTES: usize = 4096;
 pub const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 pub const CHECKSUM_BYTES: usize = 16;
-/// The most data blocks in one write, read or resync message.
+/// The most data blocks in one read or resync message, and in one aligned write.
 pub const MAX_MESSAGE_BLOCKS: u64 = 64;
+/// A client's write of up to this length is one log record, so it takes effect wholly or not at all.
+pub const MAX_ATOMIC_WRITE_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_LENGTH;
+/// The blocks that such a write touches if it is not aligned. See `Feature::UnalignedRecords`.
+pub const MAX_WRITE_BLOCKS: u64 = MAX_MESSAGE_BLOCKS + 1;
 /// The most checksums in one table read.
 pub const MAX_CHECKSUM_BLOCKS: u64 = 16 * 1024;
 /// Just below the largest file that ext4 supports.

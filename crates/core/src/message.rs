@@ -23,9 +23,9 @@ use crate::{
     snapshot::SnapshotArea,
 };
 
-/// The size of a paced bulk write's parts. One of them ahead of a small write adds less than that
-/// write's own latency.
-pub const PACED_PART_BYTES: usize = 64 << 10;
+/// A shorter write is never paced. One of them ahead of a small write adds less than that write's own
+/// latency.
+pub const MIN_PACED_WRITE_BYTES: usize = 64 << 10;
 /// No `OwnerReply::BulkRate` is lower.
 pub const MIN_BULK_BYTES_PER_SECOND: u64 = 16 << 20;
 /// The ids of an owner's requests to one particular replica start here. Those of its reads and

@@ -10,6 +10,7 @@ use crate::{
     bitmap::{IntentBitmap, PeerDirtySet, RegionSet, list_departed_members},
     block::{
         BLOCK_BYTES, Blocks, ChecksumKey, Checksums, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES,
+        MAX_WRITE_BLOCKS,
     },
     counter::{Epoch, Sequence},
     format::Gated,
@@ -135,7 +136,7 @@ impl Write {
         volume.contains_extent(self.extent)
             && match &self.content {
                 Content::Data(blocks) => {
-                    block_count <= MAX_MESSAGE_BLOCKS && blocks.has_block_count(block_count)
+                    block_count <= MAX_WRITE_BLOCKS && blocks.has_block_count(block_count)
                 }
                 Content::Zeros { .. } => true,
                 Content::ConflictMark => block_count <= MAX_MESSAGE_BLOCKS,

@@ -71,7 +71,10 @@ impl OwnerProcess {
             events: EventReporter::new(identity.name.clone(), metadata.clone(), registry),
             parent_cache: ParentCache::new(registry),
             identity,
-            config,
+            config: CoordinatorConfig {
+                active_format: metadata.get_active_format().clone(),
+                ..config
+            },
             drivers: Mutex::default(),
             ended_owners: Mutex::default(),
             resolver: AddressResolver::new(&metadata),

@@ -17,6 +17,8 @@ pub enum Check {
     UnrecoveredBlock,
     /// P2: the reads and writes of a sector are not linearizable.
     StaleRead,
+    /// A write of at most `MAX_ATOMIC_WRITE_BYTES` has taken effect in part.
+    TornWrite,
     /// P3: a replica that is not current was chosen for a read or as a resync source.
     StaleReplicaUsed,
     /// P4: a diverged history was overwritten without an operator's choice.

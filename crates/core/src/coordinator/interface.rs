@@ -8,6 +8,7 @@ use crate::{
     classification::Verdict,
     clones::{CloneConfig, ParentError, ParentQuery},
     counter::Sequence,
+    format::ActiveFormat,
     id::{AckedPositionFileId, Name},
     lineage::Generation,
     message::{NodeError, Request},
@@ -29,6 +30,7 @@ pub struct CoordinatorConfig {
     /// The file in which this process saves its acked positions.
     pub acked_position_file_id: Option<AckedPositionFileId>,
     pub clones: CloneConfig,
+    pub active_format: ActiveFormat,
 }
 
 impl Default for CoordinatorConfig {
@@ -41,6 +43,7 @@ impl Default for CoordinatorConfig {
             max_target_lag_count: super::backlog::MAX_WRITE_COUNT as u64,
             acked_position_file_id: None,
             clones: CloneConfig::default(),
+            active_format: ActiveFormat::default(),
         }
     }
 }

@@ -79,8 +79,11 @@ impl Window {
     }
 
     pub fn is_full(&self) -> bool {
-        self.entries.len() >= MAX_WINDOW_WRITES
-            || self.data_bytes + MAX_MESSAGE_BLOCKS as usize * BLOCK_BYTES > MAX_WINDOW_BYTES
+        self.entries.len() >= MAX_WINDOW_WRITES || !self.can_add_data(MAX_MESSAGE_BLOCKS)
+    }
+
+    pub fn can_add_data(&self, block_count: u64) -> bool {
+        self.data_bytes + block_count as usize * BLOCK_BYTES <= MAX_WINDOW_BYTES
     }
 
     /// Yields the writes that overlap `extent`, newest first.

@@ -14,6 +14,7 @@ mod wire;
 
 use std::{
     fmt,
+    hash::{Hash, Hasher},
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -94,6 +95,8 @@ define_features! {
     Clones = 6, "clones";
     /// A node's registration names its host, and etcd has a record of each gateway and controller.
     Inventory = 6, "hosts and lists of stopped daemons";
+    /// A write's log record can have `MAX_WRITE_BLOCKS` blocks. Earlier releases refuse more than 64.
+    UnalignedRecords = 7, "atomic unaligned writes of 256 KiB";
     /// A clone's record shows that its copy can restart without the cursor.
     CompleteZeroMarks = 7, "restarts of a clone's copy";
 }
@@ -117,6 +120,12 @@ pub struct ActiveFormat(Arc<AtomicU8>);
 impl Default for ActiveFormat {
     fn default() -> Self {
         Self::new(Format::OLDEST)
+    }
+}
+
+impl Hash for ActiveFormat {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.get_format().hash(hasher);
     }
 }
 

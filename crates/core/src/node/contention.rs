@@ -14,7 +14,7 @@ use crate::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     format::{ActiveFormat, Feature},
     id::VolumeId,
-    message::{MIN_BULK_BYTES_PER_SECOND, OwnerReply, PACED_PART_BYTES},
+    message::{MIN_BULK_BYTES_PER_SECOND, MIN_PACED_WRITE_BYTES, OwnerReply},
 };
 
 /// For how long a small write protects its volume.
@@ -28,7 +28,7 @@ const EXIT_BYTES_PER_SECOND: u64 = MIN_BULK_BYTES_PER_SECOND / 4;
 /// The rate changes at most half as often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A leaky bucket of one volume's writes of `PACED_PART_BYTES` or more.
+/// A leaky bucket of one volume's writes of `MIN_PACED_WRITE_BYTES` or more.
 #[derive(Clone, Copy, Default)]
 struct LargeWrites {
     level_bytes: u64,
@@ -72,7 +72,7 @@ impl ContentionDetector {
     /// Returns whether this is a bulk writer's write beside the small writes of another volume. A bulk
     /// writer's own short writes protect nothing, or two of them would slow each other down.
     pub fn record_write(&mut self, volume: VolumeId, data_bytes: usize, now: Duration) -> bool {
-        if data_bytes >= PACED_PART_BYTES {
+        if data_bytes >= MIN_PACED_WRITE_BYTES {
             self.large_writes.retain(|_, writes| writes.get_level(now) > 0);
             self.large_writes.entry(volume).or_default().add_write(data_bytes, now);
         }
@@ -81,7 +81,7 @@ impl ContentionDetector {
             return small_writes
                 .any(|&(other, time)| other != volume && now < time + SMALL_WRITER_TIME);
         }
-        if (1..PACED_PART_BYTES).contains(&data_bytes) {
+        if (1..MIN_PACED_WRITE_BYTES).contains(&data_bytes) {
             let previous = self.small_writes[0].replace((volume, now));
             if previous.is_some_and(|(other, _)| other != volume) {
                 self.small_writes[1] = previous;

@@ -8,6 +8,9 @@
 //! A failed write may take effect at any later time or never, with one limit that clients which
 //! resend depend on: it never replaces an acknowledged write that started after it had failed.
 //! Once read, it must stay.
+//!
+//! A data write of up to `MAX_ATOMIC_SECTOR_COUNT` sectors has taken effect in all of them by the end
+//! of the first read that returns any of them.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -17,6 +20,8 @@ use crate::history::{Content, DISCONNECTION_ERROR, Event, Operation, Request, Ti
 
 /// Requests are indexed by aligned ranges of this many sectors.
 const BUCKET_SECTOR_COUNT: u64 = 8;
+/// The documented size of an atomic write, 256 KiB.
+const MAX_ATOMIC_SECTOR_COUNT: u64 = 512;
 const NEVER: Time = Time::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +34,8 @@ pub enum ViolationKind {
     LostWrite,
     /// A failed write replaced an acknowledged one that started after the failure.
     LateFailedWrite,
+    /// A read returned an atomic write, and a later one found that write missing in another sector.
+    TornWrite,
     /// A request succeeded while no running replica could be proven current.
     MissingRefusal,
     /// A request failed or lost its connection during planned restarts.
@@ -86,6 +93,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
     requests.sort_unstable_by_key(|request| request.start);
     let mut summary =
         HistorySummary { required_refusal_count: refusals.len(), ..HistorySummary::default() };
+    let first_reads = find_first_reads(&requests);
     let mut buckets: BTreeMap<(u64, u64), Vec<&Request>> = BTreeMap::new();
     for request in requests {
         let Range { start, end } = request.sectors;
@@ -125,10 +133,29 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             let requests = requests.iter().filter(|request| request.sectors.contains(&index));
             let (reads, writes): (Vec<_>, Vec<_>) =
                 requests.partition(|request| request.operation == Operation::Read);
-            check_sector(index, &writes, &reads)?;
+            if let Err(violation) = check_sector(index, &writes, &reads, &first_reads) {
+                check_sector(index, &writes, &reads, &FirstReads::new())?;
+                return Err(Violation { kind: ViolationKind::TornWrite, ..violation });
+            }
         }
     }
     Ok(summary)
+}
+
+/// By the start of a write, the read that ended first among those that returned any of its sectors.
+type FirstReads<'a> = BTreeMap<Time, &'a Request>;
+
+fn find_first_reads<'a>(requests: &[&'a Request]) -> FirstReads<'a> {
+    let mut first_reads = FirstReads::new();
+    for &read in requests {
+        for (content, _) in &read.contents {
+            if let Content::Write(id) = content {
+                let first = first_reads.entry(*id).or_insert(read);
+                *first = std::cmp::min_by_key(*first, read, |it| it.end);
+            }
+        }
+    }
+    first_reads
 }
 
 /// A write and the reads that returned it.
@@ -153,6 +180,18 @@ impl<'a> Group<'a> {
             later.iter().copied().filter(|it| it.error.is_none()).min_by_key(|it| it.end)
         });
         Self { write, first_ended: write, last_started: write, successor }
+    }
+
+    /// The read may be of other sectors, so it bounds only the end of an atomic write.
+    fn add_first_read(mut self, first_reads: &FirstReads<'a>) -> Self {
+        let Range { start, end } = self.write.sectors;
+        if end - start <= MAX_ATOMIC_SECTOR_COUNT
+            && let Some(read) = first_reads.get(&self.write.start)
+            && read.end < self.get_first_end()
+        {
+            self.first_ended = read;
+        }
+        self
     }
 
     fn add_read(mut self, read: &'a Request) -> Self {
@@ -202,9 +241,15 @@ impl<'a> GroupIndex<'a> {
 }
 
 /// `writes` and `reads` are ordered by start.
-fn check_sector(index: u64, writes: &[&Request], reads: &[&Request]) -> Result<(), Violation> {
+fn check_sector<'a>(
+    index: u64,
+    writes: &[&'a Request],
+    reads: &[&'a Request],
+    first_reads: &FirstReads<'a>,
+) -> Result<(), Violation> {
     let fail = |kind, requests: &[&Request]| Err(build_violation(kind, index, requests));
-    let mut groups: Vec<_> = writes.iter().map(|write| Group::new(write, writes)).collect();
+    let mut groups: Vec<_> =
+        writes.iter().map(|write| Group::new(write, writes).add_first_read(first_reads)).collect();
     let mut zero_reads = Vec::new();
     for read in reads {
         let write_index = match read.get_content(index) {

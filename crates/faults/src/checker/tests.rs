@@ -83,6 +83,27 @@ fn failed_write_that_was_read_never_disappears() {
 }
 
 #[test]
+fn failed_write_of_up_to_256_kib_that_was_read_in_one_sector_is_in_all() {
+    let read_sector = |interval, index, content| Request {
+        sectors: index..index + 1,
+        ..build_read(interval, content)
+    };
+    for (sector_count, second_interval, expected) in
+        [(512, 8..9, Some(TornWrite)), (513, 8..9, None), (512, 6..9, None)]
+    {
+        for old_content in [Zeros, Write(1)] {
+            let mut requests = vec![
+                Request { sectors: 1..1 + sector_count, ..build_failed_write(3..4) },
+                read_sector(5..7, 1, Write(3)),
+                read_sector(second_interval.clone(), 8, old_content),
+            ];
+            requests.extend((old_content != Zeros).then(|| build_write(1..2)));
+            assert_eq!(find_violation(&requests), expected, "{requests:#?}");
+        }
+    }
+}
+
+#[test]
 fn sector_of_another_index_or_volume_is_invalid() {
     let write = build_write(1..2);
     let decode = |mut read: Request| {

@@ -153,12 +153,17 @@ impl<S: Store> Cluster<S> {
     /// No node and no owner is running yet.
     pub fn new(config: ClusterConfig) -> Self {
         let ClusterConfig { node_count, volumes, hosts, coordinator, node } = config;
-        let create_volume = |(record, layout)| Volume {
-            oracle: Oracle::new(layout, record, node_count),
-            outdated_record: None,
-            revision: 1,
-            is_deleted: false,
-            successor: None,
+        let has_unaligned_records = coordinator.active_format.is_enabled(Feature::UnalignedRecords);
+        let create_volume = |(record, layout)| {
+            let mut oracle = Oracle::new(layout, record, node_count);
+            oracle.set_unaligned_record_support(has_unaligned_records);
+            Volume {
+                oracle,
+                outdated_record: None,
+                revision: 1,
+                is_deleted: false,
+                successor: None,
+            }
         };
         Self {
             continuity: Continuity::default(),

@@ -483,6 +483,7 @@ impl Oracle {
         let max_sequence = self.history.find_max_sequence();
         let reset = Adoption { max_sequence, ..self.create_adoption(position, epoch) };
         self.resets.push(reset);
+        self.atomic_writes.forget_reads();
         let blank_image = self.layout.create_image();
         let image = self.history.get_image(position).unwrap_or(&blank_image);
         let later_images = self.history.list_later_images(position, self.record.get_head_id());

@@ -3,6 +3,7 @@
 //! It sees client requests and replies, changes of the volume record, and the records that nodes
 //! append. It shares no decision logic with the protocol.
 
+mod atomicity;
 mod clones;
 mod conflicts;
 mod copies;
@@ -26,6 +27,7 @@ use mirrorvol_core::{
 };
 
 use self::{
+    atomicity::AtomicWrites,
     clones::ParentModel,
     copies::BlockDamage,
     current_blocks::WriteLog,
@@ -83,6 +85,7 @@ pub struct Oracle {
     request_count: u32,
     requests: BTreeMap<Stamp, PendingRequest>,
     acknowledged_writes: BTreeSet<Stamp>,
+    atomic_writes: AtomicWrites,
     /// The writes that a node has saved in a file before a resync discarded them.
     saved_writes: BTreeSet<Stamp>,
     history: History,
@@ -150,6 +153,7 @@ impl Oracle {
             request_count: 0,
             requests: BTreeMap::new(),
             acknowledged_writes: BTreeSet::new(),
+            atomic_writes: AtomicWrites::default(),
             saved_writes: BTreeSet::new(),
             history: History::default(),
             write_log: WriteLog::default(),

@@ -118,6 +118,21 @@ impl Register {
         self.find_candidates(value, NEVER - 1).next().is_none()
     }
 
+    /// Returns the write that a read of `value` at `start` has seen, if only one is possible.
+    pub fn identify_write(&self, value: Stamp, start: Instant) -> Option<Stamp> {
+        let mut candidates = self.find_candidates(value, start);
+        let write = self.versions[candidates.next()?].write;
+        candidates.next().is_none().then_some(write)
+    }
+
+    /// Yields the writes that started after `write` had taken effect.
+    pub fn list_later_writes(&self, write: Stamp) -> impl Iterator<Item = Stamp> {
+        let versions = self.versions.iter().filter(|version| version.write == write);
+        let finish = versions.map(|version| version.earliest_finish).max().unwrap_or(NEVER);
+        let later = self.versions.iter().filter(move |version| finish < version.write_start);
+        later.map(|version| version.write)
+    }
+
     /// Records an observation of `value` between `start` and `now`. Returns whether it is valid.
     pub fn observe_value(&mut self, value: Stamp, start: Instant, now: Instant) -> bool {
         let candidates: Vec<_> = self.find_candidates(value, start).take(2).collect();

@@ -255,6 +255,7 @@ impl Oracle {
             && before.replica.summary.is_damaged
             && !after.replica.summary.is_damaged;
         if let ReplicaRecord::Write { write, .. } = &record {
+            self.check_logged_write(write.extent, &after.image)?;
             self.record_snapshot_write(write, &after);
             self.check_revert_write(write, &after)?;
         }

@@ -83,6 +83,7 @@ impl Oracle {
         if let OperationKind::WriteZeros { .. } = operation.kind {
             self.parent.record_zeroing(self.layout.find_indexes(operation.sectors.clone()));
         }
+        self.record_atomic_write(stamp, &operation);
         let pending = PendingRequest { operation, start, epoch };
         pending.register_write(stamp, &self.layout, &mut self.registers);
         self.requests.insert(stamp, pending);
@@ -226,6 +227,9 @@ impl Oracle {
         value: Stamp,
     ) -> CheckResult {
         for index in indexes {
+            if let Some(write) = self.registers[index].identify_write(value, request.start) {
+                self.check_atomic_read(index, write, request.start)?;
+            }
             let register = &mut self.registers[index];
             ensure!(
                 register.observe_value(value, request.start, self.clock),

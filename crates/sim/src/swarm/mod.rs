@@ -116,6 +116,7 @@ impl Run {
             parent_behavior = clones::generate_clones(&mut rng, &mut config, &profile);
             storage_config.active_format = ActiveFormat::new(Format::NEWEST);
         }
+        config.coordinator.active_format = storage_config.active_format.clone();
         trace.record_line(
             Duration::ZERO,
             format_args!("{profile:?} {timing:?} {storage_config:?} {:?}", config.coordinator),

@@ -2,6 +2,7 @@
 
 mod acked_position_scenarios;
 mod announcement_scenarios;
+mod atomicity_scenarios;
 mod attachment_command_scenarios;
 mod attachment_fixture;
 mod attachment_name_scenarios;

@@ -10,6 +10,7 @@ use mirrorvol_core::{
     block::{BLOCK_BYTES, MAX_MESSAGE_BLOCKS},
     coordinator::{CoordinatorConfig, IoReply, RequestId},
     counter::Sequence,
+    format::{ActiveFormat, Format},
     lineage::RETAINED_GENERATION_COUNT,
     message::{OwnerRequest, PeerRequest, Request},
     node::{NodeConfig, NodeStatistics},
@@ -124,7 +125,10 @@ impl Script {
             node_count,
             volumes: vec![(record, layout)],
             hosts: vec![(OwnerKind::Gateway, 0); HOST_COUNT],
-            coordinator: CoordinatorConfig::default(),
+            coordinator: CoordinatorConfig {
+                active_format: ActiveFormat::new(Format::NEWEST),
+                ..CoordinatorConfig::default()
+            },
             node: NodeConfig::default(),
         };
         let simulation =

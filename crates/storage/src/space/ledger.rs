@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::block::{Extent, MAX_MESSAGE_BLOCKS};
+use mirrorvol_core::block::{Extent, MAX_WRITE_BLOCKS};
 
 use super::{SpaceMeasurement, cost::estimate_extent_bytes, retention::WINDOW_SLOT_BYTES};
 use crate::config::StorageConfig;
@@ -119,7 +119,7 @@ impl Ledger {
         let slot_bytes = measurement.slot_bytes;
         let usable_bytes = measurement.reserve_bytes.saturating_add(room_bytes);
         // This extent crosses a page boundary in every file.
-        let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_MESSAGE_BLOCKS };
+        let largest_write = Extent { first_block: (1 << 31) - 1, block_count: MAX_WRITE_BLOCKS };
         let mut ledger = Self {
             min_reserve_bytes,
             replica_count,

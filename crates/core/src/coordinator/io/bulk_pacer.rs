@@ -1,18 +1,18 @@
 //! Paces a volume's bulk writes while a node reports that they delay other volumes.
 //!
-//! They go in short parts, at no more than the lowest rate that a node has reported. Up to that rate
+//! They go in whole log records, the parts, at no more than the lowest rate that a node has reported. Up to that rate
 //! a part is sent when all earlier writes are acknowledged, or earlier if the volume would otherwise
 //! get less than `OVERLAP_BYTES_PER_SECOND`.
 
 use std::time::Duration;
 
-use crate::message::{MIN_BULK_BYTES_PER_SECOND, PACED_PART_BYTES, SessionId};
+use crate::message::{MIN_BULK_BYTES_PER_SECOND, MIN_PACED_WRITE_BYTES, SessionId};
 
 /// For how long a node's report applies. It outlasts the pauses of a writer that works in bursts.
 const CONTENTION_TIME: Duration = Duration::from_millis(500);
 const OVERLAP_BYTES_PER_SECOND: u64 = 140 << 20;
 /// After a pause, a part and at most this much more are sent at once.
-const MAX_BURST_BYTES: usize = 9 * PACED_PART_BYTES / 2;
+const MAX_BURST_BYTES: usize = 9 * MIN_PACED_WRITE_BYTES / 2;
 
 #[derive(Clone, Default, Hash)]
 pub struct BulkPacer {
@@ -66,12 +66,12 @@ mod tests {
             }
             let mut part_count = 0;
             while pacer.get_part_time(part_count > 0) <= now {
-                pacer.record_part(PACED_PART_BYTES, now);
+                pacer.record_part(MIN_PACED_WRITE_BYTES, now);
                 part_count += 1;
             }
             part_counts.push(part_count);
         }
-        let sent_mib = (part_counts.iter().sum::<usize>() * PACED_PART_BYTES) >> 20;
+        let sent_mib = (part_counts.iter().sum::<usize>() * MIN_PACED_WRITE_BYTES) >> 20;
         (sent_mib, part_counts.into_iter().max().unwrap())
     }
 

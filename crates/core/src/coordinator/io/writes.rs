@@ -1,7 +1,10 @@
 //! Writes that wait to be sequenced, read-modify-write of partial blocks, and repair.
 //!
+//! A request of up to `MAX_ATOMIC_WRITE_BYTES` changes its blocks in one log record.
+//!
 //! Writes are sequenced in the order of their arrival, except that a client's write passes the paced
-//! parts of other clients' writes that it does not overlap.
+//! parts of client requests that it does not overlap. So no request is answered before an earlier one
+//! that overlaps it, which the next owner would repeat over it.
 //!
 //! A block that a waiting write covers only
 //! partly is pinned: its content is fetched once, and every later write to it updates the pin. So
@@ -20,14 +23,18 @@ use super::{
     requests::{BLOCK_LENGTH, Requests, cover_bytes, split_bytes},
 };
 use crate::{
-    block::{BLOCK_BYTES, Blocks, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
+    block::{
+        BLOCK_BYTES, Blocks, Extent, MAX_ATOMIC_WRITE_BYTES, MAX_MESSAGE_BLOCKS, MAX_WRITE_BLOCKS,
+        ZERO_BLOCK,
+    },
     coordinator::{
         interface::IoRequest,
         volume_access::VolumeAccess,
         window::{Origin, Serial},
     },
+    format::Feature,
     id::Name,
-    message::{MAX_RESERVED_BLOCKS, PACED_PART_BYTES},
+    message::{MAX_RESERVED_BLOCKS, MIN_PACED_WRITE_BYTES},
     replica::{Content, Write},
 };
 
@@ -37,13 +44,16 @@ const MAX_ZERO_BLOCKS: u64 = MAX_RESERVED_BLOCKS;
 /// running can exceed it.
 pub const MAX_REPAIR_COUNT: usize = 1024;
 
+static ATOMIC_ZEROS: [u8; MAX_ATOMIC_WRITE_BYTES as usize] = [0; _];
+
 #[derive(Clone, Hash)]
 struct WaitingWrite {
     origin: Origin,
     extent: Extent,
     payload: Payload,
-    /// It is a part of a bulk write under contention, and waits for `BulkPacer`.
-    is_paced: bool,
+    /// Set for a part of a bulk write under contention, which waits for `BulkPacer`. It has the blocks
+    /// of the whole request, including those of the parts that are sequenced.
+    paced_request: Option<Extent>,
 }
 
 #[derive(Clone, Hash)]
@@ -262,7 +272,9 @@ impl Writes {
     ) -> usize {
         match request {
             IoRequest::Write { offset_bytes, data } => {
-                self.queue_write(volume, reads, serial, offset_bytes, data)
+                let is_paced = data.len() >= MIN_PACED_WRITE_BYTES
+                    && self.pacer.get_rate(volume.get_time()).is_some();
+                self.queue_write(volume, reads, serial, offset_bytes, data, is_paced)
             }
             IoRequest::WriteZeros { keep_allocated, .. } => {
                 self.queue_zeros(volume, reads, serial, request.get_bytes(), keep_allocated)
@@ -278,13 +290,13 @@ impl Writes {
         serial: Serial,
         offset_bytes: u64,
         data: Bytes,
+        is_paced: bool,
     ) -> usize {
-        let is_paced =
-            data.len() >= PACED_PART_BYTES && self.pacer.get_rate(volume.get_time()).is_some();
-        let part_blocks =
-            if is_paced { (PACED_PART_BYTES / BLOCK_BYTES) as u64 } else { MAX_MESSAGE_BLOCKS };
-        let parts = split_bytes(offset_bytes..offset_bytes + data.len() as u64, part_blocks);
-        parts
+        let bytes = offset_bytes..offset_bytes + data.len() as u64;
+        let paced_request = is_paced.then(|| cover_bytes(&bytes));
+        let is_one_record = data.len() as u64 <= MAX_ATOMIC_WRITE_BYTES
+            && volume.get_context().config.active_format.is_enabled(Feature::UnalignedRecords);
+        split_bytes(bytes, if is_one_record { MAX_WRITE_BLOCKS } else { MAX_MESSAGE_BLOCKS })
             .map(|part| {
                 let indexes =
                     (part.start - offset_bytes) as usize..(part.end - offset_bytes) as usize;
@@ -297,7 +309,7 @@ impl Writes {
                 }
                 let payload = Payload::Data { offset_bytes, data };
                 let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
-                let write = WaitingWrite { origin, extent, payload, is_paced };
+                let write = WaitingWrite { origin, extent, payload, paced_request };
                 self.push_waiting(volume, reads, write, &[]);
             })
             .count()
@@ -313,15 +325,24 @@ impl Writes {
     ) -> usize {
         let start = bytes.start.next_multiple_of(BLOCK_LENGTH).min(bytes.end);
         let end = (bytes.end / BLOCK_LENGTH * BLOCK_LENGTH).max(start);
+        // Only a data record can change partial and whole blocks together. It stores no zero block,
+        // so an allocation follows in a second record, which changes no content.
+        let is_one_data_record =
+            bytes != (start..end) && bytes.end - bytes.start <= MAX_ATOMIC_WRITE_BYTES;
+        let (data_ranges, whole_blocks) = if is_one_data_record {
+            ([bytes, 0..0], if keep_allocated { start..end } else { 0..0 })
+        } else {
+            ([bytes.start..start, end..bytes.end], start..end)
+        };
         let mut part_count = 0;
-        for edge in [bytes.start..start, end..bytes.end] {
-            let zeros = Bytes::from_static(&ZERO_BLOCK[..(edge.end - edge.start) as usize]);
-            part_count += self.queue_write(volume, reads, serial, edge.start, zeros);
+        for range in data_ranges {
+            let zeros = Bytes::from_static(&ATOMIC_ZEROS[..(range.end - range.start) as usize]);
+            part_count += self.queue_write(volume, reads, serial, range.start, zeros, false);
         }
-        for part in split_bytes(start..end, MAX_ZERO_BLOCKS) {
+        for part in split_bytes(whole_blocks, MAX_ZERO_BLOCKS) {
             let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
             let payload = Payload::Zeros { keep_allocated };
-            let write = WaitingWrite { origin, extent, payload, is_paced: false };
+            let write = WaitingWrite { origin, extent, payload, paced_request: None };
             self.push_waiting(volume, reads, write, &[]);
             part_count += 1;
         }
@@ -339,7 +360,8 @@ impl Writes {
         let extent = Extent::from_block(block);
         if volume.get_record().volume.contains_extent(extent) && self.repairs.insert(block) {
             let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
-            let write = WaitingWrite { origin: Origin::Repair, extent, payload, is_paced: false };
+            let write =
+                WaitingWrite { origin: Origin::Repair, extent, payload, paced_request: None };
             self.push_waiting(volume, reads, write, &excluded_nodes);
         }
     }
@@ -392,7 +414,7 @@ impl Writes {
         let Some(next) = self.waiting.front() else { return false };
         let is_window_empty = volume.get_window().is_empty();
         let part_time = self.pacer.get_part_time(!is_window_empty);
-        if !next.is_paced || part_time <= volume.get_time() {
+        if next.paced_request.is_none() || part_time <= volume.get_time() {
             return self.is_ready(next, volume);
         }
         let index = self.find_passing_write(requests);
@@ -411,12 +433,14 @@ impl Writes {
     /// Returns the index of the first write that is not paced, if it may precede the earlier ones.
     /// Snapshots rely on the position of the owner's own writes among all others.
     fn find_passing_write(&self, requests: &Requests) -> Option<usize> {
-        let index = self.waiting.iter().position(|write| !write.is_paced)?;
+        let index = self.waiting.iter().position(|write| write.paced_request.is_none())?;
         let is_of_client = |write: &WaitingWrite| matches!(write.origin, Origin::Client(serial) if requests.is_of_client(serial));
         let (write, mut earlier) = (&self.waiting[index], self.waiting.range(..index));
-        (is_of_client(write)
-            && earlier.all(|it| is_of_client(it) && !it.extent.overlaps(write.extent)))
-        .then_some(index)
+        let is_disjoint = |it: &WaitingWrite| {
+            it.paced_request.is_some_and(|extent| !extent.overlaps(write.extent))
+        };
+        (is_of_client(write) && earlier.all(|it| is_of_client(it) && is_disjoint(it)))
+            .then_some(index)
     }
 
     /// Returns whether `write` has its blocks, and the window has room for it.
@@ -424,6 +448,8 @@ impl Writes {
         let conflicts = &volume.get_record().status.lost_blocks.format_4_conflicts;
         write.list_partial_blocks().all(|block| self.get_pinned_block(block).is_some())
             && !volume.get_window().is_full()
+            && (matches!(write.payload, Payload::Zeros { .. })
+                || volume.get_window().can_add_data(write.extent.block_count))
             // A successor would mark these blocks again.
             && conflicts.count_in_range(write.extent.to_range()) == 0
     }
@@ -431,7 +457,7 @@ impl Writes {
     /// Gives the first waiting write the next sequence. Requires `poll_next_write`.
     pub fn sequence_next(&mut self, volume: &VolumeAccess, reads: &mut Reads) -> (Write, Origin) {
         let next = self.waiting.pop_front().expect("the queue has a first write");
-        if next.is_paced {
+        if next.paced_request.is_some() {
             self.pacer
                 .record_part(next.extent.block_count as usize * BLOCK_BYTES, volume.get_time());
         }
