@@ -10,5 +10,5 @@
   `restarted_controller_completes_the_interrupted_detach_of_an_isolated_gateways_client` shows the crash. A partition of the controller from the nodes is untested.
 - **Still open:** The client continues while no controller runs and reaches a node of the volume. No fix exists: the gateway sees the same as in an outage of etcd, through which I/O must continue.
   A lease on each attachment would stop every guest in that outage. `client_of_an_isolated_gateway_is_served_until_an_interrupted_detach_is_repeated` tests that rule.
-- **Still open for snapshots:** Their readers have no owner's session, so a node cannot send them the notice. A fix needs a new message, and was not attempted. The command fails, and says that the client may still read.
+- **Snapshots, [fixed later](evacuated-snapshot-reader-served.md):** Their readers have no owner's session, so a node cannot send them the notice. A fix needs a new message, and was not attempted. The command fails, and says that the client may still read.
   `snapshot_reader_of_a_failed_detach_is_served_until_its_gateway_reaches_etcd` tests that rule.

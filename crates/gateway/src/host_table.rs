@@ -2,7 +2,7 @@
 //! of the attachments' sockets.
 //!
 //! Each binding is the empty file `NAME/BOOT_ID.PID.START_TICKS.ID.GATEWAY`, with a suffix for a socket's
-//! writer. So every change is one atomic system call, and the gateways of a host share the table without
+//! writer, and `+from-PID.START_TICKS` for a forked worker. So every change is one atomic system call, and the gateways of a host share the table without
 //! a lock, which a paused one could hold.
 //!
 //! No process survives a restart of the host, so nothing is synced.
@@ -27,8 +27,12 @@ use crate::process::list_exited;
 
 const DIRECTORY_NAME: &str = "mirrorvol-bindings";
 /// A gateway's name has no `+`.
-const KIND_SUFFIXES: [(BindingKind, &str); 2] =
-    [(BindingKind::SocketWriter, "+writer"), (BindingKind::FormerSocketWriter, "+former-writer")];
+const KIND_SUFFIXES: [(BindingKind, &str); 3] = [
+    (BindingKind::SocketWriter, "+writer"),
+    (BindingKind::DisconnectedSocketWriter, "+disconnected-writer"),
+    (BindingKind::FormerSocketWriter, "+former-writer"),
+];
+const PARENT_PREFIX: &str = "+from-";
 const DIRECTORY_MODE: u32 = 0o700;
 /// How soon an exit removes the binding of a name that no client uses any more.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -53,11 +57,20 @@ pub struct HostTable {
 
 fn format_binding(Binding { process, id, gateway, kind }: &Binding) -> String {
     let suffix = KIND_SUFFIXES.iter().find(|it| it.0 == *kind).map_or("", |it| it.1);
-    let ProcessIdentity { boot_id, pid, start_ticks } = process;
-    format!("{boot_id}.{pid}.{start_ticks}.{id}.{gateway}{suffix}")
+    let ProcessIdentity { boot_id, pid, start_ticks, parent } = process;
+    let parent =
+        parent.map_or(String::new(), |(pid, ticks)| format!("{PARENT_PREFIX}{pid}.{ticks}"));
+    format!("{boot_id}.{pid}.{start_ticks}.{id}.{gateway}{suffix}{parent}")
 }
 
 fn parse_binding(file_name: &str) -> Option<Binding> {
+    let (file_name, parent) = match file_name.split_once(PARENT_PREFIX) {
+        Some((stem, parent)) => {
+            let (pid, start_ticks) = parent.split_once('.')?;
+            (stem, Some((pid.parse().ok()?, start_ticks.parse().ok()?)))
+        }
+        None => (file_name, None),
+    };
     let strip_suffix = |(kind, suffix)| Some((kind, file_name.strip_suffix(suffix)?));
     let (kind, stem) =
         KIND_SUFFIXES.into_iter().find_map(strip_suffix).unwrap_or((BindingKind::Name, file_name));
@@ -66,6 +79,7 @@ fn parse_binding(file_name: &str) -> Option<Binding> {
         boot_id: fields.next()?.to_owned(),
         pid: fields.next()?.parse().ok()?,
         start_ticks: fields.next()?.parse().ok()?,
+        parent,
     };
     let id = AttachmentId(u64::from_str_radix(fields.next()?, 16).ok()?);
     Some(Binding { process, id, gateway: fields.next()?.parse().ok()?, kind })
@@ -236,6 +250,23 @@ mod tests {
         }
         assert_eq!(table.list_running("vm").await.unwrap(), std::slice::from_ref(&running));
         assert_eq!(table.list_stored("vm").unwrap(), [running]);
+    }
+
+    #[tokio::test]
+    async fn binding_of_a_forked_worker_lasts_while_it_or_its_parent_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut binding = build_binding("gateway").await;
+        let table = open_table(directory.path(), &binding);
+        let ProcessIdentity { pid, start_ticks, .. } = binding.process;
+        for (name, own_offset, parent_offset, is_kept) in
+            [("a", 1, 0, true), ("b", 0, 1, true), ("c", 1, 2, false)]
+        {
+            binding.process.start_ticks = start_ticks + own_offset;
+            binding.process.parent = Some((pid, start_ticks + parent_offset));
+            table.add_binding(name, &binding).unwrap();
+            let expected = Vec::from_iter(is_kept.then(|| binding.clone()));
+            assert_eq!(table.list_running(name).await.unwrap(), expected, "name={name}");
+        }
     }
 
     #[tokio::test]

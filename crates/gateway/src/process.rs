@@ -1,15 +1,30 @@
 //! The identity and the exit of a client process, from `/proc`.
 
+use std::iter::successors;
+
 use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{
     ProcError, ProcResult,
-    process::{Process, Task},
+    process::{Process, Stat, StatFlags, Task},
     sys::kernel::random,
+};
+use rustix::{
+    io::Errno,
+    process::{Pid, test_kill_process},
 };
 use tokio::task::spawn_blocking;
 
 /// The `start_ticks` of a process that `/proc` does not show.
 const UNKNOWN_START_TICKS: u64 = 0;
+const MAX_FORK_DEPTH: usize = 8;
+
+/// Returns the parent of a process that has forked without `exec`. A daemon starts its own session,
+/// and the adopter of an orphan runs another program.
+fn find_forking_parent(child: &Stat) -> Option<Stat> {
+    let is_forked = child.flags & StatFlags::PF_FORKNOEXEC.bits() != 0;
+    let parent = is_forked.then(|| Process::new(child.ppid)?.stat())?.ok()?;
+    ((parent.session, &parent.comm) == (child.session, &child.comm)).then_some(parent)
+}
 
 /// Returns `None` if no running process has `pid`.
 fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {
@@ -17,7 +32,12 @@ fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {
     match Process::new(pid).and_then(|process| process.stat()) {
         // A main thread that has exited shows as a zombie while other threads still run.
         Ok(stat) if stat.state == 'Z' && stat.num_threads <= 1 => Ok(None),
-        Ok(stat) => Ok(Some(ProcessIdentity { boot_id, pid, start_ticks: stat.starttime })),
+        Ok(stat) => {
+            let start_ticks = stat.starttime;
+            let ancestors = successors(find_forking_parent(&stat), find_forking_parent);
+            let parent = ancestors.take(MAX_FORK_DEPTH).last().map(|it| (it.pid, it.starttime));
+            Ok(Some(ProcessIdentity { boot_id, pid, start_ticks, parent }))
+        }
         Err(ProcError::NotFound(_)) => Ok(None),
         Err(error) => Err(error),
     }
@@ -42,8 +62,9 @@ pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
     }
     let identify = move || match read_identity(pid) {
         Ok(Some(identity)) => Ok(identity),
-        Ok(None) | Err(ProcError::PermissionDenied(_)) => random::boot_id()
-            .map(|boot_id| ProcessIdentity { boot_id, pid, start_ticks: UNKNOWN_START_TICKS }),
+        Ok(None) | Err(ProcError::PermissionDenied(_)) => random::boot_id().map(|boot_id| {
+            ProcessIdentity { boot_id, pid, start_ticks: UNKNOWN_START_TICKS, parent: None }
+        }),
         Err(error) => Err(error),
     };
     let result = spawn_blocking(identify).await.map_err(|error| error.to_string())?;
@@ -51,7 +72,18 @@ pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
 }
 
 fn has_exited(process: &ProcessIdentity) -> bool {
-    read_identity(process.pid).is_ok_and(|present| present.as_ref() != Some(process))
+    if process.start_ticks == UNKNOWN_START_TICKS {
+        // With `hidepid`, only a signal distinguishes another user's process from a missing one.
+        return random::boot_id().is_ok_and(|boot_id| boot_id != process.boot_id)
+            || Pid::from_raw(process.pid)
+                .is_none_or(|pid| test_kill_process(pid) == Err(Errno::SRCH));
+    }
+    read_identity(process.pid)
+        .is_ok_and(|present| present.is_none_or(|it| !it.is_same_process(process)))
+}
+
+fn has_client_exited(process: &ProcessIdentity) -> bool {
+    has_exited(process) && (process.parent.is_none() || has_exited(&process.get_client()))
 }
 
 /// Returns whether every thread has left the process's address space, which only its exit does.
@@ -63,19 +95,32 @@ pub fn have_all_threads_ended(pid: i32) -> bool {
     tasks.is_ok_and(|tasks| tasks.map(has_ended).reduce(|a, b| a && b) == Some(true))
 }
 
-/// Returns the `processes` that have certainly exited.
+/// Returns the `processes` that have certainly exited, as have the parents of the forked workers.
 pub async fn list_exited(processes: Vec<ProcessIdentity>) -> Vec<ProcessIdentity> {
     if processes.is_empty() {
         return Vec::new();
     }
-    let select_exited = move || processes.into_iter().filter(has_exited).collect();
+    let select_exited = move || processes.into_iter().filter(has_client_exited).collect();
     spawn_blocking(select_exited).await.unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn process_that_proc_hides_has_exited_only_once_its_pid_is_free() {
+        let mut child = std::process::Command::new("sleep").arg("1000").spawn().unwrap();
+        let process = identify_peer(child.id() as i32).await.unwrap();
+        let hidden = ProcessIdentity { start_ticks: UNKNOWN_START_TICKS, ..process };
+        let was_running = !has_exited(&hidden);
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert!(was_running && has_exited(&hidden));
+    }
+
     #[tokio::test]
     async fn peer_outside_the_pid_namespace_has_no_identity() {
-        assert!(super::identify_peer(0).await.unwrap_err().contains("PID namespace"));
+        assert!(identify_peer(0).await.unwrap_err().contains("PID namespace"));
     }
 }

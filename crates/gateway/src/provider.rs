@@ -35,11 +35,12 @@ use crate::{
     process::{identify_peer, identify_process},
     quota::{ConnectionQuota, VolumeCharge},
     refusal::{
-        describe_missing_tcp_export, describe_missing_volume, describe_refusal, explain_refusal,
+        describe_missing_tcp_export, describe_missing_volume, describe_outage, describe_refusal,
+        explain_refusal,
     },
     restart::{format::SnapshotState, suspender::Participant},
     snapshot_bindings::BoundConnection,
-    snapshot_export::{FoundSnapshot, SnapshotExport},
+    snapshot_export::{FoundSnapshot, SnapshotExport, is_attachment_stored},
     volume::VolumeConnection,
     volume_list::VolumeList,
 };
@@ -175,6 +176,13 @@ impl VolumeProvider {
             return Err(Refusal::NotFound(format!("the attached snapshot {name} was deleted")));
         }
         selection.check_volume_id(&found.record)?;
+        if let Some(export) = &selection.attached {
+            let result = is_attachment_stored(&self.gateway.metadata, export).await;
+            // After a rebuild, this gateway stores the entry again.
+            if !result.map_err(|error| describe_outage(&name.volume, error))? {
+                return Err(describe_outage(&name.volume, "etcd does not list this attachment"));
+            }
+        }
         Ok(Some(found))
     }
 
@@ -236,8 +244,10 @@ impl VolumeProvider {
         // An attachment reaches only one snapshot, so it needs no binding.
         let process = match selection.attached {
             Some(_) => None,
-            None => Some(self.identify_process(&selection.volume).await?.into()),
+            None => Some(self.identify_process(&selection.volume).await?),
         };
+        let parent =
+            process.as_ref().filter(|it| it.parent.is_some()).map(ProcessIdentity::get_client);
         let earlier_snapshots = found.list_earlier_snapshots();
         let find_base_id = |name: &String| {
             let base = earlier_snapshots.iter().find(|base| base.name.as_str() == name);
@@ -250,11 +260,14 @@ impl VolumeProvider {
             name: found.snapshot.name.clone(),
             id: found.snapshot.id,
             base_ids: bitmap_names.iter().map(find_base_id).collect::<Result<_, _>>()?,
-            process,
+            process: process.map(Into::into),
             has_interruption: false,
         };
         let info = self.build_info(found.snapshot.size_bytes, true);
-        Ok((info, self.export_snapshot(state, found, selection.attached, connection, None)?))
+        Ok((
+            info,
+            self.export_snapshot(state, found, selection.attached, connection, parent, None)?,
+        ))
     }
 
     /// Waits for etcd for as long as the client does.
@@ -285,7 +298,7 @@ impl VolumeProvider {
             return Err(Refusal::NotFound(format!("snapshot {} was replaced", state.name)));
         }
         let was_interrupted = Some(state.has_interruption);
-        self.export_snapshot(state, found, attached, connection, was_interrupted)
+        self.export_snapshot(state, found, attached, connection, None, was_interrupted)
     }
 
     fn export_snapshot(
@@ -294,14 +307,15 @@ impl VolumeProvider {
         found: FoundSnapshot,
         attached: Option<Arc<AttachedExport>>,
         connection: Connection,
+        parent: Option<ProcessIdentity>,
         was_interrupted: Option<bool>,
     ) -> Result<GatewayExport, Refusal> {
         let (gateway, name) = (&self.gateway, state.get_full_name());
-        let removal = attached.map(|it| it.removal.clone()).unwrap_or_default();
-        let mut export = SnapshotExport::new(gateway, found, &state.base_ids, connection, removal)?;
+        let mut export =
+            SnapshotExport::new(gateway, found, &state.base_ids, connection, attached)?;
         let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
-        if let Some(process) = state.process.clone().map(ProcessIdentity::from) {
-            export.binding = Some(BoundConnection::bind_process(
+        for process in parent.into_iter().chain(state.process.clone().map(ProcessIdentity::from)) {
+            export.bindings.push(BoundConnection::bind_process(
                 gateway,
                 &name,
                 state.id,

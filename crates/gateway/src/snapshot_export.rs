@@ -1,5 +1,7 @@
 //! A snapshot as a read-only NBD export. It neither owns nor attaches the volume.
 
+mod lease;
+
 use std::{
     ops::Range,
     sync::{
@@ -9,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::{OptionFuture, join};
 use mirrorvol_core::{
     attachment::ClientConnection,
     bitmap::BlockSet,
@@ -22,10 +25,18 @@ use mirrorvol_metadata::{Client, Error};
 use mirrorvol_nbd::{Export, Refusal, Submission};
 use mirrorvol_owner::{OwnerPool, SnapshotReader, build_runs};
 use mirrorvol_wire::Shard;
-use tokio::{runtime::Handle, sync::Mutex, task::JoinSet, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::Mutex,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
+use self::lease::AttachmentLease;
+pub use self::lease::is_attachment_stored;
 use crate::{
+    attached_exports::AttachedExport,
     connection::Connection,
     daemon::Gateway,
     refusal::{describe_missing_volume, describe_outage},
@@ -82,6 +93,8 @@ struct Source {
     is_deleted: AtomicBool,
     /// Cancelled when the client's attachment ends.
     removal: CancellationToken,
+    /// `None` for a plain name.
+    lease: Option<AttachmentLease>,
 }
 
 pub struct SnapshotExport {
@@ -93,8 +106,8 @@ pub struct SnapshotExport {
     requests: JoinSet<()>,
     /// Ends the outstanding requests.
     withdrawal: CancellationToken,
-    /// Set for a client that has opened the plain name.
-    pub binding: Option<BoundConnection>,
+    /// Those of a process that has opened the plain name, and of its parent if it is a forked worker.
+    pub bindings: Vec<BoundConnection>,
 }
 
 impl SnapshotExport {
@@ -103,7 +116,7 @@ impl SnapshotExport {
         found: FoundSnapshot,
         base_ids: &[SnapshotId],
         connection: Connection,
-        removal: CancellationToken,
+        attached: Option<Arc<AttachedExport>>,
     ) -> Result<Self, Refusal> {
         let earlier_snapshots = found.list_earlier_snapshots();
         let select_bitmap = |id: &SnapshotId| {
@@ -117,17 +130,37 @@ impl SnapshotExport {
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
         let (name, id) = (record.name.clone(), record.volume.id);
+        let removal = attached.as_ref().map(|it| it.removal.clone()).unwrap_or_default();
+        let lease = attached.map(|it| {
+            AttachmentLease::new(gateway.metadata.clone(), shard.state.clone(), it, &record)
+        });
         let reader = SnapshotReader::new(shard.state.clone(), record, RETRY_DURATION);
-        let source =
-            Arc::new(Source { snapshot, reader, connection, is_deleted: false.into(), removal });
+        let source = Arc::new(Source {
+            snapshot,
+            reader,
+            connection,
+            is_deleted: false.into(),
+            removal,
+            lease,
+        });
         let (mut requests, watched) = (JoinSet::new(), source.clone());
         let metadata = gateway.metadata.clone();
         requests.spawn(async move {
-            watched.removal.run_until_cancelled(watched.follow_record(&metadata, &name, id)).await;
+            let follow_head = OptionFuture::from(watched.lease.as_ref().map(|it| it.follow_head()));
+            let follow = join(watched.follow_record(&metadata, &name, id), follow_head);
+            watched.removal.run_until_cancelled(follow).await;
             watched.connection.close_connection(DETACHED);
         });
         let withdrawal = CancellationToken::new();
-        Ok(Self { group_name, source, dirty_bitmaps, shard, requests, withdrawal, binding: None })
+        Ok(Self {
+            group_name,
+            source,
+            dirty_bitmaps,
+            shard,
+            requests,
+            withdrawal,
+            bindings: Vec::new(),
+        })
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -163,9 +196,7 @@ impl Export for SnapshotExport {
     }
 
     fn note_disconnect_command(&mut self, _has_writes: bool) {
-        if let Some(binding) = self.binding.take() {
-            binding.finish_connection();
-        }
+        self.bindings.drain(..).for_each(BoundConnection::finish_connection);
     }
 }
 
@@ -222,6 +253,7 @@ impl Source {
             _ => unreachable!("the server refuses writes to a read-only export"),
         };
         let error = match result {
+            Ok(_) if !self.wait_for_lease().await => IoError::Timeout,
             Ok(reply) => return self.connection.complete_request(tag, Ok(reply)),
             Err(SnapshotReadError::Corrupt { block }) => IoError::Corrupt { block },
             // A client whose snapshot is deleted stays connected, and so can end with `NBD_CMD_DISC`.
@@ -232,6 +264,17 @@ impl Source {
         };
         self.reader.record_error(&request);
         self.connection.complete_request(tag, Err(error));
+    }
+
+    /// Returns false if the attachment may have ended.
+    async fn wait_for_lease(&self) -> bool {
+        let Some(lease) = &self.lease else { return true };
+        let is_valid = timeout(RETRY_DURATION, lease.wait_until_valid()).await.is_ok();
+        if !is_valid {
+            let reason = "neither etcd nor the volume's members confirm the client's attachment";
+            tracing::warn!(snapshot = %self.snapshot.name, "{reason}");
+        }
+        is_valid
     }
 
     async fn read_changes(

@@ -25,8 +25,8 @@ impl VolumeProvider {
         let Some((name, opened)) = self.opened.get() else { return Ok(None) };
         let retained = opened.describe_connection().await.map_err(|NotWritable| {
             Report::Refused(format!(
-                "volume {name} is not writable, so its clients may have read writes that the next \
-                 owner drops; see `mirrorvol volume status {name}`"
+                "volume {name} is not writable, and a new owner may need more of its nodes than \
+                 the present one; see `mirrorvol volume status {name}`"
             ))
         })?;
         let (retained, open_index) = (retained.ok_or(Report::Closing)?, opened.connection.id.0);

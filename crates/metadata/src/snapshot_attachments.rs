@@ -42,6 +42,14 @@ fn format_gateway_prefix(gateway: &Name) -> String {
 }
 
 impl SnapshotSocket {
+    /// How long a gateway serves the attachment after the start of its last confirmation.
+    pub const LEASE_DURATION: std::time::Duration = std::time::Duration::from_secs(1);
+
+    /// Returns how many members must still have `head` to confirm an attachment without etcd.
+    pub fn count_lease_quorum(head: &mirrorvol_core::lineage::Generation) -> usize {
+        head.members.len() / 2 + 1
+    }
+
     pub fn new(target: SnapshotAttachment) -> Self {
         let Attachment { id, gateway, .. } = &target.attachment;
         let key = format!("{}-{id}", hash_gateway_name(gateway));

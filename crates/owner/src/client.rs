@@ -99,15 +99,13 @@ impl VolumeClients {
         });
     }
 
-    /// Takes the unanswered requests back from an ownership that has closed. Returns whether that
-    /// one has answered a read.
-    pub fn recall_requests(&self) -> bool {
+    /// Takes the unanswered requests back from an ownership that has closed.
+    pub fn recall_requests(&self) {
         let mut location = self.location.lock();
-        let Location::Owned(driver) = &*location else { return false };
+        let Location::Owned(driver) = &*location else { return };
         let mut requests = driver.apply_input(|state, _| std::mem::take(&mut state.requests));
-        let has_answered_read = requests.recall_requests();
+        requests.recall_requests();
         *location = Location::Unowned(requests);
-        has_answered_read
     }
 
     /// Fails the requests that have waited for an ownership for the I/O timeout. Returns when the

@@ -13,16 +13,13 @@ use mirrorvol_core::{
     coordinator::CloseReason,
     id::{Name, join_names},
     message::{AdminRequest, ReplicaDetails},
-    record::{Availability, VolumeRecord},
+    record::{Availability, Owner, VolumeRecord},
 };
-use mirrorvol_metadata::{find_attempt, run_in_attempt};
+use mirrorvol_metadata::{SnapshotSocket, find_attempt, run_in_attempt};
 use mirrorvol_policy::lineage::Answer;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{
-    key_history::compute_history_id,
-    volume_state::{check_record_current, wait_for_record},
-};
+use super::{key_history::compute_history_id, volume_state::wait_for_record};
 use crate::{
     actor::edit_effects,
     context::Context,
@@ -35,6 +32,8 @@ use crate::{
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_WRITE_ATTEMPTS: usize = 50;
+/// The most volumes that an evacuation takes over at a time.
+pub const MAX_CONCURRENT_VOLUMES: usize = 128;
 
 type ReplicaCondition = fn(&VolumeRecord, &[ReplicaDetails]) -> bool;
 
@@ -89,7 +88,7 @@ pub async fn write_command(
         let continuity = context.metadata.check_cluster().await?;
         let stored = context.read_volume(name).await?;
         let record = &stored.record;
-        check_record_current(context, record)?;
+        context.check_record_current(record)?;
         let mut changed = match record.apply_command(command, continuity.covers_record(record)) {
             // Its owner or the elected controller confirms it.
             Err(CommandError::Unconfirmed) if Instant::now() < deadline => {
@@ -274,7 +273,7 @@ async fn wait_for_commit(
 async fn check_replicas(
     context: &Context,
     record: &VolumeRecord,
-    condition: ReplicaCondition,
+    condition: impl Fn(&VolumeRecord, &[ReplicaDetails]) -> bool,
 ) -> bool {
     let queries = record
         .membership
@@ -287,6 +286,46 @@ async fn check_replicas(
         replicas.extend(answer.get_details().cloned());
     }
     true
+}
+
+/// Returns once too few members of the present head still have it to renew the lease of a snapshot's
+/// attachment.
+pub async fn supersede_head(context: &Arc<Context>, name: &Name) -> Result<(), Failure> {
+    let mut stored = context.read_volume(name).await?;
+    let Some(head) = stored.record.membership.head.clone() else { return Ok(()) };
+    let is_superseded = |record: &VolumeRecord, replicas: &[ReplicaDetails]| {
+        let has_later_generation = |it: &ReplicaDetails| {
+            it.summary.lineage.get_last().is_some_and(|last| last.number > head.number)
+        };
+        let may_have_head = |node: &&Name| {
+            !record.is_member_removed(node)
+                && !replicas.iter().any(|it| it.member.node == **node && has_later_generation(it))
+        };
+        let nodes = head.members.iter().map(|member| &member.node);
+        nodes.filter(may_have_head).count() < SnapshotSocket::count_lease_quorum(&head)
+    };
+    let (deadline, mut retry_delay) = (Instant::now() + CONFIRMATION_TIMEOUT, POLL_INTERVAL);
+    while Instant::now() < deadline {
+        context.check_record_current(&stored.record)?;
+        if stored.record.get_head_id() == head.id {
+            let owner = stored.record.membership.owner.as_ref();
+            if let Some(gateway) = owner.and_then(Owner::get_gateway) {
+                run_in_attempt(None, probe_owner(context, &stored.record, gateway)).await?;
+                stored = context.read_volume(name).await?;
+            }
+            if can_interrupt_owner(context, &stored.record).await? {
+                complete_takeover(Ownership::acquire(context, stored)).await?;
+            }
+        }
+        sleep(retry_delay).await;
+        retry_delay *= 2;
+        stored = context.read_volume(name).await?;
+        if check_replicas(context, &stored.record, is_superseded).await {
+            return Ok(());
+        }
+    }
+    let message = format!("too few members of volume {name} have stored a new generation");
+    Err(Failure::new(ErrorCode::Unavailable, message))
 }
 
 /// Fences every owner of a volume that a rebuild has refused, whose record admits no takeover.

@@ -18,7 +18,9 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    attachment_commands::{execute_command, wait_for_stored_list, write_command},
+    attachment_commands::{
+        MAX_CONCURRENT_VOLUMES, execute_command, wait_for_stored_list, write_command,
+    },
     attachment_requests::{
         SOCKET_TIMEOUT, build_attachment, check_gateway, check_socket, is_gateway_registered,
         parse_id,
@@ -28,9 +30,6 @@ use super::{
     volume_state::{check_backup_complete, read_status, wait_for_record},
 };
 use crate::{context::Context, failure::Failure};
-
-/// The most volumes that an evacuation takes over at a time.
-const MAX_CONCURRENT_VOLUMES: usize = 128;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -142,6 +141,8 @@ async fn evacuate_gateway(
     Path(gateway): Path<Name>,
 ) -> Reply<EvacuatedGateway> {
     context.metadata.check_cluster().await?;
+    // It is reported last, so that the volumes with current records are evacuated.
+    let refusal = context.check_all_records_current().err();
     // No record shows whose attachments an unconfirmed change has ended, so each such one is checked.
     let volumes: Vec<_> = (context.watcher.read_state().view.volumes.values())
         .map(|stored| (&stored.record, stored.record.attachments.has_gateway(&gateway)))
@@ -165,10 +166,9 @@ async fn evacuate_gateway(
         // A deletion has ended the attachments too.
         result.await.err().filter(|failure| failure.0.code != ErrorCode::NotFound)
     });
-    let (failures, snapshot_result) = tokio::join!(
-        evacuations.buffer_unordered(MAX_CONCURRENT_VOLUMES).collect::<Vec<_>>(),
-        end_gateway_attachments(context, gateway)
-    );
+    let failures: Vec<_> = evacuations.buffer_unordered(MAX_CONCURRENT_VOLUMES).collect().await;
+    // This may take the same volumes over, which the gateway's own clients would prevent.
+    let snapshot_result = end_gateway_attachments(context, gateway).await;
     let mut failures = failures.into_iter().flatten();
     if let Some(Failure(first)) = failures.next() {
         let message = format!(
@@ -177,6 +177,11 @@ async fn evacuate_gateway(
             failures.count() + 1
         );
         return Err(Failure::new(first.code, message));
+    }
+    if let Some(Failure(cause)) = refusal {
+        let message =
+            format!("gateway {gateway} may still have clients: {cause}, and evacuate again");
+        return Err(Failure::new(cause.code, message));
     }
     Ok(Json(EvacuatedGateway { volume_count, snapshot_attachment_count: snapshot_result? }))
 }

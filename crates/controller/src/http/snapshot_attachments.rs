@@ -1,27 +1,29 @@
 //! Attachments that reach one snapshot and nothing else.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream};
 use mirrorvol_api::{
     AttachVolume, AttachmentStatus, DetachVolume, Empty, ErrorCode,
     routes::{ATTACH_SNAPSHOT, DETACH_SNAPSHOT},
 };
 use mirrorvol_core::{
     attachment::{Attachment, AttachmentState},
+    format::Format,
     id::Name,
 };
 use mirrorvol_metadata::{Entry, SnapshotAttachment, SnapshotSocket, Stored, WriteOutcome};
 use mirrorvol_policy::status::describe_attachment;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
+    attachment_commands::{MAX_CONCURRENT_VOLUMES, supersede_head},
     attachment_requests::{SOCKET_TIMEOUT, build_attachment, check_socket, parse_id},
     idempotency::has_earlier_writes,
 };
@@ -29,11 +31,14 @@ use crate::{
     context::Context,
     failure::Failure,
     pin::{check_resolved_snapshot, is_resolved_attachment},
-    watcher::WatchedState,
 };
 
 /// Bounds a gateway's listening sockets. Concurrent requests may exceed it by their number.
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
+/// Every gateway that supports this format holds a lease for each snapshot attachment.
+const LEASE_FORMAT: Format = Format(7);
+/// Covers the different rates of two machines' clocks.
+const LEASE_MARGIN: Duration = Duration::from_millis(250);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(attach_snapshot)).routes(routes!(detach_snapshot))
@@ -119,7 +124,7 @@ async fn detach_snapshot(
         );
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
-    end_attachments(&context, &sockets).await?;
+    end_attachments(&context, &sockets, false).await?;
     context.publish_volume_event(&volume, format!("an operator detached snapshot {snapshot}"));
     Ok(Json(Empty {}))
 }
@@ -130,29 +135,71 @@ pub async fn list_attachments(context: &Context) -> Result<Vec<SnapshotAttachmen
     Ok(sockets.filter(|socket| !socket.is_detached()).map(|socket| socket.target).collect())
 }
 
-/// Returns their number. A gateway that is down cannot confirm the end, and opens no snapshot before
-/// it has read its entries again.
-pub async fn end_gateway_attachments(context: &Context, gateway: &Name) -> Result<usize, Failure> {
+/// Returns their number.
+pub async fn end_gateway_attachments(
+    context: &Arc<Context>,
+    gateway: &Name,
+) -> Result<usize, Failure> {
     let sockets = context.metadata.list_snapshot_sockets(Some(gateway)).await?;
-    let is_down = |state: &WatchedState| !state.view.gateways.contains_key(gateway);
-    tokio::select! {
-        biased;
-        true = context.watcher.wait_until(SOCKET_TIMEOUT, is_down) => {
-            remove_attachments(context, |entry| entry.attachment.gateway == *gateway).await?
-        }
-        result = end_attachments(context, &sockets) => result?,
-    }
+    let is_down = !context.watcher.read_state().view.gateways.contains_key(gateway);
+    end_attachments(context, &sockets, is_down).await?;
     Ok(sockets.len())
 }
 
+/// Returns once no client of `sockets` can read. With `is_gateway_down`, no confirmation is awaited.
 async fn end_attachments(
-    context: &Context,
+    context: &Arc<Context>,
     sockets: &[Stored<SnapshotSocket>],
+    is_gateway_down: bool,
 ) -> Result<(), Failure> {
-    let endings = sockets.iter().map(|stored| end_attachment(context, &stored.value));
-    join_all(endings).await.into_iter().try_for_each(|result| result)?;
+    let time_limit = if is_gateway_down { Duration::ZERO } else { SOCKET_TIMEOUT };
+    let endings = sockets.iter().map(|stored| end_attachment(context, &stored.value, time_limit));
+    let mut unconfirmed = BTreeMap::<_, Vec<_>>::new();
+    for result in join_all(endings).await {
+        if let Some(stored) = result? {
+            unconfirmed.entry(stored.value.target.volume.clone()).or_default().push(stored);
+        }
+    }
+    // A gateway of an earlier release has no lease. An evacuation must still end a dead one's entries.
+    let can_revoke = is_gateway_down || context.metadata.get_cluster_format() >= LEASE_FORMAT;
+    let revocations = stream::iter(unconfirmed).map(|(volume, sockets)| async move {
+        let result = match can_revoke {
+            true => revoke_leases(context, &volume, &sockets).await,
+            false => Err(Failure::new(ErrorCode::Unavailable, "the upgrade is not finalized")),
+        };
+        result.map_err(|failure| {
+            let Attachment { id, gateway, .. } = &sockets[0].value.target.attachment;
+            let message = format!(
+                "attachment {id} has ended, but its client may still read the snapshot: gateway \
+                 {gateway} has not confirmed the end, and {}. Stop that client, delete the \
+                 snapshot, or repeat this command. For a dead gateway, run `mirrorvol gateway \
+                 evacuate {gateway}`",
+                failure.0.message
+            );
+            Failure::new(ErrorCode::Unavailable, message)
+        })
+    });
+    let results: Vec<_> = revocations.buffer_unordered(MAX_CONCURRENT_VOLUMES).collect().await;
+    results.into_iter().try_for_each(|result| result)?;
     // A missing entry is a confirmation only if etcd has lost nothing.
     Ok(context.metadata.check_cluster().await.map(drop)?)
+}
+
+/// Stops the readers of `sockets`, which have ended in etcd, without their gateways. Each entry stays
+/// until then, so that a repetition of a failed command finds it.
+async fn revoke_leases(
+    context: &Arc<Context>,
+    volume: &Name,
+    sockets: &[Stored<SnapshotSocket>],
+) -> Result<(), Failure> {
+    match supersede_head(context, volume).await {
+        Err(failure) if failure.0.code != ErrorCode::NotFound => return Err(failure),
+        _ => sleep(SnapshotSocket::LEASE_DURATION + LEASE_MARGIN).await,
+    }
+    for Stored { revision, value } in sockets {
+        context.metadata.delete_entry::<SnapshotSocket>(value.get_name(), *revision).await?;
+    }
+    Ok(())
 }
 
 /// Deletes entries without their gateways' confirmation.
@@ -174,26 +221,21 @@ pub async fn remove_attachments(
     Ok(())
 }
 
-/// Returns once the gateway has closed the connections of `socket`.
-async fn end_attachment(context: &Context, socket: &SnapshotSocket) -> Result<(), Failure> {
+/// Returns the ended entry, unless the gateway has closed the connections of `socket` within `time_limit`.
+async fn end_attachment(
+    context: &Context,
+    socket: &SnapshotSocket,
+    time_limit: Duration,
+) -> Result<Option<Stored<SnapshotSocket>>, Failure> {
     let (metadata, key) = (context.metadata.create_idempotent_client(), socket.get_name());
     let fence = |stored: &mut SnapshotSocket| {
         stored.target.attachment.state = AttachmentState::Ended;
         Ok::<_, Failure>(())
     };
-    let Some(fenced) = metadata.update_entry(key, fence).await? else { return Ok(()) };
+    let Some(fenced) = metadata.update_entry(key, fence).await? else { return Ok(None) };
     let wait_for_deletion = async {
         let mut watch = metadata.watch_entry::<SnapshotSocket>(key);
         while watch.recv().await.flatten().is_some_and(|it| it.revision <= fenced.revision) {}
     };
-    timeout(SOCKET_TIMEOUT, wait_for_deletion).await.map_err(|_| {
-        let Attachment { id, gateway, .. } = &socket.target.attachment;
-        let message = format!(
-            "attachment {id} has ended, but its client may still read the snapshot: gateway \
-             {gateway} has not confirmed the end within {SOCKET_TIMEOUT:?}. Stop that client, \
-             delete the snapshot, or repeat this command. For a dead gateway, run `mirrorvol gateway \
-             evacuate {gateway}`"
-        );
-        Failure::new(ErrorCode::Unavailable, message)
-    })
+    Ok(timeout(time_limit, wait_for_deletion).await.is_err().then_some(fenced))
 }

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     id::{AttachmentId, Name},
     message::ReplicaDetails,
-    record::{Availability, VolumeRecord},
+    record::{Availability, ReplicaState, VolumeRecord},
 };
 
 /// Bounds the size of a volume's record.
@@ -122,6 +122,18 @@ impl VolumeRecord {
                     || (is_restart_harmless && head.find_member(&member.node).is_some()))
         });
         members.count() >= head.count_takeover_quorum()
+    }
+
+    /// Like `can_replace_owner`, from the owner's report.
+    pub(super) fn has_reported_proof(&self) -> bool {
+        self.membership.head.as_ref().is_none_or(|head| {
+            let members = self.status.report.replicas.iter().filter(|report| {
+                let member =
+                    head.find_member(&report.node).filter(|_| report.state == ReplicaState::InSync);
+                member.is_some_and(|it| report.incarnation == Some(it.incarnation))
+            });
+            self.is_clean_release() || members.count() >= head.count_takeover_quorum()
+        })
     }
 
     /// It replaces only the implicit attachments whose processes have closed their connections.

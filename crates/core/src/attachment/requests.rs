@@ -133,7 +133,6 @@ pub struct RequestTable<C> {
     /// The writes that `repetition_guard` has failed, until `take_refused_writes`.
     refused_writes: Vec<FinishedRequest>,
     has_had_several_connections: bool,
-    has_answered_read: bool,
 }
 
 impl<C> Default for RequestTable<C> {
@@ -146,7 +145,6 @@ impl<C> Default for RequestTable<C> {
             repetition_guard: RepetitionGuard::default(),
             refused_writes: Vec::new(),
             has_had_several_connections: false,
-            has_answered_read: false,
         }
     }
 }
@@ -243,7 +241,6 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         let PendingRequest { tag, request, start_time, .. } =
             state.requests.remove(id.tag as usize);
         let error = result.as_ref().err().cloned();
-        self.has_answered_read |= error.is_none() && !is_write(&request);
         state.connection.complete_request(tag, result);
         FinishedRequest { request, start_time, error }
     }
@@ -291,10 +288,8 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     }
 
     /// Keeps all unanswered requests for the next owner, because the present one has closed.
-    /// Returns whether that one has answered a read.
-    pub fn recall_requests(&mut self) -> bool {
+    pub fn recall_requests(&mut self) {
         (self.is_awaiting_proof, self.first_waiting_serial) = (false, Some(0));
-        std::mem::take(&mut self.has_answered_read)
     }
 
     pub fn is_forwarding(&self) -> bool {

@@ -144,14 +144,14 @@ pub struct ProcessState {
 }
 
 impl From<ProcessIdentity> for ProcessState {
-    fn from(ProcessIdentity { boot_id, pid, start_ticks }: ProcessIdentity) -> Self {
+    fn from(ProcessIdentity { boot_id, pid, start_ticks, .. }: ProcessIdentity) -> Self {
         Self { boot_id, pid, start_ticks }
     }
 }
 
 impl From<ProcessState> for ProcessIdentity {
     fn from(ProcessState { boot_id, pid, start_ticks }: ProcessState) -> Self {
-        Self { boot_id, pid, start_ticks }
+        Self { boot_id, pid, start_ticks, parent: None }
     }
 }
 

@@ -55,7 +55,7 @@ enum Message {
     Indexed(i64, Option<TaskTrackerToken>),
 }
 
-/// The volume's owner has not had a generation of its own.
+/// The volume is not writable, and a new owner may be unable to prove its replicas.
 pub struct NotWritable;
 
 pub struct OpenedVolume {

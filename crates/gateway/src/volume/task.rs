@@ -305,8 +305,8 @@ impl VolumeTask {
             receiver.borrow_and_update().clone();
         if let Some(reason) = close_reason {
             self.ownership = None;
-            let has_answered_read = self.handle.clients.recall_requests();
-            self.manager.handle_owner_close(reason, has_answered_read, self.get_time());
+            self.handle.clients.recall_requests();
+            self.manager.handle_owner_close(reason, self.get_time());
         } else {
             self.manager.handle_owner_status(record, availability, self.get_time());
         }
@@ -445,8 +445,8 @@ impl VolumeTask {
             }
             Action::Release => volume.expect("it is owned").release(),
             Action::Bind(binding) => {
-                self.bind_error =
-                    gateway.get_host_table().replace_binding(name.as_str(), &binding).err();
+                let result = gateway.get_host_table().replace_binding(name.as_str(), &binding);
+                self.bind_error = result.err().or(self.bind_error.take());
             }
             Action::Unbind(binding) => {
                 gateway.get_host_table().remove_binding(name.as_str(), &binding)

@@ -259,6 +259,20 @@ fn failed_commands_do_not_prolong_the_outage_of_a_running_guest() {
     disk.verify_writes();
 }
 
+#[test]
+fn changes_of_a_read_only_volumes_list_close_no_other_connection() {
+    let cluster = TestCluster::start_for_guests();
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    let disk = cluster.try_attach_uri(&uri, "vm").unwrap();
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.kill(&NODES[..2]);
+    cluster.wait_for_state("vm", VolumeState::ReadOnly);
+    for _ in 0..3 {
+        cluster.create_attachment("vm", "gateway-0", &["--read-only"]);
+        disk.verify_range(0..4096);
+    }
+}
+
 /// The gateway cannot distinguish its partition from an outage of etcd, through which I/O continues.
 #[test]
 fn guest_of_a_failed_detach_is_served_until_its_successor_attaches() {

@@ -1,15 +1,22 @@
 //! Clients of snapshots: the end of their access, and a loss or restore of etcd.
 
-use std::{sync::atomic::Ordering, thread, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
 
-use mirrorvol_bench::client::Client;
+use mirrorvol_bench::client::{Client, NbdUri};
 
 use crate::{
     attachments::start_with_etcd_proxy,
     attachments_explicit::get_socket,
     attachments_rebuild::get_state_directory,
     harness::{
-        Disk, Guest, TestCluster, VolumeState,
+        Disk, Guest, NODES, TestCluster, VolumeState,
         scenario::{NODE_A, VOLUME},
         wait_until,
     },
@@ -101,35 +108,47 @@ fn synchronize_snapshot_sockets(cluster: &TestCluster) {
     });
 }
 
-#[test]
-fn detach_of_a_snapshot_fails_until_its_gateway_confirms_it() {
-    let (cluster, is_reachable) = start_with_etcd_proxy();
-    cluster.run(&["snapshot", "create", SNAPSHOT]);
-    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
-    let reader = Guest::start_reader(&uri);
-    is_reachable.store(false, Ordering::SeqCst);
-    cluster.assert_refused(&["volume", "detach", SNAPSHOT], "may still read");
-    is_reachable.store(true, Ordering::SeqCst);
-    wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
-    reader.start_read(0);
-    reader.assert_request_waits();
-}
-
-/// The rule of docs/attachments.md for a failed detach.
-#[test]
-fn snapshot_reader_of_a_failed_detach_is_served_until_its_gateway_reaches_etcd() {
+/// Returns a reader whose gateway reaches the nodes, and no longer etcd.
+fn start_isolated_reader() -> (TestCluster, Arc<AtomicBool>, NbdUri, Client) {
     let (cluster, is_reachable) = start_with_etcd_proxy();
     cluster.run(&["snapshot", "create", SNAPSHOT]);
     let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
     let reader = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
     Disk::block_on(reader.read(0, 4096)).unwrap();
     is_reachable.store(false, Ordering::SeqCst);
-    cluster.assert_refused(&["volume", "detach", SNAPSHOT], "may still read");
-    Disk::block_on(reader.read(0, 4096)).unwrap();
+    (cluster, is_reachable, uri, reader)
+}
+
+#[test]
+fn reader_of_a_gateway_without_etcd_is_not_served_after_a_detach() {
+    let (cluster, is_reachable, uri, reader) = start_isolated_reader();
+    cluster.run(&["volume", "detach", SNAPSHOT]);
+    assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the detached reader is served");
     is_reachable.store(true, Ordering::SeqCst);
-    wait_until("the reader is disconnected", || {
-        Disk::block_on(reader.read(0, 4096)).err().ok_or("it is still served")
+    wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
+}
+
+#[test]
+fn reader_of_an_unregistered_gateway_is_served_until_the_evacuation() {
+    let (cluster, _is_reachable, _, reader) = start_isolated_reader();
+    cluster.kill(&[NODE_A]);
+    wait_until("the gateway's registration expires", || {
+        Disk::block_on(reader.read(0, 4096)).unwrap();
+        let keys = ["get", "/mirrorvol/entries/live-gateways/gateway-0", "--keys-only"];
+        cluster.run_etcdctl("etcd-0", &keys).trim().is_empty().then_some(()).ok_or(())
     });
+    cluster.run(&["gateway", "evacuate", "gateway-0", "--yes"]);
+    assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the evacuated reader is served");
+}
+
+#[test]
+fn detach_of_a_snapshot_fails_until_its_gateway_or_the_members_confirm_it() {
+    let (cluster, is_reachable, uri, reader) = start_isolated_reader();
+    cluster.stop(&NODES[..2]);
+    cluster.assert_refused(&["volume", "detach", SNAPSHOT], "may still read");
+    is_reachable.store(true, Ordering::SeqCst);
+    wait_until("the socket is removed", || (!get_socket(&uri).exists()).then_some(()).ok_or(&uri));
+    assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the detached reader is served");
 }
 
 #[test]

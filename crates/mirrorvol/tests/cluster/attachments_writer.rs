@@ -293,14 +293,46 @@ fn replace_forwarded_guest(cluster: &TestCluster, uri: &NbdUri) -> (Guest, Forki
     (former, forwarder)
 }
 
-/// The rule of docs/attachments.md: a plain name identifies the process that holds the socket.
 #[test]
-fn each_process_of_a_forking_forwarder_is_a_new_client_of_a_plain_name() {
+fn guest_behind_a_forking_forwarder_is_fenced_on_a_plain_name() {
     let cluster = TestCluster::start_for_guests();
-    let (former, _forwarder) =
-        replace_forwarded_guest(&cluster, &cluster.get_uri("gateway-0", "vm"));
-    former.finish_request();
-    Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(2);
+    let uri = cluster.get_uri("gateway-0", "vm");
+    let (former, _forwarder) = replace_forwarded_guest(&cluster, &uri);
+    cluster.wait_for_logged_refusal(&former, "this client is fenced", "process");
+    Guest::start_reader(&uri).verify_block(3);
+}
+
+/// Known issue: such a process looks exactly like a guest that was restarted.
+#[test]
+#[should_panic(expected = "the former guest has written")]
+fn guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name() {
+    let cluster = TestCluster::start_for_guests();
+    let uri = cluster.get_uri("gateway-0", "vm");
+    let (former, forwarder) = replace_forwarded_guest(&cluster, &uri);
+    drop(forwarder);
+    let listen_path = cluster.get_scratch_path("forwarder.sock");
+    std::fs::remove_file(&listen_path).unwrap();
+    let _forwarder = ForkingForwarder::start(&listen_path, &uri);
+    let is_written = wait_until("the write has a result", || former.poll_request().ok_or(()));
+    assert!(!is_written, "the former guest has written");
+}
+
+#[test]
+fn reader_behind_a_forking_forwarder_does_not_reach_a_later_snapshot_of_its_name() {
+    let cluster = TestCluster::start_for_guests();
+    cluster.run(&["snapshot", "create", "vm@daily"]);
+    let listen_path = cluster.get_scratch_path("forwarder.sock");
+    let _forwarder =
+        ForkingForwarder::start(&listen_path, &cluster.get_uri("gateway-0", "vm@daily"));
+    let uri = NbdUri::from_socket(listen_path, "vm@daily");
+    let reader = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    cluster.restart_gateway("gateway-0");
+    drop(reader);
+    cluster.run(&["snapshot", "delete", "vm@daily", "--yes"]);
+    wait_until("the name is reused", || cluster.run_command(&["snapshot", "create", "vm@daily"]));
+    let result = Disk::block_on(Client::connect(&uri, Duration::ZERO));
+    let error = result.err().expect("the reader has reached the later snapshot");
+    assert!(error.to_string().contains("an earlier snapshot of that name"), "{error}");
 }
 
 #[test]
@@ -339,9 +371,8 @@ fn forwarder_is_fenced_by_any_later_writer_of_the_shared_socket() {
     assert_eq!(Disk::block_on(client.read(0, 4096)).unwrap(), vec![3; 4096]);
 }
 
-/// The rule of docs/attachments.md: each URI is for one guest.
 #[test]
-fn forwarder_that_closes_its_connection_lets_two_guests_write_through_one_socket() {
+fn forwarder_that_closed_its_connection_does_not_overwrite_a_later_writer_of_its_socket() {
     let cluster = TestCluster::start_for_guests();
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     probe_volume(&cluster, &uri);
@@ -349,8 +380,8 @@ fn forwarder_that_closes_its_connection_lets_two_guests_write_through_one_socket
     successor.write_block(3);
     successor.disconnect();
     let forwarder = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
-    Disk::block_on(forwarder.write(0, vec![2; 4096].into())).unwrap();
-    Guest::start_reader(&uri).verify_block(2);
+    assert!(forwarder.is_read_only());
+    Guest::start_reader(&uri).verify_block(3);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::{
     thread,
 };
 
+use mirrorvol_core::record::Availability;
 use mirrorvol_nbd::protocol::*;
 use rustix::process::Signal;
 
@@ -272,6 +273,16 @@ fn restart_is_refused_while_a_request_is_stalled_or_a_volume_is_read_only() {
     cluster.kill(&["node-0-0", "node-1-0"]);
     cluster.restart_gateway_in_place();
     disk.verify_writes();
+    wait_until("the second reload succeeds", || cluster.try_restart_gateway(BINARY));
+    disk.verify_writes();
+    // Only the running owner can prove a member that restarts.
+    cluster.kill(&["node-2-0"]);
+    let (etcd, name) = (cluster.connect_etcd(), "vm".parse().unwrap());
+    wait_until("the owner has lost its last member", || {
+        let record = Disk::block_on(etcd.read_record(&name)).unwrap().unwrap().record;
+        let availability = record.status.report.availability;
+        matches!(availability, Availability::Unavailable { .. }).then_some(()).ok_or(availability)
+    });
     cluster.assert_restart_fails(BINARY, "volume vm is not writable");
 }
 

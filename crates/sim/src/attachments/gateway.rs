@@ -201,8 +201,8 @@ impl GatewayProcess {
                     world.coverage.count_state("gateway: requests recalled");
                 }
                 self.owner = None;
-                let has_answered_read = self.requests.recall_requests();
-                self.manager.handle_owner_close(reason, has_answered_read, world.now);
+                self.requests.recall_requests();
+                self.manager.handle_owner_close(reason, world.now);
             }
         }
     }
@@ -380,7 +380,7 @@ impl GatewayProcess {
         self.edit_requests(|table, sink| table.add_connection(id, socket.clone(), sink));
         if socket.role == SocketRole::Duplicate {
             world.coverage.count_state("guest: second client of an attachment");
-            self.manager.close_connection(id, CloseCause::Client, world.now);
+            self.manager.close_connection(id, CloseCause::ClientWithoutWrites, world.now);
             self.remove_socket(id);
         }
         Ok(())

@@ -52,7 +52,7 @@ pub struct Socket {
 }
 
 pub fn build_process(pid: GuestId) -> ProcessIdentity {
-    ProcessIdentity { boot_id: String::new(), pid, start_ticks: 0 }
+    ProcessIdentity { boot_id: String::new(), pid, start_ticks: 0, parent: None }
 }
 
 /// Returns how process `pid` connects under the explicit `attachment`.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use mirrorvol_core::{
     attachment::{Access, Attachment, CloseCause, Command, CommandError, Principal, Refusal},
+    counter::Sequence,
     id::AttachmentId,
+    lineage::{ChangeReason, Generation},
     record::Availability,
 };
 
@@ -170,7 +172,7 @@ fn takeover_to_a_third_gateway_ends_both_writers_of_a_migration() {
 }
 
 #[test]
-fn handover_closes_the_connections_only_of_an_owner_that_has_only_read() {
+fn handover_closes_no_connection_of_a_writable_or_read_only_volume() {
     for availability in [Availability::Writable, Availability::ReadOnly] {
         let mut fixture = Fixture::start();
         fixture.availability = availability.clone();
@@ -180,8 +182,7 @@ fn handover_closes_the_connections_only_of_an_owner_that_has_only_read() {
         });
         fixture.now += Duration::from_secs(1);
         fixture.managers.get_mut(&1).unwrap().set_requests_waiting(true, fixture.now);
-        let is_source_open = fixture.wait_for_answer(connections[0]).is_ok();
-        assert_eq!(is_source_open, availability == Availability::Writable);
+        assert_eq!(fixture.wait_for_answer(connections[0]), WRITABLE, "{availability:?}");
         assert_eq!(fixture.record.membership.owner.unwrap().name, get_gateway_name(1));
     }
 }
@@ -265,4 +266,52 @@ fn detach_of_either_writer_ends_a_migration_that_has_readers() {
         let gateways = fixture.record.attachments.iter_all().map(|entry| &entry.gateway);
         assert_eq!(Vec::from_iter(gateways), [&get_gateway_name(kept_index); 2]);
     }
+}
+
+#[test]
+fn new_writer_does_not_end_the_ownership_while_the_metadata_store_is_full() {
+    let mut fixture = Fixture::start();
+    fixture.run_command(Command::Share(true)).unwrap();
+    fixture.open_by_name(0, 1, WRITABLE);
+    let expected = fixture.record.clone();
+    fixture.is_metadata_full = true;
+    assert!(fixture.connect_by_name(0, 2).is_err());
+    assert_eq!(fixture.record, expected);
+    fixture.is_metadata_full = false;
+    fixture.open_by_name(0, 2, WRITABLE);
+}
+
+#[test]
+fn new_writer_does_not_end_the_ownership_of_an_unavailable_volume() {
+    let mut fixture = Fixture::start();
+    fixture.run_command(Command::Share(true)).unwrap();
+    fixture.open_by_name(0, 1, WRITABLE);
+    let (record, availability) =
+        (&mut fixture.record, Availability::Unavailable { waiting_for: Vec::new() });
+    let (epoch, reason) = (record.membership.epoch, ChangeReason::Created);
+    record.membership.head =
+        Some(Generation::new(None, Sequence::ZERO, epoch, Vec::new(), reason, 0));
+    (record.version, record.status.report.availability) =
+        (record.version + 1, availability.clone());
+    let manager = fixture.managers.get_mut(&0).unwrap();
+    manager.handle_owner_status(record.clone().into(), availability.clone(), fixture.now);
+    assert!(!manager.can_retain_connections());
+    assert_eq!(fixture.connect_by_name(0, 2), Err(Refusal::Unavailable(availability)));
+    assert_eq!(fixture.record.membership.epoch, epoch);
+}
+
+/// A takeover that a command interrupts has no replica left, and reports that before it closes.
+#[test]
+fn client_is_not_refused_because_a_successor_has_fenced_a_starting_owner() {
+    let mut fixture = Fixture::start();
+    let attachment = fixture.attach_writer(0, SOCKET, false).unwrap();
+    fixture.availability = Availability::Starting;
+    let connection = fixture.start_connection(0, select_attachment(&attachment, 1));
+    let availability = Availability::Unavailable { waiting_for: Vec::new() };
+    let manager = fixture.managers.get_mut(&0).unwrap();
+    manager.handle_owner_status(fixture.record.clone().into(), availability, fixture.now);
+    fixture.run_managers();
+    fixture.availability = Availability::Writable;
+    fixture.run_command(Command::Share(true)).unwrap();
+    assert_eq!(fixture.wait_for_answer(connection), WRITABLE);
 }

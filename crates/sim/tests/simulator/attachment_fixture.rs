@@ -30,7 +30,7 @@ pub fn get_gateway_name(index: GatewayIndex) -> Name {
 }
 
 pub fn build_process(pid: i32) -> ProcessIdentity {
-    ProcessIdentity { boot_id: String::new(), pid, start_ticks: 1 }
+    ProcessIdentity { boot_id: String::new(), pid, start_ticks: 1, parent: None }
 }
 
 pub fn build_certificate(name: &str) -> Principal {
@@ -55,6 +55,8 @@ pub struct Fixture {
     pub record: VolumeRecord,
     pub is_confirmed: bool,
     pub is_metadata_down: bool,
+    /// The metadata store answers reads, and refuses plain swaps.
+    pub is_metadata_full: bool,
     /// What each new owner reports. It confirms the record unless that is `Unavailable`.
     pub availability: Availability,
     /// The gateways that are registered and running.
@@ -72,6 +74,7 @@ impl Fixture {
             record: build_volume(1),
             is_confirmed: true,
             is_metadata_down: false,
+            is_metadata_full: false,
             availability: Availability::Writable,
             managers: (0..3).map(create_manager).collect(),
             now: Duration::ZERO,
@@ -214,7 +217,7 @@ impl Fixture {
         if let Some((_, manager)) =
             managers.find(|(index, _)| get_gateway_name(**index) == owner.name)
         {
-            manager.handle_owner_close(CloseReason::Fenced, false, self.now);
+            manager.handle_owner_close(CloseReason::Fenced, self.now);
         }
     }
 
@@ -264,6 +267,9 @@ impl Fixture {
                 manager.handle_bindings(bindings.clone(), now);
                 manager.handle_read(Ok((Some(stored.into()), observation)), now);
             }
+            Action::SwapRecord { .. } if self.is_metadata_full => {
+                manager.handle_swap_outcome(SwapOutcome::Refused, now);
+            }
             Action::SwapRecord { record: next, .. } => {
                 assert_eq!(next.attachments.build_list(), record.attachments.build_list());
                 *record = *next;
@@ -278,14 +284,14 @@ impl Fixture {
                     (record.version + 1, record.membership.epoch.get_next());
                 (record.membership.owner, record.membership.handover_request) =
                     (Some(Owner { kind, name, incarnation, id }), None);
+                record.status.report.availability = self.availability.clone();
                 self.is_confirmed |= !matches!(self.availability, Availability::Unavailable { .. });
                 manager.handle_owner_status(record.clone().into(), self.availability.clone(), now);
             }
             Action::Release => {
                 record.membership.owner.take_if(|owner| owner.name == name);
                 record.version += 1;
-                let has_answered_read = self.availability == Availability::ReadOnly;
-                manager.handle_owner_close(CloseReason::Released, has_answered_read, now);
+                manager.handle_owner_close(CloseReason::Released, now);
             }
             Action::StartForwarding => {}
             Action::Bind(binding) => {

@@ -1,8 +1,12 @@
 //! Several processes on the socket of one explicit attachment.
 
-use mirrorvol_core::attachment::{Client, CloseCause, Command, Principal};
+use mirrorvol_core::attachment::{
+    Client, CloseCause, Command, Principal, ProcessIdentity, WriterScope,
+};
 
-use crate::attachment_fixture::{Fixture, READ_ONLY, WRITABLE, select_attachment};
+use crate::attachment_fixture::{
+    FENCED, Fixture, READ_ONLY, WRITABLE, build_process, select_attachment,
+};
 
 /// Returns the clients of the processes 1, 2 and 3.
 fn start_with_socket() -> (Fixture, [Client; 3]) {
@@ -62,5 +66,59 @@ fn process_that_outlasts_sharing_does_not_write_after_the_remaining_writer() {
         fixture.close_connection(connection, CloseCause::Client);
         fixture.open_connection(0, second, READ_ONLY);
         fixture.open_connection(0, successor, WRITABLE);
+    }
+}
+
+#[test]
+fn writer_that_hung_up_returns_only_if_no_other_process_may_have_written() {
+    for (cause, expected) in [
+        (Some(CloseCause::ClientWithoutWrites), WRITABLE),
+        (Some(CloseCause::Client), READ_ONLY),
+        (Some(CloseCause::Hangup), READ_ONLY),
+        (Some(CloseCause::Gateway), READ_ONLY),
+        (None, READ_ONLY),
+    ] {
+        let (mut fixture, [forwarder, other, successor]) = start_with_socket();
+        // A connection without writes does not show that the earlier one's were answered.
+        for cause in [CloseCause::Hangup, CloseCause::ClientWithoutWrites] {
+            let connection = fixture.open_connection(0, forwarder.clone(), WRITABLE);
+            fixture.close_connection(connection, cause);
+        }
+        let connection = fixture.open_connection(0, other, WRITABLE);
+        cause.inspect(|&cause| fixture.close_connection(connection, cause));
+        fixture.restart_gateway(0);
+        fixture.exit_process(2);
+        let connection = fixture.start_connection(0, forwarder);
+        assert_eq!(fixture.wait_for_answer(connection), expected, "{cause:?}");
+        fixture.close_connection(connection, CloseCause::Hangup);
+        fixture.open_connection(0, successor, WRITABLE);
+    }
+}
+
+/// Returns `client` as process `pid`, which process 9 has forked.
+fn build_worker(client: &Client, pid: i32) -> Client {
+    let process = ProcessIdentity { parent: Some((9, 1)), ..build_process(pid) };
+    match client.clone() {
+        Client::ByName(_) => Client::ByName(process),
+        Client::ById { id, principal, .. } => {
+            Client::ById { id, principal, scope: WriterScope::Process(process) }
+        }
+    }
+}
+
+#[test]
+fn workers_of_a_forwarder_write_one_at_a_time_and_lose_the_volume_together() {
+    let by_name = (Fixture::start(), Client::ByName(build_process(1)), FENCED);
+    let (fixture, [client, ..]) = start_with_socket();
+    for (mut fixture, successor, expected) in [by_name, (fixture, client, READ_ONLY)] {
+        let first = fixture.open_connection(0, build_worker(&successor, 10), WRITABLE);
+        let second = fixture.open_connection(0, build_worker(&successor, 11), READ_ONLY);
+        fixture.close_connection(second, CloseCause::ClientWithoutWrites);
+        fixture.close_connection(first, CloseCause::Hangup);
+        let connection = fixture.open_connection(0, build_worker(&successor, 12), WRITABLE);
+        fixture.close_connection(connection, CloseCause::Hangup);
+        let connection = fixture.open_connection(0, successor.clone(), WRITABLE);
+        fixture.close_connection(connection, CloseCause::Client);
+        fixture.open_connection(0, build_worker(&successor, 13), expected);
     }
 }

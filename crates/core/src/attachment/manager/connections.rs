@@ -6,9 +6,9 @@ use std::{
 };
 
 use super::{
-    Binding, BindingKind, Client, CloseCause, ConnectionId, OpenRequest, ProcessIdentity,
+    Action, Binding, BindingKind, Client, CloseCause, ConnectionId, OpenRequest, ProcessIdentity,
     RetainedConnection, WriterScope,
-    socket_writers::{can_process_write, demote_other_writers},
+    socket_writers::{build_demoted_binding, can_process_write, demote_other_writers},
 };
 use crate::{
     attachment::{Access, Attachment, AttachmentState, Attachments, ListEntry, Principal, Refusal},
@@ -103,13 +103,17 @@ struct AcceptedConnection {
     attachment: ListEntry,
     /// Another connection of its process has ended without an announcement.
     follows_interruption: bool,
+    /// Another connection of its process to an attachment's socket has ended with `CloseCause::Hangup`.
+    /// That does not count for `follows_interruption`.
+    follows_hangup: bool,
     /// The latest time at which the client's host is known to have held the connection.
     answer_time: Duration,
 }
 
 impl AcceptedConnection {
     fn has_binding(&self, binding: &Binding) -> bool {
-        self.request.client.build_binding(&self.attachment).as_ref() == Some(binding)
+        let own = self.request.client.build_binding(&self.attachment);
+        own.is_some_and(|own| own.id == binding.id && own.replaces_binding(binding))
     }
 
     fn can_write(&self, id: AttachmentId) -> bool {
@@ -157,6 +161,9 @@ pub struct Connections {
     accepted: BTreeMap<ConnectionId, AcceptedConnection>,
     /// The implicit attachments whose processes have closed their last connections.
     disconnected_ids: BTreeSet<AttachmentId>,
+    /// The disconnected socket writers that are demoted for a process which may not write at all, such
+    /// as `qemu-img info`. The demotion is stored first, so that it outlasts a crash.
+    replaced_bindings: Vec<Binding>,
 }
 
 impl Connections {
@@ -169,14 +176,15 @@ impl Connections {
     }
 
     pub fn find_binding(&self, process: &ProcessIdentity) -> Option<&Binding> {
-        self.bindings.iter().find(|it| it.kind == BindingKind::Name && it.process == *process)
+        let mut bindings = self.bindings.iter().filter(|it| it.kind == BindingKind::Name);
+        bindings.find(|it| it.process.is_same_client(process))
     }
 
     /// Returns the id under which `process`, which has an opening connection, is attached or would be.
     pub fn get_process_id(&self, process: &ProcessIdentity) -> AttachmentId {
         let requests = self.openings.values().map(|opening| &opening.request);
-        let mut own =
-            requests.filter(|it| matches!(&it.client, Client::ByName(it) if it == process));
+        let mut own = requests
+            .filter(|it| matches!(&it.client, Client::ByName(it) if it.is_same_client(process)));
         let bound_id = self.find_binding(process).map(|binding| binding.id);
         bound_id.unwrap_or_else(|| own.next().expect("the process has an opening").new_id)
     }
@@ -239,7 +247,10 @@ impl Connections {
     /// Returns whether the oldest writable connection of attachment `id` is another process's.
     fn has_other_writer(&self, id: AttachmentId, client: &Client) -> bool {
         let oldest = self.accepted.values().find(|accepted| accepted.can_write(id));
-        oldest.is_some_and(|it| it.request.client.get_process() != client.get_process())
+        oldest.is_some_and(|it| match (it.request.client.get_process(), client.get_process()) {
+            (Some(writer), Some(process)) => !writer.is_same_process(process),
+            (writer, process) => writer != process,
+        })
     }
 
     /// Returns the changed bindings. Requires that the volume is not shared.
@@ -249,7 +260,10 @@ impl Connections {
             let writer = request.client.get_process()?;
             Some(demote_other_writers(&mut self.bindings, attachment.id, writer))
         };
-        writers.filter_map(demote).flatten().collect()
+        let former: Vec<_> = writers.filter_map(demote).flatten().collect();
+        let replaced = former.iter().filter(|it| it.kind == BindingKind::DisconnectedSocketWriter);
+        self.replaced_bindings.extend(replaced.cloned());
+        former.iter().map(build_demoted_binding).collect()
     }
 
     /// Returns the binding that the host must store first.
@@ -262,18 +276,28 @@ impl Connections {
         let Opening { request, .. } = self.openings.remove(&connection).expect("it is opening");
         let (attachment, answer_time) =
             (ListEntry { access, ..entry.build_list_entry() }, Duration::ZERO);
-        let (binding, mut follows_interruption) =
-            (request.client.build_binding(&attachment), false);
+        let binding = request.client.build_binding(&attachment);
+        let (mut follows_interruption, mut follows_hangup) = (false, false);
         if let Some(binding) = &binding {
             let mut siblings = self.accepted.values().filter(|it| it.has_binding(binding));
-            follows_interruption = self.bindings.iter().any(|it| binding.replaces_binding(it))
+            let former = self.bindings.iter().find(|it| binding.replaces_binding(it));
+            let is_disconnected =
+                former.is_some_and(|it| it.kind == BindingKind::DisconnectedSocketWriter);
+            follows_hangup = is_disconnected || siblings.clone().any(|it| it.follows_hangup);
+            follows_interruption = former.is_some()
+                && !is_disconnected
                 && siblings.all(|sibling| sibling.follows_interruption);
             self.bindings.retain(|other| !binding.replaces_binding(other));
             self.bindings.push(binding.clone());
             self.disconnected_ids.remove(&entry.id);
         }
-        let accepted =
-            AcceptedConnection { request, attachment, follows_interruption, answer_time };
+        let accepted = AcceptedConnection {
+            request,
+            attachment,
+            follows_interruption,
+            follows_hangup,
+            answer_time,
+        };
         self.accepted.insert(connection, accepted);
         binding
     }
@@ -311,38 +335,81 @@ impl Connections {
         let attachment = ListEntry { id, gateway, principal, access, alias, listed_epoch };
         let expected_volume = Some(retained.volume_id);
         let request = OpenRequest { client, new_id: id, expected_volume, certificate_serial: None };
-        let answer_time = Duration::ZERO;
-        let accepted =
-            AcceptedConnection { request, attachment, follows_interruption, answer_time };
+        let (follows_hangup, answer_time) = (false, Duration::ZERO);
+        let accepted = AcceptedConnection {
+            request,
+            attachment,
+            follows_interruption,
+            follows_hangup,
+            answer_time,
+        };
         self.accepted.insert(connection, accepted);
     }
 
-    /// Returns the binding that ends with the connection.
+    /// Returns the changes of the host's bindings.
     pub fn remove_connection(
         &mut self,
         connection: ConnectionId,
         cause: CloseCause,
-    ) -> Option<Binding> {
+    ) -> Vec<Action> {
         self.openings.remove(&connection);
-        let AcceptedConnection { request, attachment, follows_interruption, .. } =
-            self.accepted.remove(&connection)?;
-        let binding = request.client.build_binding(&attachment)?;
+        let Some(closed) = self.accepted.remove(&connection) else { return Vec::new() };
+        let Some(binding) = closed.request.client.build_binding(&closed.attachment) else {
+            return Vec::new();
+        };
         let is_finished = cause == CloseCause::Client
-            || (cause == CloseCause::ClientWithoutWrites && !follows_interruption);
+            || (cause == CloseCause::ClientWithoutWrites && !closed.follows_interruption);
         // The parent process of `fio` closes its connection so, and its children then write.
-        let is_finished =
-            is_finished || (binding.kind != BindingKind::Name && cause == CloseCause::Hangup);
+        let is_replaceable = binding.kind != BindingKind::Name
+            && (cause == CloseCause::Hangup
+                || (is_finished && cause != CloseCause::Client && closed.follows_hangup));
+        if cause != CloseCause::ClientWithoutWrites {
+            self.replaced_bindings.retain(|replaced| replaced.id != binding.id);
+        }
         let mut siblings =
             self.accepted.values_mut().filter(|it| it.has_binding(&binding)).peekable();
         if siblings.peek().is_some() {
-            siblings.for_each(|sibling| sibling.follows_interruption |= !is_finished);
-        } else if is_finished {
-            self.bindings.retain(|other| *other != binding);
-            return Some(binding);
-        } else if cause != CloseCause::Gateway {
-            self.disconnected_ids.insert(binding.id);
+            for sibling in siblings {
+                sibling.follows_interruption |= !is_finished && !is_replaceable;
+                sibling.follows_hangup |= is_replaceable;
+            }
+            Vec::new()
+        } else if is_finished || is_replaceable {
+            self.release_binding(binding, is_replaceable)
+        } else {
+            if cause != CloseCause::Gateway {
+                self.disconnected_ids.insert(binding.id);
+            }
+            Vec::new()
         }
-        None
+    }
+
+    /// Ends `binding`, or with `is_replaceable` only its exclusion of other processes. The writers that
+    /// it has replaced without a write get their bindings back.
+    fn release_binding(&mut self, binding: Binding, is_replaceable: bool) -> Vec<Action> {
+        // The host stores it under the client's latest process.
+        let is_own = |it: &mut Binding| {
+            binding.replaces_binding(it) && (it.id, &it.gateway) == (binding.id, &binding.gateway)
+        };
+        let stored = self.bindings.extract_if(.., is_own).last();
+        let mut changed = Vec::from_iter(
+            self.replaced_bindings.extract_if(.., |replaced| replaced.id == binding.id),
+        );
+        changed.retain(|it| self.bindings.contains(&build_demoted_binding(it)));
+        let (binding, mut actions) = (stored.unwrap_or(binding), Vec::new());
+        match is_replaceable {
+            _ if binding.kind == BindingKind::FormerSocketWriter => changed.push(binding),
+            true => {
+                changed.push(Binding { kind: BindingKind::DisconnectedSocketWriter, ..binding })
+            }
+            false => actions.push(Action::Unbind(binding)),
+        }
+        for binding in changed {
+            self.bindings.retain(|other| !binding.replaces_binding(other));
+            self.bindings.push(binding.clone());
+            actions.push(Action::Bind(binding));
+        }
+        actions
     }
 
     /// Returns the accepted connections that `record` does not permit. `None` is a deleted volume.

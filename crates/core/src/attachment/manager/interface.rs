@@ -19,6 +19,29 @@ pub struct ProcessIdentity {
     pub pid: i32,
     /// Clock ticks between the boot and the start of the process.
     pub start_ticks: u64,
+    /// The `pid` and `start_ticks` of the ancestor of which this process is a forked worker. A
+    /// forwarder such as `socat` starts one for each connection of the same guest.
+    #[serde(default)]
+    pub parent: Option<(i32, u64)>,
+}
+
+impl ProcessIdentity {
+    /// Ignores `parent`, which a process loses at that one's exit.
+    pub fn is_same_process(&self, other: &Self) -> bool {
+        (&self.boot_id, self.pid, self.start_ticks)
+            == (&other.boot_id, other.pid, other.start_ticks)
+    }
+
+    /// A process and its forked workers share their bindings.
+    pub fn is_same_client(&self, other: &Self) -> bool {
+        self.is_same_process(other) || self.get_client() == other.get_client()
+    }
+
+    /// Returns the parent of a forked worker, and any other process itself.
+    pub fn get_client(&self) -> Self {
+        let (pid, start_ticks) = self.parent.unwrap_or((self.pid, self.start_ticks));
+        Self { boot_id: self.boot_id.clone(), pid, start_ticks, parent: None }
+    }
 }
 
 /// The attachment that a host holds for a process. All gateways of the host share these. They outlast
@@ -38,7 +61,9 @@ pub enum BindingKind {
     Name,
     /// The process writes through an explicit attachment's socket.
     SocketWriter,
-    /// It did so until the end of sharing, and may resend old writes.
+    /// It has closed its connections without an announcement. Another process may replace it.
+    DisconnectedSocketWriter,
+    /// Another process may have written there since, and this one may resend old writes.
     FormerSocketWriter,
 }
 
@@ -46,14 +71,14 @@ impl Binding {
     /// A process has one binding for the name, and one for each explicit attachment.
     pub fn replaces_binding(&self, other: &Self) -> bool {
         let get_socket_id = |it: &Self| (it.kind != BindingKind::Name).then_some(it.id);
-        self.process == other.process && get_socket_id(self) == get_socket_id(other)
+        self.process.is_same_client(&other.process) && get_socket_id(self) == get_socket_id(other)
     }
 }
 
 /// Which connections of an explicit attachment may write at the same time.
 #[derive(Clone, Debug, PartialEq)]
 pub enum WriterScope {
-    /// Those of this process. Another process only reads until it has ended them, unless the volume is shared.
+    /// Those of this process. Another process only reads until it has closed them, unless the volume is shared.
     Process(ProcessIdentity),
     /// Only this one. Another connection may be a second client's, or replace a lost connection that
     /// can still deliver an old write. So it waits until this one has ended, or is refused.
@@ -143,7 +168,7 @@ pub enum Action {
     StartForwarding,
     Release,
     /// Adds it to the host's bindings, instead of the one that it replaces. If that fails, the
-    /// connection of the following `Accept` must get no export.
+    /// connection of the next `Accept` must get no export.
     Bind(Binding),
     /// Removes the host's binding of the process, if it equals this one.
     Unbind(Binding),

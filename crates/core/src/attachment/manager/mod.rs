@@ -59,8 +59,8 @@ pub struct AttachmentManager {
     record: Option<Arc<VolumeRecord>>,
     connections: Connections,
     ownership: Ownership,
-    /// The present owner has had a generation of its own.
-    was_writable: bool,
+    /// The present owner has proved a replica current.
+    has_proof: bool,
     call: Call,
     /// When the next read is due.
     read_time: Option<Duration>,
@@ -77,7 +77,7 @@ impl AttachmentManager {
             record: None,
             connections: Connections::default(),
             ownership: Ownership::None,
-            was_writable: false,
+            has_proof: false,
             call: Call::None,
             read_time: None,
             has_waiting_requests: false,
@@ -104,9 +104,15 @@ impl AttachmentManager {
             .describe_connection(connection, self.record.as_ref().map(|it| it.volume.id))
     }
 
-    /// Returns false if the next owner may drop writes that this one has returned to a reader.
+    /// Returns false if a successor may be unable to serve the volume when this owner could.
     pub fn can_retain_connections(&self) -> bool {
-        self.was_writable || matches!(self.ownership, Ownership::None | Ownership::Acquiring)
+        match &self.ownership {
+            Ownership::Serving { availability: Availability::Writable, .. } => true,
+            Ownership::Serving { .. } if self.has_proof => {
+                self.record.as_deref().is_some_and(VolumeRecord::has_reported_proof)
+            }
+            _ => true,
+        }
     }
 
     /// Adds a connection that an earlier process has accepted. It precedes the first read, which
@@ -125,8 +131,7 @@ impl AttachmentManager {
     pub fn close_connection(&mut self, connection: ConnectionId, cause: CloseCause, now: Duration) {
         self.actions
             .retain(|it| !matches!(it, Action::Close { connection: id, .. } if *id == connection));
-        let binding = self.connections.remove_connection(connection, cause);
-        self.actions.extend(binding.map(Action::Unbind));
+        self.actions.extend(self.connections.remove_connection(connection, cause));
         self.schedule_read(now);
     }
 
@@ -136,8 +141,13 @@ impl AttachmentManager {
     /// gateway removes a binding before it reports the end of that attachment.
     pub fn handle_bindings(&mut self, mut bindings: Vec<Binding>, now: Duration) {
         for action in &self.actions {
-            if let Action::Unbind(ended) = action {
-                bindings.retain(|binding| binding != ended);
+            match action {
+                Action::Unbind(ended) => bindings.retain(|binding| binding != ended),
+                Action::Bind(changed) => bindings
+                    .iter_mut()
+                    .filter(|binding| changed.replaces_binding(binding))
+                    .for_each(|binding| binding.clone_from(changed)),
+                _ => {}
             }
         }
         if self.connections.bindings.iter().any(|binding| !bindings.contains(binding)) {
@@ -209,7 +219,7 @@ impl AttachmentManager {
             }
             self.adopt_record(Some(record.clone()));
         }
-        self.was_writable |= availability == Availability::Writable;
+        self.has_proof |= matches!(availability, Availability::Writable | Availability::ReadOnly);
         match &mut self.ownership {
             // Until the former owner is fenced, a client could resend a queued write there, and
             // overwrite it before it takes effect here.
@@ -225,21 +235,13 @@ impl AttachmentManager {
         }
     }
 
-    /// `has_answered_read` is the result of `RequestTable::recall_requests`.
-    pub fn handle_owner_close(
-        &mut self,
-        reason: CloseReason,
-        has_answered_read: bool,
-        now: Duration,
-    ) {
-        self.ownership = Ownership::None;
-        let was_writable = std::mem::take(&mut self.was_writable);
-        // An owner without a generation of its own may have returned unacknowledged writes that
-        // its successor drops. Its clients must not see that on one connection.
+    pub fn handle_owner_close(&mut self, reason: CloseReason, now: Duration) {
+        (self.ownership, self.has_proof) = (Ownership::None, false);
+        // Its clients may have read a state that lacks acknowledged writes.
         let is_history_uncertain = matches!(
             reason,
             CloseReason::NewerReplicaFound { .. } | CloseReason::SavedAckedPositionMissing { .. }
-        ) || (has_answered_read && !was_writable);
+        );
         if is_history_uncertain {
             for connection in self.connections.list_accepted() {
                 self.refuse_connection(connection, Refusal::OwnershipEnded(reason.clone()));
@@ -397,9 +399,18 @@ impl AttachmentManager {
             }
             (Some(Err(refusal)), _) => return Some(Err(refusal)),
             (None, Ownership::Acquiring) => Refusal::TakeoverTimeout(OPEN_TIMEOUT),
+            (
+                None,
+                Ownership::Serving { availability: it @ Availability::Unavailable { .. }, .. },
+            ) => Refusal::Unavailable(it.clone()),
             (None, _) => Refusal::MetadataTimeout(OPEN_TIMEOUT),
         };
         (opening.deadline <= now).then(|| Err(opening.last_refusal.clone().unwrap_or(timeout)))
+    }
+
+    fn is_unavailability_stored(&self) -> bool {
+        let availability = self.record.as_ref().map(|it| &it.status.report.availability);
+        matches!(availability, Some(Availability::Unavailable { .. }))
     }
 
     /// Returns `None` until the client is attached, and the volume's availability is known.
@@ -415,6 +426,9 @@ impl AttachmentManager {
             Ownership::Serving { availability, .. } if is_refreshed => match availability {
                 Availability::Starting => None,
                 Availability::Writable | Availability::ReadOnly => attachment.map(Ok),
+                // An owner that a successor has fenced before its first commit is unavailable too, and
+                // cannot store that report.
+                Availability::Unavailable { .. } if !self.is_unavailability_stored() => None,
                 other => (attachment.is_some() || opening.awaits_confirmation())
                     .then(|| Err(Refusal::Unavailable(other.clone()))),
             },

@@ -61,7 +61,7 @@ impl AttachmentManager {
         }
         // The replicas refuse the next takeover if a restored record has an earlier list.
         self.record.take_if(|_| is_restored);
-        self.reconcile_record(stored, observation, now);
+        self.reconcile_record(stored, observation, false, now);
     }
 
     pub fn handle_swap_outcome(&mut self, outcome: SwapOutcome, now: Duration) {
@@ -72,7 +72,7 @@ impl AttachmentManager {
         match outcome {
             SwapOutcome::Written { revision } => {
                 let stored = Box::new(StoredRecord { revision, record: *record });
-                self.reconcile_record(stored, observation, now);
+                self.reconcile_record(stored, observation, true, now);
             }
             SwapOutcome::Conflict(_) => self.schedule_read(now),
             SwapOutcome::Unknown | SwapOutcome::Refused => self.schedule_read(now + POLL_INTERVAL),
@@ -102,10 +102,12 @@ impl AttachmentManager {
         }
     }
 
+    /// `is_written` is set if `stored` is the result of this gateway's swap.
     fn reconcile_record(
         &mut self,
         stored: Box<StoredRecord>,
         observation: Observation,
+        is_written: bool,
         now: Duration,
     ) {
         let known = self.record.as_deref();
@@ -148,7 +150,27 @@ impl AttachmentManager {
                 opening.note_decision(decision, now);
             }
         }
+        // A full metadata store answers reads, and would refuse the takeover after a release.
+        if plan == Plan::KeepOwnership
+            && self.connections.has_accepted()
+            && record.attachments.get_epoch() != stored.record.attachments.get_epoch()
+            && !is_written
+        {
+            return self.swap_record(stored.record.clone(), stored, observation);
+        }
         self.execute_plan(plan, stored, record, observation, now);
+    }
+
+    fn swap_record(
+        &mut self,
+        mut record: VolumeRecord,
+        stored: Box<StoredRecord>,
+        observation: Observation,
+    ) {
+        record.version += 1;
+        let record = Box::new(record);
+        self.call = Call::Swap { record: record.clone(), observation };
+        self.actions.push_back(Action::SwapRecord { stored, record });
     }
 
     fn plan_takeover(
@@ -204,6 +226,12 @@ impl AttachmentManager {
             Plan::Wait(refusal) => return Err(refusal.clone()),
             Plan::Follow { .. } if has_list_change => return Err(Refusal::HandoverPending),
             _ if has_list_change && !observation.is_confirmed => return Err(Refusal::Unconfirmed),
+            _ if has_list_change
+                && self.connections.has_accepted()
+                && !self.can_retain_connections() =>
+            {
+                return Err(Refusal::Unavailable(record.status.report.availability.clone()));
+            }
             _ => *record = changed,
         }
         Ok(())
@@ -240,10 +268,7 @@ impl AttachmentManager {
             // Only the next ownership can change the list.
             return self.release_volume();
         } else if record != stored.record {
-            record.version += 1;
-            let record = Box::new(record);
-            self.call = Call::Swap { record: record.clone(), observation };
-            return self.actions.push_back(Action::SwapRecord { stored, record });
+            return self.swap_record(record, stored, observation);
         } else if plan == Plan::KeepOwnership && self.connections.is_empty() {
             // A release cannot be undone, and cannot finish without the metadata store. So it starts
             // only after an answer, and a client that reconnects during an outage is still served.

@@ -2,6 +2,7 @@
 //!
 //! A process whose connection the gateway has ended resends its unanswered writes. So its binding keeps
 //! other processes from writing until it exits, or closes its last writable connection itself.
+//! After a close without an announcement, it may return only until another process has written.
 
 use super::{Binding, BindingKind, ProcessIdentity};
 use crate::id::AttachmentId;
@@ -13,24 +14,35 @@ pub fn can_process_write(
     process: &ProcessIdentity,
 ) -> bool {
     let mut socket_bindings = bindings.iter().filter(|binding| binding.id == id);
-    match socket_bindings.clone().find(|binding| binding.process == *process) {
-        Some(own) => own.kind == BindingKind::SocketWriter,
-        None => socket_bindings.all(|other| other.kind != BindingKind::SocketWriter),
+    match socket_bindings.clone().find(|binding| binding.process.is_same_client(process)) {
+        Some(own) if own.kind != BindingKind::DisconnectedSocketWriter => {
+            own.kind == BindingKind::SocketWriter
+        }
+        _ => socket_bindings.all(|other| other.kind != BindingKind::SocketWriter),
     }
 }
 
-/// Ends the write access that sharing gave to other processes than `writer`. Returns their bindings.
+/// Ends the write access of other clients than `writer`. Returns their bindings as they were.
 pub fn demote_other_writers(
     bindings: &mut [Binding],
     id: AttachmentId,
     writer: &ProcessIdentity,
 ) -> Vec<Binding> {
     let others = bindings.iter_mut().filter(|binding| {
-        (binding.id, binding.kind) == (id, BindingKind::SocketWriter) && binding.process != *writer
+        binding.id == id
+            && matches!(
+                binding.kind,
+                BindingKind::SocketWriter | BindingKind::DisconnectedSocketWriter
+            )
+            && !binding.process.is_same_client(writer)
     });
     let demote = |binding: &mut Binding| {
-        binding.kind = BindingKind::FormerSocketWriter;
-        binding.clone()
+        let demoted = build_demoted_binding(binding);
+        std::mem::replace(binding, demoted)
     };
     others.map(demote).collect()
+}
+
+pub fn build_demoted_binding(binding: &Binding) -> Binding {
+    Binding { kind: BindingKind::FormerSocketWriter, ..binding.clone() }
 }
