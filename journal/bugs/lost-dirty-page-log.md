@@ -16,9 +16,23 @@
 | Close the destination's connection | The guest then runs, with its stale memory |
 | Clear the marker after the reply to the stop | QEMU may have sent the ring by then, and a right migration would be refused |
 
-**What remains:** QEMU reads the log after the last reply, and nothing tells the back end that it has. A gateway that dies between clearing the last marker and sending that reply is not detected.
-From 8.0 on, QEMU sends one more message before it reads the log, which extends that interval by one wake-up.
+## The marker's replacement
 
-A refusal can be needless: after a cancelled migration, a second one from the same dead gateway still finds the marker.
+- **Found by:** A review by a model, and a tester (a model).
+- **Symptom:** A gateway that died after it had cleared the marker left stale memory unnoticed. A refused guest ran as soon as the destination's gateway stopped.
+  The marker also refused correct migrations: of a paused guest after a restart of its gateway, and every later one from a gateway that had died during an earlier one.
+- **Wrong guess:** That nothing tells a back end when QEMU has read the log. QEMU clears each bit that it reads.
+- **Cause:** The evidence was in the memory that it described, so it had to change before QEMU's last read. The refusal was only an unanswered socket.
+- **Fix:** From format 7 on, the evidence is an entry in the destination's attachment. The source removes it after QEMU has cleared a bit that was set before the last reply, or when the destination asks while the connection is still open.
+  A guest that is not known to run gets no store under logging, so a paused one needs no evidence. A refusal ends the attachment.
+  The gateway also queues its own socket on QEMU's second channel, which the blocked QEMU never reads, so the connection outlasts the gateway.
+- **Test:** `vhost_user::dirty_logs`, and the guest test.
+- **Cost:** A guest's requests wait for one write to etcd when its migration begins, for 1 s at most. The destination starts only after a read of etcd. A source that dies between QEMU's read and the entry's removal causes a needless refusal.
 
-The virtio specification defines only the flags' lowest bit. Linux was run with the marker; other drivers were not.
+| option | problem |
+| --- | --- |
+| An entry in the source's attachment | It would refuse later migrations from a dead gateway, and would end with the source's detach |
+| Only the cleared bit | It relies on how QEMU reads the log, and the destination cannot hasten it |
+| Only the destination's question | A source that stops after a complete migration, and before `cont`, causes a refusal |
+| Kill the refused QEMU | It may hold the only copy of the guest, and the gateway would need that privilege |
+| Delete the marker | Version 0.2.0 sets and checks nothing else during a rolling upgrade, and a snapshot's attachment is in no volume's record |

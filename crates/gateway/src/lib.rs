@@ -5,6 +5,7 @@ mod client_certificates;
 mod config;
 mod connection;
 mod daemon;
+mod dirty_logs;
 mod export;
 mod former_fences;
 mod host_table;

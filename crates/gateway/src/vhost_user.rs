@@ -14,6 +14,7 @@ use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 
 use crate::{
     attached_exports::AttachedExport,
+    dirty_logs::DirtyLogs,
     export::GatewayExport,
     provider::VolumeProvider,
     refusal::describe_refusal,
@@ -53,14 +54,18 @@ impl DeviceConnection {
             ),
             None => (Device::new(socket, attachment.id.0, !attachment.is_writer()), None),
         };
+        let logs = DirtyLogs::follow_device(&self.provider.gateway, &self.attached, &device);
         let opening = self.open_disk(&mut device, takeover_token);
         let disk = match self.attached.removal.run_until_cancelled(opening).await {
             Some(Ok(disk)) => disk,
-            Some(Err(error)) => return Err(self.block_stale_guest(&mut device, error).await),
-            None => return Ok(()),
+            Some(Err(error)) => return Err(self.end_connection(device, logs, error).await),
+            None => {
+                let error = DeviceError::SessionClosed("the guest's attachment has ended".into());
+                return Err(self.end_connection(device, logs, error).await);
+            }
         };
         let runtime = disk.export.get_runtime().clone();
-        let service = runtime.spawn(run_movable(self.serve_disk(device, disk)));
+        let service = runtime.spawn(run_movable(self.serve_disk(device, logs, disk)));
         AbortOnDropHandle::new(service).await.map_err(io::Error::from)?
     }
 
@@ -122,6 +127,7 @@ impl DeviceConnection {
     async fn serve_disk(
         self,
         mut device: Device,
+        logs: DirtyLogs,
         mut disk: Disk<GatewayExport>,
     ) -> Result<(), DeviceError> {
         let windows = [(); 2].map(|()| self.memory.open_window(disk.export.get_volume_name()));
@@ -139,18 +145,27 @@ impl DeviceConnection {
         if let Some((_, opened)) = self.provider.opened.get() {
             opened.connection.note_end(CloseCause::Gateway);
         }
-        Err(self.block_stale_guest(&mut device, error).await)
+        Err(self.end_connection(device, logs, error).await)
     }
 
-    /// Returns `error`. For `StaleMemory` it first keeps the connection until the front end has exited,
-    /// even if the attachment ends.
-    async fn block_stale_guest(&self, device: &mut Device, error: DeviceError) -> DeviceError {
-        if let DeviceError::StaleMemory = error {
-            let AttachedExport { volume, attachment, .. } = &*self.attached;
+    /// Returns `error`. If the guest's memory may be stale, it first keeps the connection until the
+    /// front end has exited, since the guest would run after a close.
+    async fn end_connection(
+        &self,
+        mut device: Device,
+        logs: DirtyLogs,
+        error: DeviceError,
+    ) -> DeviceError {
+        let AttachedExport { volume, attachment, removal, .. } = &*self.attached;
+        // QEMU may have read the log just before its exit.
+        let is_stale = matches!(device.update_migration(), Err(DeviceError::StaleMemory));
+        if is_stale || (device.is_awaiting_verdict() && removal.is_cancelled()) {
+            device.block_front_end();
             tracing::error!(%volume, attachment = %attachment.id, peer = ?self.provider.peer, "{error}");
+            tokio::spawn(logs.end_attachment());
             let suspender = &self.provider.gateway.suspender;
             while device.discard_messages(&suspender.create_request_token()).await.is_ok() {
-                self.hold_device(device).await;
+                self.hold_device(&device).await;
             }
         }
         error

@@ -5,7 +5,7 @@
 
 use std::{
     fs::File,
-    io::{self, IoSliceMut},
+    io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     os::fd::AsFd,
     sync::Arc,
@@ -13,7 +13,8 @@ use std::{
 };
 
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, recvmsg, send,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, send, sendmsg,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
@@ -131,4 +132,15 @@ pub fn send_config_change(backend_channel: &File) {
     let request = BackendReq::CONFIG_CHANGE_MSG.into();
     let header = Header { request, flags: PROTOCOL_VERSION, size: 0 };
     send(backend_channel, header.as_bytes(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
+}
+
+/// Queues both descriptors at the front end, behind a message that never ends. So they stay open for
+/// as long as the front end does.
+pub fn lend_sockets(backend_channel: &File, socket: &UnixStream) {
+    let descriptors = [backend_channel.as_fd(), socket.as_fd()];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    sendmsg(backend_channel, &[IoSlice::new(&[0])], &mut control, flags).ok();
 }

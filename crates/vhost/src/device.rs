@@ -17,6 +17,7 @@ use crate::{
     channel::{Message, send_reply},
     error::DeviceError,
     memory::GuestMemory,
+    migration::Migration,
     notifier::Notifier,
     protocol::*,
     queue::Queue,
@@ -68,8 +69,7 @@ pub struct Device {
     pub(crate) has_run: bool,
     /// An earlier connection or another copy of the guest may have submitted the queues' first requests.
     pub(crate) has_inherited_requests: bool,
-    /// The device answers no further message, and so keeps the guest paused. See `log_marker`.
-    pub(crate) has_stale_memory: bool,
+    pub(crate) migration: Migration,
     /// Without protocol features, no message enables a queue.
     enables_all_queues: bool,
 }
@@ -90,7 +90,7 @@ impl Device {
             may_be_paused: true,
             has_run: false,
             has_inherited_requests: true,
-            has_stale_memory: false,
+            migration: Migration::default(),
             enables_all_queues: false,
         }
     }
@@ -116,8 +116,8 @@ impl Device {
         poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
     }
 
-    pub(crate) fn require_current_memory(&self) -> Result<(), DeviceError> {
-        if self.has_stale_memory { Err(DeviceError::StaleMemory) } else { Ok(()) }
+    pub(crate) fn has_active_queue(&self) -> bool {
+        self.queues.iter().any(|queue| queue.get_active_layout().is_some())
     }
 
     /// Makes the change that `message` asks for, if any.
@@ -236,8 +236,9 @@ impl Device {
                 // The last process may have ended between an answer and its interrupt.
                 (queue.is_kicked, queue.needs_interrupt) = (true, true);
                 queue.start_indexes = queue.read_driver_indexes(&self.memory, self.has_event_index);
-                if !std::mem::replace(&mut queue.was_started, true) {
-                    self.read_presence_lock();
+                let was_started = std::mem::replace(&mut queue.was_started, true);
+                self.read_presence_lock();
+                if !was_started {
                     self.check_log_marker(index)?;
                 }
             }
@@ -258,9 +259,7 @@ impl Device {
         message: &Message,
         size_bytes: Option<u64>,
     ) -> Result<(), DeviceError> {
-        self.require_current_memory()?;
-        self.update_presence();
-        self.update_log_markers()?;
+        self.update_migration()?;
         let encode_number = |value: u64| value.to_ne_bytes().to_vec();
         let payload = match message.request {
             FrontendReq::GET_FEATURES => {

@@ -14,8 +14,8 @@ pub enum DeviceError {
     Guest(#[from] GuestError),
     #[error(
         "the guest's memory may be stale, because its migration finished while the source's gateway \
-         was down. This QEMU does not start it: kill this QEMU, and continue the guest at the source, \
-         or else boot it again"
+         was down. Its attachment here ends, and this QEMU does not start it: kill this QEMU, and \
+         continue the guest at the source, or else boot it again"
     )]
     StaleMemory,
     #[error("{0}")]

@@ -10,7 +10,7 @@
 //!   on this host or after a migration. See `ring`.
 //! - A guest gets no error for a failure that can end. The request is repeated instead. The export
 //!   decides whether a write may run again, from what `presence` has observed.
-//! - A guest whose memory a migration may have left stale does not start. See `log_marker`.
+//! - A guest whose memory a migration may have left stale does not start. See `migration`.
 
 mod channel;
 mod device;
@@ -20,6 +20,7 @@ mod executor;
 mod log_marker;
 mod mapping;
 mod memory;
+mod migration;
 mod notifier;
 mod presence;
 pub mod protocol;
@@ -36,6 +37,7 @@ mod tests;
 pub use device::Device;
 pub use error::DeviceError;
 pub use event_signal::prepare_signals;
+pub use migration::{LogEvidence, LogState, MigrationDecisions, MigrationStatus};
 pub use replies::ReplyQueue;
 pub use service::Disk;
 pub use state::DeviceState;

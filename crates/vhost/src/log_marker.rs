@@ -1,12 +1,10 @@
-//! Detects a migration whose source lost its dirty page log.
+//! The evidence of an unread dirty page log where the volume's record cannot hold it: before format 7,
+//! for a snapshot, and while etcd takes no write. Version 0.2.0 sets and checks only this.
 //!
-//! QEMU discards the log of a closed connection unread, and still completes the migration. The
-//! destination then lacks the data of reads that the guest has seen answered. But QEMU always sends
-//! the used rings after their device has stopped.
-//!
-//! **While a running guest's queue logs, its used ring's flags name the memory that it is in.** Only a stop that the
-//! device answers, or the end of logging, clears them. So a marker in another memory proves that
-//! this memory may be stale. See `journal/bugs/lost-dirty-page-log.md`.
+//! QEMU always sends the used rings after their device has stopped. **While a queue stores under this
+//! evidence, its used ring's flags name the memory that it is in.** Only a stop that the device answers,
+//! or the end of logging, clears them. So a marker in another memory proves that this memory may be
+//! stale. It misses a gateway's death between that stop and QEMU's read of the log.
 
 use std::{fs::read_to_string, io, os::unix::fs::MetadataExt};
 
@@ -14,6 +12,7 @@ use crate::{
     device::Device,
     error::{DeviceError, GuestError},
     memory::GuestMemory,
+    migration::{LogEvidence, LogState},
     ring::RingMemory,
 };
 
@@ -41,27 +40,32 @@ fn ignore_invalid_address(result: Result<(), DeviceError>) -> Result<(), DeviceE
 impl Device {
     /// Precedes the first start of a queue on this connection.
     pub(crate) fn check_log_marker(&mut self, queue_index: usize) -> Result<(), DeviceError> {
-        let Self { queues, memory, has_stale_memory, has_inherited_requests, .. } = self;
+        let Self { queues, memory, migration, has_inherited_requests, .. } = self;
         let queue = &mut queues[queue_index];
         let mut check_marker = |[_, _, address]: [u64; 3]| {
             let marker = memory.load_u16(address)? >> MARKER_SHIFT;
             if marker != 0 {
                 queue.marker_address = Some(address);
                 // Two memories can have the same marker, but a new device has set none.
-                *has_stale_memory |=
-                    !*has_inherited_requests || marker != compute_marker(memory, address)?;
+                if !*has_inherited_requests || marker != compute_marker(memory, address)? {
+                    migration.is_memory_current = Some(false);
+                }
             }
             Ok(())
         };
         ignore_invalid_address(queue.addresses.map_or(Ok(()), &mut check_marker))
     }
 
-    /// Precedes each reply and the first logged store, and follows the end of the stopped rings.
+    /// An earlier connection's marker stays until other evidence replaces it, or the log is complete.
     pub(crate) fn update_log_markers(&mut self) -> Result<(), DeviceError> {
-        let can_store = self.can_store();
-        let Self { queues, memory, .. } = self;
-        for queue in queues.iter_mut().filter(|_| can_store) {
-            let addresses = queue.addresses.filter(|_| memory.is_logging && queue.kick.is_some());
+        let Self { queues, memory, migration, .. } = self;
+        let is_decided = migration.evidence.is_some()
+            || !matches!(migration.log, LogState::Unknown | LogState::Storing(_));
+        let needs_markers = migration.evidence == Some(LogEvidence::Marker);
+        for queue in
+            queues.iter_mut().filter(|_| is_decided && (!memory.is_logging || memory.has_log()))
+        {
+            let addresses = queue.addresses.filter(|_| needs_markers && queue.kick.is_some());
             let address = addresses.map(|[_, _, used]| used);
             if address == queue.marker_address {
                 continue;

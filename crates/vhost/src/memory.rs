@@ -195,9 +195,18 @@ impl GuestMemory {
         self.log_pages(address, size_of::<T>())
     }
 
+    pub fn is_page_logged(&self, address: u64) -> Result<bool, GuestError> {
+        let page = address / LOG_PAGE_BYTES;
+        let log = self.log.as_ref().filter(|log| page / 8 < log.get_length());
+        log.ok_or(GuestError::LogTooShort(address))?.access_range(page / 8, 1, |bytes| {
+            let byte: u8 = bytes.load(0, Ordering::SeqCst).expect("a byte is aligned");
+            byte >> (page % 8) & 1 == 1
+        })
+    }
+
     /// Follows the change, since the front end may send a page and clear its bit at any time.
     #[inline]
-    fn log_pages(&self, address: u64, length: usize) -> Result<(), GuestError> {
+    pub fn log_pages(&self, address: u64, length: usize) -> Result<(), GuestError> {
         if !self.is_logging || length == 0 {
             return Ok(());
         }

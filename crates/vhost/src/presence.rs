@@ -30,7 +30,7 @@ impl Device {
         layouts.find_map(|layout| self.memory.find_file(layout.used))
     }
 
-    /// Follows each message, and precedes each access to the queues.
+    /// Examines the queues, and records that the guest runs.
     pub(crate) fn update_presence(&mut self) {
         if self.may_be_paused {
             let has_activity = |queue: &Queue| {
@@ -40,7 +40,8 @@ impl Device {
             };
             self.may_be_paused = !self.queues.iter().any(has_activity);
         }
-        if !self.may_be_paused && !self.has_run && self.queues.iter().any(|it| it.kick.is_some()) {
+        let is_running = !self.may_be_paused && self.migration.is_memory_current == Some(true);
+        if is_running && !self.has_run && self.has_active_queue() {
             self.has_run = true;
             // Without the lock a later process only waits for other evidence.
             self.find_ring_file().and_then(|it| {
@@ -63,11 +64,5 @@ impl Device {
             true => FirstAttempt::Inherited,
             false => FirstAttempt::Unconfirmed,
         }
-    }
-
-    /// QEMU reads the dirty page log for the last time after it has stopped the queues of a running
-    /// guest. For a paused guest it can do so at any moment, and would miss a later store.
-    pub(crate) fn can_store(&self) -> bool {
-        !self.memory.is_logging || (self.memory.has_log() && !self.may_be_paused)
     }
 }

@@ -71,6 +71,14 @@ impl Queue {
         Some([index?, event?])
     }
 
+    /// A new ring is zeroed, and an index can wrap.
+    pub fn has_had_requests(&self, memory: &GuestMemory) -> bool {
+        self.get_layout().is_some_and(|layout| {
+            memory.load_u16(layout.locate_available_index()) != Ok(0)
+                || memory.load_u32(layout.locate_used_length(0)) != Ok(0)
+        })
+    }
+
     /// Returns the number of unanswered requests that the queue had at its last start.
     pub fn count_initial_requests(&self, memory: &GuestMemory) -> u16 {
         self.start_indexes.map_or(u16::MAX, |[index, _]| index.wrapping_sub(self.read_base(memory)))

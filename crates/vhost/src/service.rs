@@ -15,7 +15,7 @@ use std::{
 use mirrorvol_session::{Export, Submission, Window};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use vhost::vhost_user::message::FrontendReq;
@@ -38,8 +38,6 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a suspension, which fails after 1 s.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(400);
-/// A driver sends no notification while the device has not taken its earlier requests.
-const PRESENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An open session.
 pub struct Disk<E> {
@@ -58,7 +56,7 @@ enum Interruption {
     Message,
     Suspension,
     Growth,
-    Poll,
+    Migration,
     Announcement,
 }
 
@@ -85,14 +83,16 @@ impl Device {
         opening: impl Future<Output = T>,
         suspension: &CancellationToken,
     ) -> Result<Option<T>, DeviceError> {
-        self.require_current_memory()?;
         let mut opening = pin!(opening);
         loop {
+            self.update_migration()?;
+            let can_read = !self.is_awaiting_disk() && !self.is_awaiting_verdict();
             tokio::select! {
                 biased;
                 () = suspension.cancelled() => return Ok(None),
                 output = &mut opening => return Ok(Some(output)),
-                result = self.socket.readable(), if !self.is_awaiting_disk() => result?,
+                () = self.wait_for_migration_event() => continue,
+                result = self.socket.readable(), if can_read => result?,
             }
             match receive_message(&mut self.socket).await? {
                 Some(message) if message.request == FrontendReq::GET_CONFIG => {
@@ -123,6 +123,7 @@ impl Device {
         let mut service = Service { device: self, executor, replies, results: Vec::new() };
         let (mut batch, mut silence_time) = (Vec::new(), Instant::now());
         loop {
+            service.device.update_migration()?;
             *size_bytes = (*size_bytes).max(*size_changes.borrow_and_update());
             service.executor.disk.size_bytes = *size_bytes;
             if let Some(message) = service.device.deferred_message.take() {
@@ -130,14 +131,14 @@ impl Device {
             }
             let announcement_time = (service.device.needs_announcement(*size_bytes))
                 .then(|| silence_time + ANNOUNCEMENT_DELAY);
-            let needs_poll = !service.device.can_store();
+            let migration_event = service.device.wait_for_migration_event();
             let other_interruption = async {
                 tokio::select! {
                     biased;
                     () = suspension.cancelled() => Interruption::Suspension,
                     Ok(()) = size_changes.changed() => Interruption::Growth,
                     () = sleep_if_present(announcement_time) => Interruption::Announcement,
-                    () = sleep(PRESENCE_POLL_INTERVAL), if needs_poll => Interruption::Poll,
+                    () = migration_event => Interruption::Migration,
                 }
             };
             let interruption = tokio::select! {
@@ -157,7 +158,7 @@ impl Device {
                         .await;
                 }
                 Interruption::Growth => {}
-                Interruption::Poll => continue,
+                Interruption::Migration => continue,
                 Interruption::Announcement => {
                     service
                         .device
@@ -187,7 +188,8 @@ impl Device {
     fn needs_announcement(&self, size_bytes: u64) -> bool {
         self.reported_size_bytes != Some(size_bytes)
             && self.backend_channel.is_some()
-            && self.queues.iter().any(|queue| queue.get_active_layout().is_some())
+            && self.has_active_queue()
+            && !self.is_awaiting_verdict()
     }
 }
 
@@ -228,9 +230,9 @@ impl Service<'_> {
         access: impl FnOnce(&mut Executor, &mut Device) -> Result<(), GuestError>,
     ) -> Result<(), DeviceError> {
         let _session = self.replies.lock_open_session()?;
-        if self.device.may_be_paused {
+        // Under logging, a change needs `update_migration`, which polls.
+        if self.device.may_be_paused && !self.device.memory.is_logging {
             self.device.update_presence();
-            self.device.update_log_markers()?;
         }
         if self.device.can_store() {
             self.handle_results()?;
@@ -260,13 +262,13 @@ impl Service<'_> {
 
     /// Returns whether a message may have arrived. It always yields to the shard's other tasks first.
     async fn wait_for_event(&mut self, can_submit: bool) -> io::Result<bool> {
-        let can_store = self.device.can_store();
+        let (can_store, can_read) = (self.device.can_store(), !self.device.is_awaiting_verdict());
         let (mut retry, mut has_yielded) =
             (pin!(sleep_if_present(self.executor.retry_time.filter(|_| can_store))), false);
         let mut has_work = (can_submit && self.executor.can_fill_batch(self.device))
             || self.device.queues.iter().any(|queue| queue.needs_interrupt);
         poll_fn(|context| {
-            let has_message = self.device.socket.poll_read_ready(context)?.is_ready();
+            let has_message = can_read && self.device.socket.poll_read_ready(context)?.is_ready();
             if can_store {
                 has_work = has_work
                     || self.poll_kicks(context)?

@@ -122,7 +122,6 @@ impl Device {
             device.has_inherited_requests =
                 state.has_inherited_requests.unwrap_or(device.has_had_queues());
         }
-        device.update_presence();
         Ok(device)
     }
 }

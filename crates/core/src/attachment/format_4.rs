@@ -11,10 +11,12 @@ use super::{Attachment, AttachmentState, Attachments, Principal};
 use crate::{
     counter::Epoch,
     format::{
+        Gated,
         conversion::StoredForm,
         stored::{StoredAccess, StoredListVersion, StoredPrincipal},
         volume_record::{
             StoredAttachment, StoredAttachmentState, StoredAttachments, StoredSocketState,
+            StoredUnreadLog,
         },
     },
     id::{AttachmentId, Name},
@@ -43,6 +45,8 @@ pub struct DecodedAttachment {
     socket: Option<StoredSocketState>,
     #[serde(default)]
     certificate_serials: BTreeSet<String>,
+    #[serde(default)]
+    unread_logs: Vec<Gated<StoredUnreadLog, 7>>,
 }
 
 impl TryFrom<DecodedAttachment> for StoredAttachment {
@@ -77,6 +81,7 @@ impl TryFrom<DecodedAttachment> for StoredAttachment {
             state,
             socket,
             certificate_serials,
+            unread_logs: decoded.unread_logs.into_domain(),
         }))
     }
 }

@@ -8,7 +8,7 @@
 //! - Only the swap that starts an ownership changes the list, and so raises the epoch. Each replica
 //!   stores the list with that owner's fence, and refuses a list that reverts its own.
 //! - A record that may come from a restored metadata store can only empty the list.
-//! - Only a command ends an explicit attachment. The end of any attachment is final.
+//! - Only a command or the refusal of a migrated guest ends an explicit attachment. Any end is final.
 //! - The attachments are on one gateway, or on the two gateways of a live migration.
 //! - Each gateway has one writing attachment at most, unless the volume is shared.
 
@@ -20,6 +20,7 @@ mod manager;
 mod repetition;
 mod requests;
 mod table;
+mod unread_logs;
 
 pub use admission::{Refusal, check_selection, list_competitors};
 pub use commands::{Command, CommandError};
@@ -32,3 +33,4 @@ pub use manager::{
 pub use repetition::{FirstAttempt, ForeignWrites, find_foreign_writes};
 pub use requests::{ClientConnection, ClientRequest, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};
+pub use unread_logs::UnreadLog;

@@ -90,6 +90,8 @@ pub struct Attachment {
     pub socket: Option<SocketState>,
     /// The certificates of the client's latest connections, with which it may reconnect.
     pub certificate_serials: BTreeSet<String>,
+    /// A guest that has migrated to this attachment may have stale memory while there are any.
+    pub unread_logs: Vec<Gated<super::UnreadLog, 7>>,
 }
 
 impl Attachment {
@@ -106,6 +108,7 @@ impl Attachment {
             state,
             socket,
             certificate_serials,
+            unread_logs: Vec::new(),
         }
     }
 

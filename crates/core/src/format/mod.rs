@@ -99,6 +99,8 @@ define_features! {
     UnalignedRecords = 7, "atomic unaligned writes of 256 KiB";
     /// A clone's record shows that its copy can restart without the cursor.
     CompleteZeroMarks = 7, "restarts of a clone's copy";
+    /// An attachment lists the sources of a migration whose dirty page logs QEMU may not have read.
+    UnreadLogs = 7, "records of unread dirty page logs";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

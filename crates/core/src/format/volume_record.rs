@@ -20,7 +20,7 @@ use super::{
     },
 };
 use crate::{
-    attachment::{Attachment, AttachmentState, Attachments, SocketState},
+    attachment::{Attachment, AttachmentState, Attachments, SocketState, UnreadLog},
     attachment::{DecodedAttachment, DecodedAttachments},
     bitmap::BlockSet,
     clones::{CloneState, CopyProgress},
@@ -393,6 +393,14 @@ define_stored_struct!(#[serde(try_from = "DecodedAttachment")] StoredAttachment 
     socket: Option<StoredSocketState>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     certificate_serials: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unread_logs: Vec<Gated<StoredUnreadLog, 7>>,
+});
+
+define_stored_struct!(StoredUnreadLog for UnreadLog {
+    source_id: u64,
+    nonce: u64,
+    is_queried: bool,
 });
 
 define_stored_enum!(StoredOwnerKind for OwnerKind {

@@ -39,6 +39,7 @@ fn create_device(file: &Arc<File>, has_event_index: bool) -> Device {
         device.memory.add_region(region, file.clone()).unwrap();
     }
     device.has_event_index = has_event_index;
+    device.migration.is_memory_current = Some(true);
     device.queues.push(Queue {
         size: Some(LAYOUT.size),
         addresses: Some([LAYOUT.descriptors, LAYOUT.available, LAYOUT.used]),

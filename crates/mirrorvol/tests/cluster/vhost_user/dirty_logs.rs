@@ -2,10 +2,8 @@
 
 use std::{
     fs::File,
-    os::{
-        fd::AsRawFd,
-        unix::{fs::FileExt, net::UnixStream},
-    },
+    io::Read,
+    os::{fd::AsRawFd, unix::fs::FileExt},
 };
 
 use futures_util::poll;
@@ -13,10 +11,7 @@ use mirrorvol_bench::client::{
     NbdUri,
     vhost_user::driver::{DRIVER_FEATURES, create_shared_file},
 };
-use vhost::{
-    VhostBackend, VhostUserDirtyLogRegion,
-    vhost_user::{VhostUserFrontend, VhostUserVirtioFeatures},
-};
+use vhost::{VhostBackend, VhostUserDirtyLogRegion, vhost_user::VhostUserVirtioFeatures};
 
 use super::{
     attach_guest,
@@ -99,8 +94,7 @@ impl Migration {
     fn assert_destination_is_refused(&self) {
         let (cluster, mut destination) =
             (&self.cluster, self.source.copy_guest(&self.destination_uri));
-        let (_announcements, backend_end) = UnixStream::pair().unwrap();
-        destination.call_backend(move |it| it.set_backend_request_fd(&backend_end.as_raw_fd()));
+        let _announcements = destination.open_backend_channel();
         let id = cluster.get_status("vm").attachments[1].id.clone();
         destination.start_write(1, 0, 2);
         let mut start =
@@ -192,4 +186,14 @@ fn paused_guest_migrates_after_a_restart_of_its_gateway() {
         start_logging(&migration.source, &migration.log);
         migration.assert_destination_starts();
     }
+}
+
+#[test]
+fn destination_announces_its_size_to_a_migrated_guest() {
+    let migration = Migration::attach_gateways(FORMATS[1]);
+    migration.source.stop_queues();
+    let destination = migration.source.copy_guest(&migration.destination_uri);
+    let mut announcements = destination.open_backend_channel();
+    destination.start_queues();
+    announcements.read_exact(&mut [0; 12]).unwrap();
 }

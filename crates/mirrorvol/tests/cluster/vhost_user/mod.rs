@@ -1,18 +1,19 @@
 //! vhost-user-blk attachments, through the load generator's driver and through a scripted one.
 
+mod dirty_logs;
 mod outages;
 mod recovery;
 mod repetition;
 mod scripted_guest;
 mod untrusted_guests;
 
-use std::{io::Read, os::fd::AsRawFd, os::unix::net::UnixStream};
+use std::io::Read;
 
 use futures_util::future::try_join_all;
 use mirrorvol_api::Protocol;
 use mirrorvol_bench::client::{Address, Client, ClientError, NbdUri};
 use mirrorvol_vhost::protocol::SECTOR_BYTES;
-use vhost::vhost_user::{VhostUserFrontend, message::BackendReq};
+use vhost::vhost_user::message::BackendReq;
 
 use self::scripted_guest::ScriptedGuest;
 use crate::harness::{Disk, MIB, TIMEOUT, TestCluster, Topology, scenario::assert_contains};
@@ -68,14 +69,12 @@ fn growth_is_announced_and_closes_no_connection() {
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", MIB);
     let mut guest = ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[]));
-    let (mut announcements, backend_end) = UnixStream::pair().unwrap();
-    guest.call_backend(move |frontend| frontend.set_backend_request_fd(&backend_end.as_raw_fd()));
+    let mut announcements = guest.open_backend_channel();
     // The channel passes to the new process too.
     cluster.control_processes("restart", &["gateway-0"]).unwrap();
     cluster.run(&["volume", "resize", "vm", "--size=2MiB", "--reconnect"]);
 
     let mut header = [0; 12];
-    announcements.set_read_timeout(Some(TIMEOUT)).unwrap();
     announcements.read_exact(&mut header).unwrap();
     assert_eq!(header[..4], u32::from(BackendReq::CONFIG_CHANGE_MSG).to_ne_bytes());
     let config = Disk::block_on(guest.channel.read_config()).unwrap();

@@ -1,42 +1,20 @@
 //! Requests in flight through crashes, restarts, outages and migrations.
 
-use std::{fs::File, os::fd::AsRawFd, os::unix::fs::FileExt, process::Output};
+use std::{fs::File, os::unix::fs::FileExt, process::Output};
 
-use futures_util::poll;
 use mirrorvol_bench::client::{
     NbdUri,
-    vhost_user::driver::{
-        DRIVER_FEATURES, GuestDriver, QUEUE_COUNT, QUEUE_SIZE, create_shared_file,
-    },
+    vhost_user::driver::{QUEUE_SIZE, create_shared_file},
 };
 use mirrorvol_vhost::protocol::*;
-use vhost::{VhostBackend, VhostUserDirtyLogRegion, vhost_user::VhostUserVirtioFeatures};
+use vhost::VhostBackend;
 
 use super::{
     attach_guest,
-    scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel, locate_data, locate_status},
+    dirty_logs::{LOG_BYTES, reconnect_with_log, start_logging},
+    scripted_guest::{MEMORY_BYTES, ScriptedGuest, locate_data, locate_status},
 };
-use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState, wait_until};
-
-/// Those of a front end that logs dirty pages.
-const MIGRATION_FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
-const LOG_BYTES: u64 = MEMORY_BYTES / 4096 / 8;
-
-fn send_log(guest: &ScriptedGuest, log: &File) {
-    let (mmap_size, mmap_handle) = (LOG_BYTES, log.as_raw_fd());
-    let region = VhostUserDirtyLogRegion { mmap_size, mmap_offset: 0, mmap_handle };
-    guest.call_backend(move |frontend| frontend.set_log_base(0, Some(region)));
-}
-
-/// Reconnects like a QEMU that is migrating its guest, or has done so. Returns once the gateway has
-/// opened the volume and read the queues.
-fn reconnect_with_log(guest: &mut ScriptedGuest, uri: &NbdUri, log: &File) {
-    guest.channel = connect_channel(uri);
-    Disk::block_on(guest.driver.start_queues(&guest.channel, MIGRATION_FEATURES)).unwrap();
-    send_log(guest, log);
-    Disk::block_on(guest.channel.read_config()).unwrap();
-    guest.call_backend(|frontend| frontend.get_features().map(drop));
-}
+use crate::harness::{Disk, MIB, NODES, TestCluster, Topology, VolumeState};
 
 /// Runs a guest in another process, which writes to the whole volume.
 fn run_other_guest(cluster: &TestCluster, uri: &NbdUri) -> Output {
@@ -155,8 +133,6 @@ fn dirty_log_has_the_changed_pages_after_a_restart_and_all_pages_after_a_crash()
     guest.write_block(0, 1);
     let log = create_shared_file(LOG_BYTES).unwrap();
     start_logging(&guest, &log);
-    // That has changed the marker of every used ring.
-    log.write_all_at(&[0; LOG_BYTES as usize], 0).unwrap();
     let list_dirty_addresses = |log: &File| {
         let mut bits = [0; LOG_BYTES as usize];
         log.read_exact_at(&mut bits, 0).unwrap();
@@ -234,72 +210,4 @@ fn write_is_repeated_after_a_crash_unless_the_other_gateway_has_written() {
     destination.verify_block(0, 4);
     assert_eq!(answer, (1, VIRTIO_BLK_S_IOERR));
     source.write_block(0, 5);
-}
-
-fn start_logging(guest: &ScriptedGuest, log: &File) {
-    send_log(guest, log);
-    guest.call_backend(|frontend| frontend.set_features(MIGRATION_FEATURES));
-}
-
-/// Returns a new front end on `uri`, whose used rings have the flags of those of `source`.
-fn copy_ring_flags(source: &ScriptedGuest, uri: &NbdUri) -> ScriptedGuest {
-    let driver = GuestDriver::new(MEMORY_BYTES).unwrap();
-    for address in (0..QUEUE_COUNT).map(|index| driver.get_layout(index).used) {
-        driver.write_bytes(address, &source.driver.read_bytes(address, 2));
-    }
-    ScriptedGuest { driver, channel: connect_channel(uri) }
-}
-
-#[test]
-fn destination_starts_unless_the_source_has_lost_its_dirty_log() {
-    let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
-    cluster.create_volume("vm", MIB);
-    let uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
-    let (mut source, log) = (ScriptedGuest::start(&uri), create_shared_file(LOG_BYTES).unwrap());
-    let destination_uri = attach_guest(&cluster, "vm", "gateway-1", &["--migrate"]);
-    let assert_destination_starts = |source: &ScriptedGuest| {
-        let mut destination = copy_ring_flags(source, &destination_uri);
-        Disk::block_on(destination.channel.read_config()).unwrap();
-        destination.start_queues();
-        destination.verify_block(0, 1);
-        Disk::block_on(destination.channel.disconnect()).unwrap();
-    };
-    let crash_during_migration = |source: &mut ScriptedGuest| {
-        start_logging(source, &log);
-        source.verify_block(0, 1);
-        cluster.kill(&["gateway-0"]);
-        cluster.start_processes(&["gateway-0"]);
-    };
-    source.write_block(0, 1);
-
-    // The migration is cancelled before the source reconnects.
-    crash_during_migration(&mut source);
-    source.reconnect(&uri);
-    assert_destination_starts(&source);
-
-    // The source reconnects in time, and marks all pages.
-    crash_during_migration(&mut source);
-    reconnect_with_log(&mut source, &uri, &log);
-    cluster.control_processes("restart", &["gateway-0"]).unwrap();
-    Disk::block_on(source.channel.stop_queues()).unwrap();
-    assert_destination_starts(&source);
-
-    source.start_queues();
-    crash_during_migration(&mut source);
-    let mut destination = copy_ring_flags(&source, &destination_uri);
-    Disk::block_on(destination.channel.read_config()).unwrap();
-    destination.start_write(1, 0, 2);
-    let start = destination.driver.start_queues(&destination.channel, DRIVER_FEATURES);
-    let mut start = Box::pin(start);
-    assert!(Disk::block_on(async { poll!(&mut start) }).is_pending());
-    let count_refusals = || cluster.read_logs().matches("memory may be stale").count();
-    wait_until("the guest is refused", || (count_refusals() == 1).then_some(()).ok_or("it is not"));
-    // QEMU would run the guest after a reply, and also after a close.
-    cluster.control_processes("restart", &["gateway-1"]).unwrap();
-    wait_until("it is refused again", || (count_refusals() == 2).then_some(()).ok_or("it is not"));
-    let id = &cluster.get_status("vm").attachments[1].id;
-    cluster.run(&["volume", "detach", "vm", "--attachment", id]);
-    source.reconnect(&uri);
-    source.verify_block(0, 1);
-    assert!(Disk::block_on(async { poll!(&mut start) }).is_pending());
 }

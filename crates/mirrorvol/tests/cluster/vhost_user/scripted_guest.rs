@@ -1,14 +1,16 @@
 //! A guest whose test decides each request and each message.
 
+use std::os::{fd::AsRawFd, unix::net::UnixStream};
+
 use mirrorvol_bench::client::{
     Address, NbdUri,
     vhost_user::driver::{ControlChannel, DRIVER_FEATURES, FREE_ADDRESS, GuestDriver},
 };
 use mirrorvol_vhost::protocol::*;
-use vhost::vhost_user::Frontend;
+use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use zerocopy::IntoBytes;
 
-use crate::harness::{BLOCK_BYTES, Disk, MIB, wait_until};
+use crate::harness::{BLOCK_BYTES, Disk, MIB, TIMEOUT, wait_until};
 
 pub const MEMORY_BYTES: u64 = MIB;
 /// Each head has a page for its table and header, one for its status, and one for its data.
@@ -62,6 +64,16 @@ impl ScriptedGuest {
             Self { driver: self.driver.copy_driver().unwrap(), channel: connect_channel(uri) };
         Disk::block_on(guest.channel.read_config()).unwrap();
         guest
+    }
+
+    /// Returns the socket on which the gateway announces its size.
+    pub fn open_backend_channel(&self) -> UnixStream {
+        let (announcements, backend_end) = UnixStream::pair().unwrap();
+        self.call_backend(move |frontend| {
+            frontend.set_backend_request_fd(&backend_end.as_raw_fd())
+        });
+        announcements.set_read_timeout(Some(TIMEOUT)).unwrap();
+        announcements
     }
 
     pub fn stop_queues(&self) {

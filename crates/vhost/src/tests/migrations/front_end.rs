@@ -12,7 +12,9 @@ use vhost::vhost_user::message::{FrontendReq, VhostUserVirtioFeatures};
 use zerocopy::IntoBytes;
 
 use super::volume::{Volume, VolumeExport};
-use crate::{Device, Disk, ReplyQueue, protocol::*, tests::*};
+use crate::{
+    Device, Disk, LogEvidence, LogState, MigrationDecisions, ReplyQueue, protocol::*, tests::*,
+};
 
 struct Connection {
     socket: UnixStream,
@@ -66,7 +68,18 @@ impl FrontEnd {
             VolumeExport::open_export(self.volume.clone(), self.gateway_index, replies.clone());
         let (size_changes, serial) = (watch::channel(0).1, String::new());
         let mut disk = Disk { export, replies, size_bytes: DISK_BYTES, size_changes, serial };
-        let request = suspension.clone();
+        // The schedule's copies are atomic, so none is stale.
+        let ((mut status, decisions), request) = (device.follow_migrations(), suspension.clone());
+        tokio::spawn(async move {
+            while status.changed().await.is_ok() {
+                let permit = match status.borrow_and_update().log {
+                    LogState::Storing(number) => Some((number, LogEvidence::Record)),
+                    _ => None,
+                };
+                decisions
+                    .send_replace(MigrationDecisions { permit, is_memory_current: Some(true) });
+            }
+        });
         let service = tokio::spawn(async move {
             let pool = MemoryPool::default();
             let windows = [(); 2].map(|()| pool.open_window("volume"));

@@ -154,8 +154,6 @@ impl Schedule {
                 self.pause_guest().await;
                 let (other, mut bytes) = (self.other.as_mut().unwrap(), [0; USED_MEMORY_BYTES]);
                 self.front_end.memory.read_exact_at(&mut bytes, 0).unwrap();
-                // This copy is atomic, so it loses no page even if the source has lost its log.
-                bytes[LAYOUT.used as usize..][..2].fill(0);
                 other.memory.write_all_at(&bytes, 0).unwrap();
                 (other.has_guest, self.phase) = (true, Phase::Copied);
             }

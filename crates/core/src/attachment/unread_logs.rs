@@ -1,0 +1,74 @@
+//! The evidence that a migration may leave a vhost-user guest's memory stale.
+//!
+//! Before a source changes the memory of a migrating guest, it adds an `UnreadLog` to each attachment
+//! that the guest can move to. It removes them once QEMU has read its dirty page log. A source that
+//! dies removes none, so the destination refuses the guest. The entries end with the destination's
+//! attachment, and so do not affect a later migration to a new one.
+
+use super::{Attachment, AttachmentState, Attachments, Principal};
+use crate::{format::Gated, id::AttachmentId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct UnreadLog {
+    pub source_id: AttachmentId,
+    /// Random. So each addition changes the record, and a delayed removal of an earlier one fails.
+    pub nonce: u64,
+    /// The destination's guest is starting, so the source's QEMU has read its log for the last time.
+    /// A source whose connection has lasted until now may therefore remove the entry.
+    pub is_queried: bool,
+}
+
+impl Attachment {
+    fn retain_unread_logs(&mut self, is_kept: impl Fn(&UnreadLog) -> bool) {
+        self.unread_logs.retain(|log| is_kept(log));
+    }
+}
+
+impl Attachments {
+    /// Returns the attachments to which the guest of `source` can migrate.
+    pub fn list_destinations(&self, source: &Attachment) -> Vec<AttachmentId> {
+        let is_destination = |entry: &&Attachment| {
+            matches!(entry.principal, Principal::VhostUser(_))
+                && entry.id != source.id
+                && entry.access == source.access
+        };
+        self.iter_all().filter(is_destination).map(|entry| entry.id).collect()
+    }
+
+    /// Replaces an earlier entry of the same source.
+    pub fn add_unread_log(&mut self, destination_id: AttachmentId, log: Gated<UnreadLog, 7>) {
+        if let Some(entry) = self.edit_entry(destination_id) {
+            entry.retain_unread_logs(|other| other.source_id != log.source_id);
+            entry.unread_logs.push(log);
+        }
+    }
+
+    pub fn has_unread_log(&self, is_selected: impl Fn(&UnreadLog) -> bool) -> bool {
+        self.entries.iter().flat_map(|entry| &entry.unread_logs).any(|log| is_selected(log))
+    }
+
+    pub fn remove_unread_logs(&mut self, is_selected: impl Fn(&UnreadLog) -> bool) {
+        self.entries.iter_mut().for_each(|entry| entry.retain_unread_logs(|log| !is_selected(log)));
+    }
+
+    /// Returns whether the guest that starts under `id` has to wait for a source.
+    ///
+    /// Without `has_used_queues` the guest boots, or it has migrated while no driver ran. Only a source
+    /// that is still the other writer of a migration makes the second likely.
+    pub fn query_unread_logs(&mut self, id: AttachmentId, has_used_queues: bool) -> bool {
+        let writers = self.iter_writers().filter(|_| !self.is_shared);
+        let writer_ids = Vec::from_iter(writers.map(|entry| entry.id));
+        let Some(entry) = self.edit_entry(id) else { return false };
+        entry.retain_unread_logs(|log| has_used_queues || writer_ids.contains(&log.source_id));
+        entry.unread_logs.iter_mut().for_each(|log| log.is_queried = true);
+        !entry.unread_logs.is_empty()
+    }
+
+    /// Ends the attachment of a refused guest. A detach of it still succeeds.
+    pub fn end_refused_attachment(&mut self, id: AttachmentId) {
+        if let Some(entry) = self.edit_entry(id) {
+            entry.state = AttachmentState::Ended;
+            self.detached_ids.insert(0, id);
+        }
+    }
+}

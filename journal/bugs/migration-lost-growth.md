@@ -1,0 +1,8 @@
+# A migration lost a growth of the disk
+
+- **Found by:** A tester (a model).
+- **Symptom:** A guest whose volume grew while it was paused, or while its gateway was down, kept the old size after a migration.
+- **Cause:** The destination compared the size with what its own QEMU had read, and not with what the guest knew.
+- **Fix:** A device announces its size once more if its first queues have had requests.
+- **Test:** `destination_announces_its_size_to_a_migrated_guest`.
+- **Cost:** None.
