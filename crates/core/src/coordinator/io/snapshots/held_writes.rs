@@ -20,6 +20,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Only the oldest short writes are examined, which bounds the work of one pass. Long and retried
 /// writes do not count, so that no other one waits for them.
 const MAX_EXAMINED_COUNT: usize = 128;
+/// Bounds a pass also if the writes are long or retried.
+const MAX_VISITED_COUNT: usize = 256;
+/// A longer queue than `MAX_VISITED_COUNT` has its timeouts restarted at most this often.
+const EXTENSION_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Hash)]
 pub struct HeldWrite {
@@ -114,49 +118,56 @@ impl HeldWrite {
 }
 
 #[derive(Clone, Default, Hash)]
-pub struct HeldWrites(BTreeMap<Serial, HeldWrite>);
+pub struct HeldWrites {
+    writes: BTreeMap<Serial, HeldWrite>,
+    next_extension_time: Duration,
+}
 
 impl HeldWrites {
     pub fn insert_write(&mut self, serial: Serial, request: IoRequest) {
-        self.0.insert(serial, HeldWrite::new(request));
+        self.writes.insert(serial, HeldWrite::new(request));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.writes.is_empty()
     }
 
     pub fn pop_write(&mut self) -> Option<(Serial, IoRequest)> {
-        self.0.pop_first().map(|(serial, write)| (serial, write.request))
+        self.writes.pop_first().map(|(serial, write)| (serial, write.request))
     }
 
     pub fn find_write(&mut self, serial: Serial) -> Option<&mut HeldWrite> {
-        self.0.get_mut(&serial)
+        self.writes.get_mut(&serial)
     }
 
     pub fn iterate_unclaimed(&mut self) -> impl Iterator<Item = (Serial, &mut HeldWrite)> {
         let mut short_count = 0;
-        let oldest = self.0.iter_mut().take_while(move |(_, write)| {
-            short_count += usize::from(!write.may_wait_long());
-            short_count <= MAX_EXAMINED_COUNT
-        });
+        let oldest =
+            self.writes.iter_mut().take(MAX_VISITED_COUNT).take_while(move |(_, write)| {
+                short_count += usize::from(!write.may_wait_long());
+                short_count <= MAX_EXAMINED_COUNT
+            });
         oldest
             .filter(|(_, it)| !it.is_claimed && !it.unsaved.is_empty())
             .map(|(&key, it)| (key, it))
     }
 
     /// Restarts the timeout of each write, which may be waiting for a long one that has advanced.
-    pub fn extend_deadlines(&self, io: &mut SnapshotIo) {
+    pub fn extend_deadlines(&mut self, io: &mut SnapshotIo) {
         let now = io.volume.get_time();
-        self.0.keys().for_each(|&serial| io.requests.note_progress(serial, now));
+        if self.writes.len() <= MAX_VISITED_COUNT || now >= self.next_extension_time {
+            self.next_extension_time = now + EXTENSION_INTERVAL;
+            self.writes.keys().for_each(|&serial| io.requests.note_progress(serial, now));
+        }
     }
 
     pub fn discard_orphans(&mut self, requests: &Requests) {
-        self.0.retain(|&serial, _| requests.contains(serial));
+        self.writes.retain(|&serial, _| requests.contains(serial));
     }
 
     /// Blocks that are saved for one snapshot are not saved for the next.
     pub fn restart_writes(&mut self) {
-        for write in self.0.values_mut() {
+        for write in self.writes.values_mut() {
             *write = HeldWrite::new(write.request.clone());
         }
     }
@@ -168,7 +179,7 @@ impl HeldWrites {
     }
 
     pub fn fail_write(&mut self, io: &mut SnapshotIo, serial: Serial, error: &IoError) {
-        if self.0.remove(&serial).is_some() {
+        if self.writes.remove(&serial).is_some() {
             io.requests.fail_request(serial, error.clone(), io.volume.get_context());
         }
     }
@@ -177,11 +188,12 @@ impl HeldWrites {
     pub fn release_writes(&mut self, io: &mut SnapshotIo, is_ready: impl Fn(&HeldWrite) -> bool) {
         let mut waiting_extents: Vec<Extent> = Vec::new();
         let (mut ready_serials, mut short_count) = (Vec::new(), 0);
-        for (&serial, write) in &self.0 {
+        for (&serial, write) in &self.writes {
             let extent = cover_bytes(&write.request.get_bytes());
             if is_ready(write) && !waiting_extents.iter().any(|it| it.overlaps(extent)) {
                 ready_serials.push(serial);
-            } else if short_count < MAX_EXAMINED_COUNT {
+            } else if short_count < MAX_EXAMINED_COUNT && waiting_extents.len() < MAX_VISITED_COUNT
+            {
                 short_count += usize::from(!write.may_wait_long());
                 waiting_extents.push(extent);
             } else {
@@ -189,9 +201,25 @@ impl HeldWrites {
             }
         }
         for serial in ready_serials {
-            let request = self.0.remove(&serial).expect("the write is held").request;
+            let request = self.writes.remove(&serial).expect("the write is held").request;
             let part_count = io.writes.queue_request(io.volume, io.reads, serial, request);
             io.requests.set_part_count(serial, part_count);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_visits_a_bounded_number_of_long_writes() {
+        let (mut held, length_bytes) = (HeldWrites::default(), 2 * MAX_COPY_BLOCKS * BLOCK_LENGTH);
+        for index in 0..10_000 {
+            let offset_bytes = index * length_bytes;
+            let trim = IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated: false };
+            held.insert_write(Serial(index), trim);
+        }
+        assert_eq!(held.iterate_unclaimed().count(), MAX_VISITED_COUNT);
     }
 }
