@@ -103,11 +103,13 @@ impl Fill {
                     } else {
                         let (blocks, start_time) = (std::mem::take(blocks), io.host.get_time());
                         let handle = io.host.start_direct_writes(writes);
+                        io.writes.running_fills.insert(handle);
                         Stage::Writing { handle, blocks, start_time }
                     }
                 }
                 Stage::Writing { handle, blocks, start_time } => {
                     let Some(result) = io.host.poll_request(*handle) else { return Ok(None) };
+                    io.writes.running_fills.remove(handle);
                     result?;
                     io.map.remove_candidates(blocks);
                     return Ok(Some(Some(io.host.get_time() - *start_time)));
@@ -120,6 +122,7 @@ impl Fill {
         self.read.cancel_read(io);
         if let Stage::Writing { handle, .. } = std::mem::replace(&mut self.stage, Stage::Idle) {
             io.host.cancel_request(handle);
+            io.writes.running_fills.remove(&handle);
         }
     }
 }

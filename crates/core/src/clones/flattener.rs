@@ -139,7 +139,7 @@ impl Flattener {
     fn compute_progress(&mut self, io: &mut LayerIo, mode: CopyMode) -> CopyProgress {
         let (next_cursor, block_count) = (io.map.compute_next_cursor(), io.map.layout.block_count);
         if io.map.get_cursor() == Some(block_count) {
-            let sequence = *self.final_sequence.get_or_insert(io.host.get_acked_sequence());
+            let sequence = *self.final_sequence.get_or_insert(io.host.get_issued_sequence());
             if poll_replicas(io, sequence) || self.progress.cursor == Some(block_count) {
                 return CopyProgress { cursor: Some(block_count), error: None };
             }
@@ -206,7 +206,7 @@ impl Flattener {
             return Ok(());
         }
         let (pending_cursor, sequence) =
-            *self.pending_cursor.get_or_insert((next_cursor, io.host.get_acked_sequence()));
+            *self.pending_cursor.get_or_insert((next_cursor, io.host.get_issued_sequence()));
         let new_cursor = if poll_replicas(io, sequence) {
             self.pending_cursor = None;
             pending_cursor.max(cursor)

@@ -73,14 +73,15 @@ pub trait CloneHost {
 
     fn get_write_policy(&self) -> WritePolicy;
 
-    fn get_acked_sequence(&self) -> Sequence;
+    /// Returns the last write that a read can have seen.
+    fn get_issued_sequence(&self) -> Sequence;
 
     /// Returns the last write that is durable on every assigned replica, or the node of one that is
     /// absent or needs a resync.
     fn find_replicated_sequence(&self) -> Result<Sequence, Name>;
 
     /// Starts a request like a client's, at any address of the replica. A read sees every write that
-    /// is sequenced by now, and returns only acknowledged data.
+    /// is sequenced by now, and returns only acknowledged data, fills and cursors.
     fn start_request(&mut self, request: IoRequest) -> Handle;
 
     /// Queues `writes` in their order, ahead of every later write and snapshot, and saves nothing for

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     CloneHost, CloneState, CopyMode, CopyProgress, Handle, MapLayout, ParentError, ParentReply,
+    admission::AdmissionQueue,
     allocation::AllocationQuery,
     flattener::Flattener,
     layer_io::{ClientWrites, CloneConfig, LayerIo},
@@ -51,6 +52,8 @@ pub struct CloneLayer {
     writes: ClientWrites,
     /// Each with its bytes. Handles ascend in the order of arrival.
     operations: BTreeMap<Handle, (Range<u64>, Operation)>,
+    /// The requests that follow `operations`.
+    queue: AdmissionQueue<(Range<u64>, Operation)>,
     flattener: Flattener,
 }
 
@@ -62,6 +65,7 @@ impl CloneLayer {
             parent: ParentAccess::new(config.scan_blocks),
             writes: ClientWrites::default(),
             operations: BTreeMap::new(),
+            queue: AdmissionQueue::new(),
             flattener: Flattener::default(),
         }
     }
@@ -96,7 +100,10 @@ impl CloneLayer {
 
     /// Returns whether a pass would have no effect.
     pub fn is_idle(&self) -> bool {
-        self.map.is_flat() && self.operations.is_empty() && self.map.is_idle()
+        self.map.is_flat()
+            && self.operations.is_empty()
+            && self.queue.is_empty()
+            && self.map.is_idle()
     }
 
     /// Returns false if `request` may go to the volume directly.
@@ -113,6 +120,7 @@ impl CloneLayer {
         !bytes.is_empty()
             && (self.map.is_ahead_of_cursor(cover_bytes(bytes).to_range())
                 || may_need_marks()
+                || self.queue.may_write_bytes(bytes)
                 || self.operations.values().any(is_preceded))
     }
 
@@ -128,7 +136,8 @@ impl CloneLayer {
                 Operation::Allocation(AllocationQuery::new(bytes.clone()))
             }
         };
-        self.operations.insert(handle, (bytes, operation));
+        let written_bytes = operation.is_waiting_write().then_some(&bytes);
+        self.queue.push_request(handle, (bytes.clone(), operation), written_bytes);
     }
 
     /// A pass must follow.
@@ -144,13 +153,19 @@ impl CloneLayer {
         }
     }
 
+    /// Returns whether the write `handle` stores only the content that its blocks have already.
+    pub fn is_fill(&self, handle: Handle) -> bool {
+        self.writes.running_fills.contains(&handle)
+    }
+
     pub fn list_requests(&self) -> impl Iterator<Item = Handle> {
-        self.operations.keys().copied()
+        self.operations.keys().copied().chain(self.queue.list_requests())
     }
 
     /// Ends a client's request without a result. No part of it is sequenced afterwards.
     pub fn cancel_request(&mut self, host: &mut dyn CloneHost, handle: Handle) {
-        let Self { config, map, parent, writes, operations, .. } = self;
+        let Self { config, map, parent, writes, operations, queue, .. } = self;
+        queue.remove_request(handle);
         if let Some((_, mut operation)) = operations.remove(&handle) {
             operation.cancel_request(&mut LayerIo { host, config: *config, map, parent, writes });
             host.request_pass();
@@ -159,7 +174,8 @@ impl CloneLayer {
 
     /// Advances every request, and then the copy.
     pub fn run_pass(&mut self, host: &mut dyn CloneHost, mode: CopyMode) {
-        let Self { config, map, parent, writes, operations, flattener } = self;
+        let Self { config, map, parent, writes, operations, queue, flattener } = self;
+        operations.extend(std::iter::from_fn(|| queue.admit_request(host)));
         map.poll_transfers(host);
         parent.poll_scans(map);
         let io = &mut LayerIo { host, config: *config, map, parent, writes };
@@ -181,12 +197,13 @@ impl CloneLayer {
                 operation.cancel_request(io);
             }
             io.host.complete_client_request(handle, result);
+            queue.remove_request(handle);
             false
         });
         io.map.write_marks(io.host);
         flattener.run_pass(io, mode);
         // An earlier operation may have waited for one that has ended.
-        if operations.len() < operation_count && !operations.is_empty() {
+        if operations.len() < operation_count && !(operations.is_empty() && queue.is_empty()) {
             io.host.request_pass();
         }
     }

@@ -1,6 +1,10 @@
 //! What the operations of a clone's layer share during one pass.
 
-use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    time::Duration,
+};
 
 use super::{CloneHost, Handle, map::CloneMap, parent_access::ParentAccess};
 use crate::{
@@ -9,17 +13,20 @@ use crate::{
     coordinator::IoError,
 };
 
-/// The clients' writes that the layer has given to the volume.
+/// The clients' writes that the layer has given to the volume, and the fills that they race with.
 #[derive(Clone, Default, Hash)]
 pub struct ClientWrites {
     pub running: BTreeMap<Handle, Extent>,
+    pub running_fills: BTreeSet<Handle>,
     /// Counts the writes with an unknown outcome.
     pub failure_count: u64,
 }
 
 impl ClientWrites {
     pub fn has_running_write(&self, blocks: &BlockSet) -> bool {
-        self.running.values().any(|extent| blocks.count_in_range(extent.to_range()) > 0)
+        let Some(bounds) = blocks.find_bounds().map(Extent::from_range) else { return false };
+        let mut nearby = self.running.values().filter(|extent| extent.overlaps(bounds));
+        nearby.any(|extent| blocks.count_in_range(extent.to_range()) > 0)
     }
 }
 

@@ -66,8 +66,12 @@ pub fn decode_page(page_index: u64, data: &[u8]) -> BlockSet {
 pub fn encode_page(page_index: u64, mark_sets: [&BlockSet; 2]) -> Bytes {
     let mut data = vec![0; BLOCK_BYTES];
     for marks in mark_sets {
-        for block in marks.iterate_ranges(get_page_range(page_index)).flatten() {
-            data[(block % PAGE_BLOCKS / 8) as usize] |= 1 << (block % 8);
+        for run in marks.iterate_ranges(get_page_range(page_index)) {
+            for first_block in (run.start - run.start % 8..run.end).step_by(8) {
+                let bits = run.start.saturating_sub(first_block)..(run.end - first_block).min(8);
+                data[(first_block % PAGE_BLOCKS / 8) as usize] |=
+                    ((1u16 << bits.end) - (1 << bits.start)) as u8;
+            }
         }
     }
     data.into()

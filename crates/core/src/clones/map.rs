@@ -128,7 +128,7 @@ impl CloneMap {
         blocks.retain_all(&self.candidates);
     }
 
-    /// Notes that the volume's acknowledged content of `blocks` is the clone's.
+    /// Notes that the volume's content of `blocks` is the clone's, for every later write and read.
     pub fn remove_candidates(&mut self, blocks: &BlockSet) {
         self.candidates.remove_all(blocks);
     }
@@ -291,15 +291,15 @@ impl CloneMap {
 
     /// Ends a pass. The marks of a page that is being written are requested again by a later one.
     pub fn write_marks(&mut self, host: &mut dyn CloneHost) {
-        let mut requested = std::mem::take(&mut self.requested_marks);
-        while let Some(block) = requested.find_first() {
+        let (requested, mut first_block) = (std::mem::take(&mut self.requested_marks), 0);
+        while let Some(block) = requested.iterate_from(first_block).next() {
             let page_index = block / PAGE_BLOCKS;
             let (page_block, page_range) =
                 (self.layout.get_page_block(page_index), get_page_range(page_index));
-            let mut new_marks = requested.clone();
-            new_marks.remove_range(page_range.end..u64::MAX);
-            requested.remove_range(page_range);
+            first_block = page_range.end;
             self.transfers.entry(page_block).or_insert_with(|| {
+                let mut new_marks = BlockSet::default();
+                requested.iterate_ranges(page_range).for_each(|run| new_marks.insert_range(run));
                 let data = encode_page(page_index, [&self.marks, &new_marks]);
                 let handle = host.start_direct_writes(vec![build_write(page_block, data)]);
                 (handle, Transfer::WritePage { page_index, new_marks })

@@ -17,6 +17,7 @@
 //! - While the clone has a snapshot, a block is filled before it is marked or changed. So a snapshot
 //!   never saves an unset block, and a fill completes all snapshots without saving anything.
 
+mod admission;
 mod allocation;
 mod fill;
 mod flattener;

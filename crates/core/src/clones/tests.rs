@@ -43,7 +43,10 @@ struct MemoryHost {
     lost_parent_block: Option<u64>,
     /// A read of it fails until it is written.
     lost_block: Option<u64>,
+    /// They become results before the next pass.
+    held_errors: Vec<(Handle, IoError)>,
     absent_node: Option<Name>,
+    may_have_snapshot: bool,
     results: BTreeMap<Handle, Result<IoReply, IoError>>,
     client_result: Option<Result<IoReply, IoError>>,
     queries: VecDeque<(u64, ParentQuery)>,
@@ -110,15 +113,15 @@ impl CloneHost for MemoryHost {
     fn request_pass(&mut self) {}
 
     fn get_write_policy(&self) -> WritePolicy {
-        WritePolicy::Overwrite
+        if self.may_have_snapshot { WritePolicy::Save } else { WritePolicy::Overwrite }
     }
 
-    fn get_acked_sequence(&self) -> Sequence {
+    fn get_issued_sequence(&self) -> Sequence {
         Sequence(self.request_count)
     }
 
     fn find_replicated_sequence(&self) -> Result<Sequence, Name> {
-        self.absent_node.clone().map_or(Ok(self.get_acked_sequence()), Err)
+        self.absent_node.clone().map_or(Ok(self.get_issued_sequence()), Err)
     }
 
     fn start_request(&mut self, request: IoRequest) -> Handle {
@@ -126,7 +129,7 @@ impl CloneHost for MemoryHost {
             self.lost_block.filter(|it| it * BLOCK_LENGTH == request.get_bytes().start)
         {
             self.request_count += 1;
-            self.results.insert(Handle(self.request_count), Err(IoError::Corrupt { block }));
+            self.held_errors.push((Handle(self.request_count), IoError::Corrupt { block }));
             return Handle(self.request_count);
         }
         self.start_direct_writes(vec![request])
@@ -206,6 +209,7 @@ impl Fixture {
         {
             self.layer.handle_parent_reply(id, self.host.answer_query(query));
         }
+        self.host.results.extend(self.host.held_errors.drain(..).map(|it| (it.0, Err(it.1))));
         self.layer.follow_record(&self.state);
         self.layer.run_pass(&mut self.host, mode);
         if *self.layer.get_progress() != CopyProgress::default() {
@@ -519,4 +523,57 @@ fn cursor_and_parent_wait_for_an_absent_replica() {
     fixture.host.absent_node = None;
     fixture.run_passes(CopyMode::Paced);
     assert!(fixture.state.is_flat());
+}
+
+/// Submits reads of `FIRST_BLOCK`, which wait for the parent.
+fn start_with_blocked_reads(read_count: u64) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.host.holds_queries = true;
+    for index in 0..read_count {
+        let read = host::build_read(Extent::from_block(FIRST_BLOCK));
+        fixture.layer.submit_request(Handle(index), read);
+    }
+    fixture
+}
+
+#[test]
+fn deep_queue_runs_a_bounded_number_of_requests_and_keeps_their_order() {
+    let mut fixture = start_with_blocked_reads(5000);
+    let last_write = host::build_write(LAYOUT.block_count - 1, vec![1; BLOCK_BYTES].into());
+    fixture.layer.submit_request(Handle(5000), last_write.clone());
+    for _ in 0..20 {
+        fixture.host.now += Duration::from_secs(1);
+        fixture.run_passes(CopyMode::Stopped);
+    }
+    assert_eq!(fixture.host.queries.len(), 1024);
+    fixture.layer.mark_flat();
+    assert!(fixture.layer.is_needed_for(&last_write), "a write can overtake a queued one");
+
+    fixture.host.holds_queries = false;
+    while !fixture.layer.is_idle() {
+        fixture.run_pass(CopyMode::Stopped);
+    }
+    assert_eq!(fixture.host.blocks[&(LAYOUT.block_count - 1)][0], 1);
+    assert!(!fixture.layer.is_needed_for(&last_write));
+}
+
+#[test]
+fn write_passes_hundreds_of_reads_that_wait_for_the_parent() {
+    let mut fixture = start_with_blocked_reads(500);
+    fixture.layer.submit_request(Handle(500), host::build_write(0, vec![1; BLOCK_BYTES].into()));
+    (0..100).for_each(|_| fixture.run_passes(CopyMode::Stopped));
+    assert_eq!(fixture.host.client_result, Some(Ok(IoReply::Written)));
+}
+
+#[test]
+fn write_stops_needing_a_lost_block_once_no_snapshot_can() {
+    let mut fixture = Fixture::new();
+    (fixture.host.lost_block, fixture.host.may_have_snapshot) = (Some(FIRST_BLOCK), true);
+    fixture
+        .layer
+        .submit_request(Handle(1), host::build_write(FIRST_BLOCK, vec![1; BLOCK_BYTES].into()));
+    fixture.run_pass(CopyMode::Stopped);
+    fixture.host.may_have_snapshot = false;
+    fixture.run_passes(CopyMode::Stopped);
+    assert_eq!(fixture.host.client_result, Some(Ok(IoReply::Written)));
 }

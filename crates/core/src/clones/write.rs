@@ -29,8 +29,8 @@ pub struct ClientWrite {
     /// the write must be able to replace it.
     preserved_blocks: BlockSet,
     fill: Option<RangeFill>,
-    /// The write fails if `fill` skips a block.
-    is_fill_required: bool,
+    /// The policy under which the write fails if `fill` skips a block.
+    required_by: Option<WritePolicy>,
     has_requested_marks: bool,
     handle: Option<Handle>,
 }
@@ -62,7 +62,7 @@ impl ClientWrite {
             preserved_blocks: if can_tear { zeroed_blocks.clone() } else { BlockSet::default() },
             zeroed_blocks,
             fill: None,
-            is_fill_required: false,
+            required_by: None,
             has_requested_marks: false,
             handle: None,
         }
@@ -107,12 +107,16 @@ impl ClientWrite {
 
     fn poll_preparation(&mut self, io: &mut LayerIo, client: Handle) -> Result<bool, IoError> {
         let policy = io.host.get_write_policy();
+        // `Save` also holds while a directory without snapshots is being repaired.
+        if policy != WritePolicy::Save && self.required_by == Some(WritePolicy::Save) {
+            self.fill.take().iter_mut().for_each(|fill| fill.cancel_fills(io));
+        }
         loop {
             if let Some(fill) = &mut self.fill {
                 for event in fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT)? {
                     match event {
                         FillEvent::Filled(_) => io.host.note_progress(client),
-                        FillEvent::Skipped(block, _) if !self.is_fill_required => {
+                        FillEvent::Skipped(block, _) if self.required_by.is_none() => {
                             self.preserved_blocks.remove_range(block..block + 1);
                         }
                         FillEvent::Skipped(_, error) => return Err(error),
@@ -127,7 +131,7 @@ impl ClientWrite {
                 return Ok(false);
             }
             let needed_blocks = self.find_needed_blocks(io, policy);
-            self.is_fill_required = needed_blocks.is_some();
+            self.required_by = needed_blocks.is_some().then_some(policy);
             io.map.retain_candidates(&mut self.preserved_blocks);
             match needed_blocks.or_else(|| self.preserved_blocks.find_bounds()) {
                 Some(blocks) => self.fill = Some(RangeFill::new(blocks)),

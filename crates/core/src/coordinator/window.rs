@@ -23,6 +23,8 @@ pub struct Serial(pub u64);
 #[derive(Clone, Copy, Hash)]
 pub enum Origin {
     Client(Serial),
+    /// It stores a clone's unset blocks, whose content stays the same.
+    Fill(Serial),
     Repair,
     /// It saves blocks for a snapshot, and nothing waits for its acknowledgement.
     SnapshotCopy,
@@ -93,10 +95,11 @@ impl Window {
     }
 
     /// Returns the sequence of the newest write that may change the content of `extent`, or 0.
-    /// A repair rewrites the present content.
+    /// A repair or a fill rewrites the present content.
     pub fn find_last_change(&self, extent: Extent) -> Sequence {
         let is_change = |entry: &&Entry| {
-            entry.write.extent.overlaps(extent) && !matches!(entry.origin, Some(Origin::Repair))
+            entry.write.extent.overlaps(extent)
+                && !matches!(entry.origin, Some(Origin::Repair | Origin::Fill(_)))
         };
         self.entries.iter().rfind(is_change).map_or(Sequence::ZERO, |entry| entry.write.sequence)
     }

@@ -86,6 +86,19 @@ fn replica_that_is_promoted_during_its_resync_has_no_cursor_past_its_blocks() {
 }
 
 #[test]
+fn read_only_clone_serves_a_block_whose_fill_is_unacknowledged() {
+    let mut script = start_clone_in_format(Format::NEWEST);
+    script.simulation.parent.behavior.error_percent = 0;
+    let sequence = script.get_summary(C).sequence;
+    script.hold_writes([(A, sequence), (B, sequence)]);
+    script.wait_until("C has block 1", |it| it.get_stored_stamp(C, 1) == Stamp::PARENT);
+    script.cut_power(&[A, B]);
+    script.release_messages();
+    script.run_for(5 * SECOND);
+    assert_eq!(script.read_block(1), Some(Stamp::PARENT));
+}
+
+#[test]
 fn parent_stays_pinned_until_an_absent_replica_has_the_copy() {
     let mut script = start_clone_in_format(Format(6));
     script.inject_fault(Fault::ShutDownNode(C));

@@ -45,8 +45,8 @@ impl CloneHost for Host<'_, '_> {
         }
     }
 
-    fn get_acked_sequence(&self) -> Sequence {
-        self.volume.get_window().get_acked_sequence()
+    fn get_issued_sequence(&self) -> Sequence {
+        self.volume.get_window().get_issued_sequence()
     }
 
     /// A quarantined replica gets no writes, and pins the parent by itself.
@@ -55,7 +55,7 @@ impl CloneHost for Host<'_, '_> {
         let nodes = membership.assignments.iter().map(|assignment| &assignment.node);
         let mut nodes =
             nodes.filter(|&node| membership.quarantined.iter().all(|it| it.node != *node));
-        nodes.try_fold(self.get_acked_sequence(), |sequence, node| {
+        nodes.try_fold(self.volume.get_window().get_acked_sequence(), |sequence, node| {
             let mut followers = self.volume.list_replicas().filter(|it| it.is_follower());
             let progress =
                 followers.find(|it| it.get_node() == node).and_then(|it| it.get_progress());

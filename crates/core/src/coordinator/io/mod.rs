@@ -39,7 +39,7 @@ use super::{
 };
 use crate::{
     block::{Blocks, Checksums, Extent, MAX_MESSAGE_BLOCKS},
-    clones::CloneLayer,
+    clones::{CloneLayer, Handle},
     counter::Sequence,
     lineage::GenerationId,
     lost_blocks::{LostBlocks, UnmarkedConflicts},
@@ -434,6 +434,10 @@ impl Io {
             {
                 self.requests.complete_part(serial, volume.get_context(), |_| {});
                 origin = Origin::SnapshotCopy;
+            } else if let Origin::Client(serial) = origin
+                && self.clone_layer.as_ref().is_some_and(|it| it.is_fill(Handle(serial.0)))
+            {
+                origin = Origin::Fill(serial);
             }
             self.issue_write(volume, Arc::new(write), Some(origin));
         }
@@ -525,10 +529,12 @@ impl Io {
         result: Result<(), IoError>,
     ) {
         match (origin, result) {
-            (Origin::Client(serial), Ok(())) => {
+            (Origin::Client(serial) | Origin::Fill(serial), Ok(())) => {
                 self.requests.complete_part(serial, volume.get_context(), |_| {})
             }
-            (Origin::Client(serial), Err(error)) => self.fail_request(volume, serial, error),
+            (Origin::Client(serial) | Origin::Fill(serial), Err(error)) => {
+                self.fail_request(volume, serial, error)
+            }
             (Origin::SnapshotCopy | Origin::ConflictMark, _) => {}
             (Origin::Repair, result) => {
                 let block = extent.first_block;

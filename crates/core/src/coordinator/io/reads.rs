@@ -55,7 +55,7 @@ struct Read {
     extent: Extent,
     /// The first confirmation round that began after the read arrived. 0 until it is sent.
     round: u64,
-    /// The newest write that the data may contain and that was unacknowledged, repairs aside.
+    /// The newest write that the data may contain and that was unacknowledged. See `find_barrier`.
     barrier: Sequence,
     /// The sessions whose answer is outstanding.
     attempts: Vec<SessionId>,
@@ -108,6 +108,20 @@ pub struct Reads {
     answered: Vec<(Read, Bytes)>,
     round: u64,
     last_block: Option<u64>,
+}
+
+/// Returns the last unacknowledged write that a read of `extent` must not expose, or 0.
+///
+/// A clone has the same content with or without a write of its cursor or of its copy. A controller
+/// writes no other blocks of a client, except in a revert, during which no client reads.
+fn find_barrier(volume: &VolumeAccess, extent: Extent) -> Sequence {
+    let (record, sequence) = (volume.get_record(), volume.get_window().find_last_change(extent));
+    let Some(state) = &record.clone_state else { return sequence };
+    let is_inherited_from_controller = !volume.is_record_current()
+        && record.membership.head.as_ref().is_some_and(|head| head.gateway.is_none());
+    let is_neutral = extent == Extent::from_block(state.parent.map_block)
+        || (is_inherited_from_controller && extent.get_end() <= state.parent.map_block);
+    if is_neutral { Sequence::ZERO } else { sequence }
 }
 
 impl Reads {
@@ -243,8 +257,7 @@ impl Reads {
             }
             let newest = volume.get_window().list_overlapping(read.extent).next();
             let min_sequence = newest.map_or(Sequence::ZERO, |write| write.sequence);
-            let barrier = newest
-                .map_or(Sequence::ZERO, |_| volume.get_window().find_last_change(read.extent));
+            let barrier = newest.map_or(Sequence::ZERO, |_| find_barrier(volume, read.extent));
             let Some(index) = Self::select_reader(volume, read, min_sequence, round) else {
                 unserved_ids.push(id);
                 continue;
