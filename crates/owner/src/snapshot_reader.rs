@@ -13,7 +13,7 @@ use futures_util::future::try_join_all;
 use mirrorvol_core::{
     bitmap::BlockSet,
     block::{BLOCK_LENGTH, Extent, MAX_MESSAGE_BLOCKS, cover_bytes, iterate_blocks},
-    clones::{CloneQuery, list_parent_runs},
+    clones::{CloneQuery, ParentError, list_parent_runs},
     coordinator::{AllocationRun, Event, IoRequest},
     format::Feature,
     id::Name,
@@ -28,7 +28,7 @@ use mirrorvol_metadata::{Error, get_unix_time_ms};
 use mirrorvol_wire::credentials::generate_random_bytes;
 use parking_lot::Mutex;
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +46,8 @@ const SCAN_BLOCKS: u64 = 1 << 18;
 const MAX_RUN_COUNT: usize = 4096;
 /// Bounds what one reader adds to a node's queue of background reads.
 const MAX_RUNNING_QUERIES: usize = 32;
+/// Applies to the calls of a round that outlasts its query's deadline.
+const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A reader reports each node at most this often. The scrub finds that node's other corrupt blocks.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
@@ -58,6 +60,18 @@ pub enum CorruptionPolicy {
     Wait,
     /// For a read of more blocks than its client needs.
     Fail,
+}
+
+struct Outage {
+    time: Instant,
+    failures: Vec<(Name, QueryError)>,
+}
+
+/// The right to run a query.
+struct QueryPermit<'a> {
+    _permit: SemaphorePermit<'a>,
+    /// What the wait for the permit has left of the reader's.
+    retry_duration: Duration,
 }
 
 pub struct SnapshotReader {
@@ -74,6 +88,10 @@ pub struct SnapshotReader {
     parent: Option<Arc<ParentReader>>,
     parent_preparation: OnceLock<AbortOnDropHandle<()>>,
     permits: Semaphore,
+    /// When a query last succeeded.
+    success_time: Mutex<Instant>,
+    /// When a query last gave up, and why.
+    outage: Mutex<Option<Outage>>,
     report_times: Mutex<BTreeMap<Name, Instant>>,
 }
 
@@ -110,6 +128,8 @@ impl SnapshotReader {
             priority,
             selector: Mutex::new(ReplicaSelector::new(first_index)),
             permits: Semaphore::new(MAX_RUNNING_QUERIES),
+            success_time: Mutex::new(Instant::now()),
+            outage: Mutex::default(),
             report_times: Mutex::default(),
         }
     }
@@ -198,8 +218,8 @@ impl SnapshotReader {
         snapshot: &Snapshot,
         blocks: Vec<u64>,
     ) -> Result<Bytes, SnapshotReadError> {
+        let (policy, mut retry_deadline) = (CorruptionPolicy::Wait, None);
         loop {
-            let policy = CorruptionPolicy::Wait;
             let (data, unset_blocks) =
                 self.read_own_blocks(snapshot, blocks.clone(), policy).await?;
             let runs = list_parent_runs(&blocks, &data, &unset_blocks);
@@ -207,16 +227,29 @@ impl SnapshotReader {
                 return Ok(data);
             };
             let parent_blocks = Vec::from_iter(runs.iter().flat_map(|run| run.1.to_range()));
+            let deadline = *retry_deadline.get_or_insert(Instant::now() + self.retry_duration);
             match parent.read_blocks(&parent_blocks, self.priority, policy).await {
                 Ok(parent_data) => {
                     let mut data = data.to_vec();
                     replace_blocks(&mut data, &blocks, &parent_blocks, &parent_data);
                     return Ok(data.into());
                 }
-                Err(error) if self.adopt_flat_record().await != Some(true) => return Err(error),
-                Err(_) => {}
+                Err(error) => self.check_parent_error(error, deadline).await?,
             }
         }
+    }
+
+    /// Returns `error` unless the query should be repeated. The parent's reader gives up a background
+    /// query sooner than `deadline`.
+    async fn check_parent_error(
+        &self,
+        error: SnapshotReadError,
+        deadline: Instant,
+    ) -> Result<(), SnapshotReadError> {
+        let is_temporary = matches!(error, SnapshotReadError::Parent(ParentError::Unavailable(_)));
+        let should_repeat = self.adopt_flat_record().await == Some(true)
+            || (is_temporary && Instant::now() < deadline);
+        if should_repeat { Ok(()) } else { Err(error) }
     }
 
     pub(crate) fn needs_parent(&self) -> bool {
@@ -240,7 +273,7 @@ impl SnapshotReader {
         blocks: Vec<u64>,
         policy: CorruptionPolicy,
     ) -> Result<(Bytes, BlockSet), SnapshotReadError> {
-        let _permit = self.permits.acquire().await;
+        let permit = self.acquire_permit().await?;
         let (process, record) = (self.pool.get_process(), self.get_record());
         let page_index = blocks[0] / MAP_PAGE_ENTRIES;
         let address = PageAddress { volume: record.volume.id, snapshot: snapshot.id, page_index };
@@ -259,7 +292,7 @@ impl SnapshotReader {
             .with_index(index.clone(), uses_summaries);
         let query = CloneQuery::new(query, &record, snapshot.id, range);
         let mut runner = self.create_runner(query, record, &[snapshot]);
-        let result = self.drive_runner(&mut runner, policy).await;
+        let result = self.drive_runner(&mut runner, &permit, policy).await;
         cache.lock_entries().store_index(
             address,
             &index,
@@ -274,21 +307,20 @@ impl SnapshotReader {
         snapshot: &Snapshot,
         blocks: Range<u64>,
     ) -> Result<BlockSet, SnapshotReadError> {
+        let mut retry_deadline = None;
         loop {
             let (mut found, unset_blocks) = self.find_own_data(snapshot, blocks.clone()).await?;
             let Some((parent, range)) = self.parent.as_ref().zip(unset_blocks.find_bounds()) else {
                 return Ok(found);
             };
+            let deadline = *retry_deadline.get_or_insert(Instant::now() + self.retry_duration);
             match parent.find_data(range, self.priority).await {
                 Ok(mut parent_blocks) => {
                     parent_blocks.retain_all(&unset_blocks);
                     found.insert_all(&parent_blocks);
                     return Ok(found);
                 }
-                Err(error) if self.adopt_flat_record().await != Some(true) => {
-                    return Err(error.into());
-                }
-                Err(_) => {}
+                Err(error) => self.check_parent_error(error.into(), deadline).await?,
             }
         }
     }
@@ -351,10 +383,25 @@ impl SnapshotReader {
         snapshots: &[&Snapshot],
         create_query: impl FnOnce(&VolumeRecord) -> Q,
     ) -> Result<Q::Output, SnapshotReadError> {
-        let _permit = self.permits.acquire().await;
+        let permit = self.acquire_permit().await?;
         let record = self.get_record();
         let mut runner = self.create_runner(create_query(&record), record, snapshots);
-        self.drive_runner(&mut runner, CorruptionPolicy::Wait).await
+        self.drive_runner(&mut runner, &permit, CorruptionPolicy::Wait).await
+    }
+
+    /// The wait counts towards `retry_duration` while no query succeeds. So in an outage the waiting
+    /// queries fail with the running ones, and not one batch after another.
+    async fn acquire_permit(&self) -> Result<QueryPermit<'_>, SnapshotReadError> {
+        let arrival_time = Instant::now();
+        let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        let start_time = arrival_time.max(*self.success_time.lock());
+        let retry_duration = self.retry_duration.saturating_sub(start_time.elapsed());
+        match &*self.outage.lock() {
+            Some(Outage { time, failures }) if *time > start_time && retry_duration.is_zero() => {
+                Err(SnapshotReadError::Unavailable(failures.clone()))
+            }
+            _ => Ok(QueryPermit { _permit, retry_duration }),
+        }
     }
 
     fn get_record(&self) -> Arc<VolumeRecord> {
@@ -382,13 +429,16 @@ impl SnapshotReader {
     async fn drive_runner<Q: SnapshotQuery>(
         &self,
         runner: &mut QueryRunner<Q>,
+        permit: &QueryPermit<'_>,
         policy: CorruptionPolicy,
     ) -> Result<Q::Output, SnapshotReadError> {
-        let mut retry_deadline = None;
+        let mut retry_deadline: Option<Instant> = None;
         let mut step = runner.start_round();
         loop {
             step = match step {
                 RunnerStep::CallNode { node, request, timeout } => {
+                    let remaining = retry_deadline.map(|it| it - Instant::now());
+                    let timeout = timeout.min(remaining.unwrap_or(timeout).max(MIN_CALL_TIMEOUT));
                     let call =
                         self.pool.get_links().call_admin_with_timeout(&node, request, timeout);
                     runner.handle_reply(call.await.map_err(|error| error.to_string()))
@@ -401,7 +451,7 @@ impl SnapshotReader {
                 }
                 RunnerStep::ReadRecord => {
                     let deadline =
-                        *retry_deadline.get_or_insert(Instant::now() + self.retry_duration);
+                        *retry_deadline.get_or_insert(Instant::now() + permit.retry_duration);
                     sleep(RETRY_DELAY).await;
                     let read =
                         self.read_next_record(runner.get_record(), runner.get_snapshots()).await;
@@ -410,6 +460,14 @@ impl SnapshotReader {
                     step
                 }
                 RunnerStep::Finish(result) => {
+                    match &result {
+                        Ok(_) => *self.success_time.lock() = Instant::now(),
+                        Err(SnapshotReadError::Unavailable(failures)) => {
+                            let (time, failures) = (Instant::now(), failures.clone());
+                            *self.outage.lock() = Some(Outage { time, failures });
+                        }
+                        Err(_) => {}
+                    }
                     self.record_outcome(runner, result.is_ok());
                     let copies = runner.take_corrupt_copies();
                     self.report_corruption(runner.get_record(), copies);

@@ -20,6 +20,7 @@ mod background_work;
 mod backups;
 mod bad_input;
 mod clients;
+mod clone_parents;
 mod clone_rebuilds;
 mod clones;
 mod control_plane;
