@@ -124,7 +124,7 @@ async fn detach_snapshot(
         );
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
-    end_attachments(&context, &sockets, false).await?;
+    end_attachments(&context, &sockets, || false).await?;
     context.publish_volume_event(&volume, format!("an operator detached snapshot {snapshot}"));
     Ok(Json(Empty {}))
 }
@@ -141,18 +141,18 @@ pub async fn end_gateway_attachments(
     gateway: &Name,
 ) -> Result<usize, Failure> {
     let sockets = context.metadata.list_snapshot_sockets(Some(gateway)).await?;
-    let is_down = !context.watcher.read_state().view.gateways.contains_key(gateway);
+    let is_down = || !context.watcher.read_state().view.gateways.contains_key(gateway);
     end_attachments(context, &sockets, is_down).await?;
     Ok(sockets.len())
 }
 
-/// Returns once no client of `sockets` can read. With `is_gateway_down`, no confirmation is awaited.
+/// Returns once no client of `sockets` can read. If `is_gateway_down`, no confirmation is awaited.
 async fn end_attachments(
     context: &Arc<Context>,
     sockets: &[Stored<SnapshotSocket>],
-    is_gateway_down: bool,
+    is_gateway_down: impl Fn() -> bool,
 ) -> Result<(), Failure> {
-    let time_limit = if is_gateway_down { Duration::ZERO } else { SOCKET_TIMEOUT };
+    let time_limit = if is_gateway_down() { Duration::ZERO } else { SOCKET_TIMEOUT };
     let endings = sockets.iter().map(|stored| end_attachment(context, &stored.value, time_limit));
     let mut unconfirmed = BTreeMap::<_, Vec<_>>::new();
     for result in join_all(endings).await {
@@ -161,7 +161,7 @@ async fn end_attachments(
         }
     }
     // A gateway of an earlier release has no lease. An evacuation must still end a dead one's entries.
-    let can_revoke = is_gateway_down || context.metadata.get_cluster_format() >= LEASE_FORMAT;
+    let can_revoke = is_gateway_down() || context.metadata.get_cluster_format() >= LEASE_FORMAT;
     let revocations = stream::iter(unconfirmed).map(|(volume, sockets)| async move {
         let result = match can_revoke {
             true => revoke_leases(context, &volume, &sockets).await,

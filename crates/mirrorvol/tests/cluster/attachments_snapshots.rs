@@ -142,6 +142,28 @@ fn reader_of_an_unregistered_gateway_is_served_until_the_evacuation() {
 }
 
 #[test]
+fn evacuation_of_a_gateway_that_has_just_died_needs_no_finalization() {
+    let cluster = TestCluster::start_with_volume(&["--cluster-format=6"]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    cluster.kill(&["gateway-0"]);
+    cluster.run(&["gateway", "evacuate", "gateway-0", "--yes"]);
+    cluster.assert_refused(&["volume", "detach", SNAPSHOT], "no such attachment");
+}
+
+#[test]
+fn idle_reader_outlasts_an_outage_of_etcd_and_of_a_member_after_generation_changes() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let reader = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    cluster.fill_regions(&[(0, 1)]);
+    synchronize_snapshot_sockets(&cluster);
+    cluster.kill(&["etcd", NODE_A]);
+    assert_eq!(Disk::block_on(reader.read(0, 4096)).unwrap(), vec![0; 4096]);
+}
+
+#[test]
 fn detach_of_a_snapshot_fails_until_its_gateway_or_the_members_confirm_it() {
     let (cluster, is_reachable, uri, reader) = start_isolated_reader();
     cluster.stop(&NODES[..2]);
