@@ -207,10 +207,10 @@ fn idle_guest_keeps_its_volume_across_a_restart_or_crash_of_its_gateway() {
         stop_gateway(&cluster, &["gateway-0"]);
         cluster.start_processes(&["gateway-0"]);
         for arguments in [
-            ["volume", "delete", "vm", "--yes"],
-            ["volume", "force-promote", "vm", "--node=node-0-0"],
+            &["volume", "delete", "vm", "--yes"][..],
+            &["volume", "force-promote", "vm", "--node=node-0-0", "--accept-data-loss"],
         ] {
-            cluster.assert_refused(&arguments, &guest.describe_client());
+            cluster.assert_refused(arguments, &guest.describe_client());
         }
         Guest::assert_refused(
             &cluster.get_uri("gateway-1", "vm"),
