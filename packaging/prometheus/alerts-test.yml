@@ -152,6 +152,18 @@ tests:
           - exp_labels: { severity: critical, job: mirrorvol-gateway, instance: g1 }
             exp_annotations:
               summary: "g1 cannot reach etcd. Its volumes cannot attach or fail over."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_acked_positions_unsaved{instance="g1"}
+        values: 0x29 1x90
+    alert_rule_test:
+      - { alertname: MirrorvolAckedPositionsUnsaved, eval_time: 30m }
+      - alertname: MirrorvolAckedPositionsUnsaved
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g1 }
+            exp_annotations:
+              summary: "g1 cannot save its acknowledged positions. Its /health names the file."
   # An outage of 90 s.
   - interval: 15s
     input_series:

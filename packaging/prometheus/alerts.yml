@@ -72,6 +72,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd. Its volumes cannot attach or fail over."
+      - alert: MirrorvolAckedPositionsUnsaved
+        expr: mirrorvol_acked_positions_unsaved == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot save its acknowledged positions. Its /health names the file."
       - alert: MirrorvolNoElectedController
         expr: absent(mirrorvol_controller_elected == 1)
         for: 2m

@@ -222,11 +222,12 @@ async fn serve_clients(
     }
     if let Some(endpoint) = endpoint {
         let (observed, release) = (gateway.clone(), gateway.port_release.clone());
-        gateway.port_listeners.spawn(endpoint.serve(
-            registry,
-            move || observed.get_health(),
-            release,
-        ));
+        // Unlike the other causes, this one delays no readiness.
+        let get_health = move || {
+            observed.get_health()?;
+            observed.saved_acked_positions.find_failure().map_or(Ok(()), Err)
+        };
+        gateway.port_listeners.spawn(endpoint.serve(registry, get_health, release));
     }
     services.spawn(gateway.clone().report_load());
     services.spawn(gateway.clone().report_readiness(requester));
@@ -298,6 +299,7 @@ impl Gateway {
             .map_err(Error::SavedAckedPositions)?,
         );
         metadata.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
+        saved_acked_positions.register_metrics(registry.sub_registry_with_prefix("mirrorvol"));
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let acked_position_file_id = Some(saved_acked_positions.get_file_id());
         let owners = OwnerProcess::new(

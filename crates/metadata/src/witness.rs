@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path, sync::Arc, time::Duration};
 
 use mirrorvol_core::{id::Name, witness::WitnessCheck};
-use mirrorvol_wire::durable_file::replace_file;
+use mirrorvol_wire::durable_file::replace_preallocated_file;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, Notify, SetOnce},
@@ -29,6 +29,7 @@ use crate::{
 
 const TABLE: &str = "witnesses";
 const FILE_NAME: &str = "etcd-witness.json";
+const FILE_CAPACITY_BYTES: u64 = 4096;
 /// Every node advances its counter when this key changes.
 const REQUEST_KEY: &str = "/mirrorvol/witness-request";
 /// Every node advances its counter without a pause when this key changes, and reports that.
@@ -391,7 +392,8 @@ impl SharedState {
     async fn store_file(&self, file: WitnessFile) -> Result<(), Error> {
         let data_dir = self.data_dir.clone();
         let store_file = move || {
-            replace_file(&(*data_dir).as_ref().join(FILE_NAME), &serde_json::to_vec(&file)?)
+            let path = (*data_dir).as_ref().join(FILE_NAME);
+            replace_preallocated_file(&path, &serde_json::to_vec(&file)?, FILE_CAPACITY_BYTES)
         };
         let result = tokio::task::spawn_blocking(store_file).await;
         let result = result.unwrap_or_else(|error| Err(error.into()));

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, fs, io, path::Path, time::Duration};
 use mirrorvol_core::id::{DiskId, Name};
 use mirrorvol_metadata::Client;
 use mirrorvol_storage::PinnedDirectory;
-use mirrorvol_wire::durable_file::replace_file;
+use mirrorvol_wire::durable_file::replace_preallocated_file;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -55,7 +55,10 @@ async fn save_changes(mut changes: Names, data_dir: &PinnedDirectory) {
     while changes.changed().await.is_ok() {
         let text: String = changes.borrow_and_update().iter().map(|it| format!("{it}\n")).collect();
         let data_dir = data_dir.clone();
-        let save_names = move || replace_file(&data_dir.as_ref().join(FILE_NAME), text.as_bytes());
+        let save_names = move || {
+            let (path, capacity_bytes) = (data_dir.as_ref().join(FILE_NAME), 2 * text.len() as u64);
+            replace_preallocated_file(&path, text.as_bytes(), capacity_bytes)
+        };
         if let Ok(Err(error)) = spawn_blocking(save_names).await {
             tracing::warn!(%error, "cannot write {FILE_NAME} in data_dir");
             sleep(RETRY_DELAY).await;

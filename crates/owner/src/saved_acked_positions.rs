@@ -4,18 +4,19 @@
 //! evidence of that write. Each position is written to a runtime file before the client's reply, and
 //! copied to a durable file in the background, so that no request waits for the host's disk.
 //!
-//! Any position that was ever acknowledged is a valid acked position, so a failed write only loses
-//! evidence, and stops no I/O. An unreadable file stops the start, since the gateway would report
+//! Both files have preallocated space. Any position that was ever acknowledged is a valid acked
+//! position, so a failed write only loses evidence: it is reported, and stops no I/O. An unreadable file stops the start, since the gateway would report
 //! that it has no acked position.
 //!
 //! The durable file has a random id, which each generation stores. A missing or incomplete file gets a
-//! new id, so that the lack of an acked position in it proves nothing about earlier generations.
+//! new id, so that the lack of an acked position in it proves nothing about earlier generations. So
+//! does a file that a failed copy has left outdated.
 
 use std::{
     collections::HashMap,
-    fs::{self, File, OpenOptions},
+    fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -29,10 +30,12 @@ use mirrorvol_core::{
 };
 use mirrorvol_wire::{credentials::generate_random_bytes, durable_file};
 use parking_lot::Mutex;
+use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use twox_hash::XxHash3_128;
 
 const FILE_NAME: &str = "floors";
-const FILE_MODE: u32 = 0o600;
+/// Each file has space for this many bytes, or for twice its entries.
+const MIN_CAPACITY_BYTES: usize = 256 * ENTRY_BYTES;
 /// Divides the sector size. An entry has the little-endian generation id (16 bytes), seven fields of
 /// 8 bytes, the zero-padded name, `last_forced_id` or zeros (16 bytes), and the XXH3-128 digest of those.
 /// A free slot is all zeros.
@@ -44,6 +47,8 @@ const _: () = assert!(NAME_OFFSET + MAX_NAME_LENGTH <= FORCED_ID_OFFSET);
 /// Starts the first slot of the durable file. The file's id and its entry count follow, 8 bytes each.
 const HEADER_MAGIC: &[u8; 16] = b"mirrorvol floors";
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
+/// A copy that takes longer is reported as failed, until it ends.
+const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Entry {
     volume: VolumeId,
@@ -140,25 +145,67 @@ fn read_table(path: &Path) -> io::Result<Vec<u8>> {
     })
 }
 
-/// Logs the first of consecutive failures.
-fn report_write_result(path: &Path, result: io::Result<()>, is_failing: &mut bool) {
-    if let (false, Err(error)) = (std::mem::replace(is_failing, result.is_err()), result) {
+fn compute_capacity(content: &[u8]) -> u64 {
+    MIN_CAPACITY_BYTES.max(2 * content.len()) as u64
+}
+
+/// Stores the description of an error in `failure`, and logs the first of consecutive ones.
+fn report_write_result(path: &Path, result: io::Result<()>, failure: &mut Option<String>) {
+    if let (None, Err(error)) = (&failure, &result) {
         tracing::error!(?path, %error, "cannot save the acknowledged positions");
     }
+    *failure = result
+        .err()
+        .map(|error| format!("cannot save the acknowledged positions in {path:?}: {error}"));
+}
+
+/// Gives the durable file an id that no generation has. That needs no block, and keeps its entries.
+fn replace_file_id(path: &Path) -> io::Result<()> {
+    let file = File::options().read(true).write(true).open(path)?;
+    let mut magic = [0; HEADER_MAGIC.len()];
+    file.read_exact_at(&mut magic, 0)?;
+    if magic == *HEADER_MAGIC {
+        file.write_all_at(&generate_random_bytes::<8>(), magic.len() as u64)?;
+    }
+    file.sync_data()
 }
 
 struct RuntimeFile {
     path: PathBuf,
-    file: File,
-    is_failing: bool,
+    /// `None` until it has been opened.
+    file: Option<File>,
+    capacity_bytes: u64,
+    failure: Option<String>,
 }
 
 impl RuntimeFile {
-    fn open(path: PathBuf) -> Option<Self> {
-        let mut options = OpenOptions::new();
-        let result = options.write(true).create(true).truncate(false).mode(FILE_MODE).open(&path);
-        let file = result.map_err(|error| report_write_result(&path, Err(error), &mut false));
-        Some(Self { file: file.ok()?, path, is_failing: false })
+    fn new(path: PathBuf, content: &[u8]) -> Self {
+        let mut file = Self { path, file: None, capacity_bytes: 0, failure: None };
+        file.rewrite_content(content);
+        file
+    }
+
+    fn rewrite_content(&mut self, content: &[u8]) {
+        self.capacity_bytes = compute_capacity(content);
+        let result = durable_file::open_for_overwrite(&self.path).and_then(|file| {
+            durable_file::preallocate_file(&file, self.capacity_bytes);
+            self.file.insert(file).write_all_at(content, 0)
+        });
+        report_write_result(&self.path, result, &mut self.failure);
+    }
+
+    /// Writes every entry again after a failure, and keeps space for further ones.
+    fn maintain_file(&mut self, content: &[u8]) {
+        if self.failure.is_some() || self.capacity_bytes < compute_capacity(content) {
+            self.rewrite_content(content);
+        }
+    }
+
+    fn write_entry(&mut self, offset: usize, entry: &[u8]) {
+        if let Some(Err(error)) = self.file.as_ref().map(|it| it.write_all_at(entry, offset as u64))
+        {
+            report_write_result(&self.path, Err(error), &mut self.failure);
+        }
     }
 }
 
@@ -191,22 +238,19 @@ impl Table {
     fn write_entry(&mut self, offset: usize, entry: [u8; ENTRY_BYTES]) {
         self.content.resize(self.content.len().max(offset + ENTRY_BYTES), 0);
         self.content[offset..][..ENTRY_BYTES].copy_from_slice(&entry);
-        if let Some(RuntimeFile { path, file, is_failing }) = &mut self.runtime_file {
-            report_write_result(path, file.write_all_at(&entry, offset as u64), is_failing);
+        if let Some(file) = &mut self.runtime_file {
+            file.write_entry(offset, &entry);
         }
     }
 }
 
-#[derive(Default)]
-struct DurableCopy {
-    stored: Vec<u8>,
-    is_failing: bool,
-}
-
 pub struct SavedAckedPositions {
     table: Mutex<Table>,
-    /// Locked throughout a copy, so that an older one cannot replace a later one.
-    durable_copy: Mutex<DurableCopy>,
+    /// The content of the last copy, unless that failed. It is locked throughout a copy, so that an
+    /// older one cannot replace a later one.
+    copied_content: Mutex<Option<Vec<u8>>>,
+    copy_failure: Mutex<Option<String>>,
+    is_failing: Gauge,
     durable_path: PathBuf,
     file_id: AckedPositionFileId,
 }
@@ -228,7 +272,7 @@ impl SavedAckedPositions {
                     }
                 }
             }
-            table.runtime_file = RuntimeFile::open(path);
+            table.runtime_file = Some(RuntimeFile::new(path, &table.content));
         }
         let durable_path = state_dir.join(FILE_NAME);
         let durable_bytes = read_table(&durable_path)?;
@@ -245,17 +289,31 @@ impl SavedAckedPositions {
         let time_micros = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
         table.max_version =
             table.iterate_entries().map(|it| it.version).fold(time_micros, u64::max);
-        let file_id = file_id.unwrap_or_else(|| {
-            let id = AckedPositionFileId(u64::from_le_bytes(generate_random_bytes()));
-            let bytes = encode_durable_file(id, &table.content);
-            report_write_result(
-                &durable_path,
-                durable_file::replace_file(&durable_path, &bytes),
-                &mut false,
-            );
-            id
-        });
-        Ok(Self { table: Mutex::new(table), durable_copy: Mutex::default(), durable_path, file_id })
+        let positions = Self {
+            table: Mutex::new(table),
+            copied_content: Mutex::default(),
+            copy_failure: Mutex::default(),
+            is_failing: Gauge::default(),
+            durable_path,
+            file_id: file_id.unwrap_or_else(|| {
+                AckedPositionFileId(u64::from_le_bytes(generate_random_bytes()))
+            }),
+        };
+        if file_id.is_none() {
+            positions.write_durable_file();
+        }
+        Ok(positions)
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let help = "1 while the gateway cannot save its acknowledged positions";
+        registry.register("acked_positions_unsaved", help, self.is_failing.clone());
+    }
+
+    /// Describes why a file lacks a position, for as long as it does.
+    pub fn find_failure(&self) -> Option<String> {
+        let copy_failure = self.copy_failure.lock().clone();
+        copy_failure.or_else(|| self.table.lock().runtime_file.as_ref()?.failure.clone())
     }
 
     pub fn get_file_id(&self) -> AckedPositionFileId {
@@ -338,25 +396,43 @@ impl SavedAckedPositions {
     pub async fn copy_periodically(self: Arc<Self>) {
         loop {
             tokio::time::sleep(COPY_INTERVAL).await;
-            self.clone().copy_to_durable_file().await;
+            let mut copy = std::pin::pin!(self.clone().copy_to_durable_file());
+            if tokio::time::timeout(COPY_TIMEOUT, &mut copy).await.is_err() {
+                self.report_copy_result(Err(ErrorKind::TimedOut.into()));
+                copy.await;
+                // The copy may have ended just before that report.
+                *self.copied_content.lock() = None;
+            }
         }
     }
 
     pub async fn copy_to_durable_file(self: Arc<Self>) {
-        let write_file = move || {
-            let DurableCopy { stored, is_failing } = &mut *self.durable_copy.lock();
-            let content = self.table.lock().content.clone();
-            if content != *stored {
-                let bytes = encode_durable_file(self.file_id, &content);
-                let result = durable_file::replace_file(&self.durable_path, &bytes);
-                report_write_result(
-                    &self.durable_path,
-                    result.map(|()| *stored = content),
-                    is_failing,
-                );
-            }
+        tokio::task::spawn_blocking(move || self.write_durable_file()).await.ok();
+    }
+
+    fn write_durable_file(&self) {
+        let mut copied_content = self.copied_content.lock();
+        let content = {
+            let Table { content, runtime_file, .. } = &mut *self.table.lock();
+            runtime_file.iter_mut().for_each(|file| file.maintain_file(content));
+            content.clone()
         };
-        tokio::task::spawn_blocking(write_file).await.ok();
+        let mut result = Ok(());
+        if copied_content.as_ref() != Some(&content) {
+            let (path, bytes) = (&self.durable_path, encode_durable_file(self.file_id, &content));
+            result =
+                durable_file::replace_preallocated_file(path, &bytes, compute_capacity(&bytes));
+            *copied_content = result.is_ok().then_some(content);
+            if result.is_err() {
+                replace_file_id(path).ok();
+            }
+        }
+        self.report_copy_result(result);
+    }
+
+    fn report_copy_result(&self, result: io::Result<()>) {
+        report_write_result(&self.durable_path, result, &mut self.copy_failure.lock());
+        self.is_failing.set(self.find_failure().is_some().into());
     }
 }
 
@@ -433,6 +509,33 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn failed_copy_is_reported_and_leaves_the_outdated_file_without_its_id() {
+        let state_dir = tempfile::tempdir().unwrap();
+        let open_acked_positions = || SavedAckedPositions::open(None, state_dir.path()).unwrap();
+        let acked_positions = open_acked_positions();
+        save_acked_position(&acked_positions, 1, build_position(1));
+        acked_positions.write_durable_file();
+        let spare_path = state_dir.path().join("floors.spare");
+        fs::remove_file(&spare_path).unwrap();
+        fs::create_dir(&spare_path).unwrap();
+
+        save_acked_position(&acked_positions, 1, build_position(2));
+        acked_positions.write_durable_file();
+        assert!(acked_positions.find_failure().unwrap().contains("floors"));
+        assert_eq!(acked_positions.is_failing.get(), 1);
+        let outdated = open_acked_positions();
+        assert_ne!(outdated.file_id, acked_positions.file_id);
+        assert_eq!(outdated.find_acked_position(VolumeId(1)), Some(build_position(1)));
+
+        fs::remove_dir(&spare_path).unwrap();
+        acked_positions.write_durable_file();
+        assert_eq!((acked_positions.find_failure(), acked_positions.is_failing.get()), (None, 0));
+        let current = open_acked_positions();
+        assert_eq!(current.file_id, acked_positions.file_id);
+        assert_eq!(current.find_acked_position(VolumeId(1)), Some(build_position(2)));
     }
 
     #[test]

@@ -124,13 +124,19 @@ impl Filesystem for Handler {
         name: &OsStr,
         _: INodeNo,
         new_name: &OsStr,
-        _: RenameFlags,
+        flags: RenameFlags,
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
         let [name, new_name] = [name, new_name].map(|name| name.to_string_lossy().into_owned());
         let rename = move |state: &mut State| {
-            let inode = state.entries.remove(&name).ok_or(Errno::ENOENT)?;
+            let inode = *state.entries.get(&name).ok_or(Errno::ENOENT)?;
+            if flags.contains(RenameFlags::RENAME_EXCHANGE) {
+                let other_inode = *state.entries.get(&new_name).ok_or(Errno::ENOENT)?;
+                state.entries.insert(name, other_inode);
+            } else {
+                state.entries.remove(&name);
+            }
             Ok(state.entries.insert(new_name, inode))
         };
         submit!(self, reply, rename, |_| reply.ok());

@@ -3,6 +3,7 @@
 mod file_size_limit;
 mod file_systems;
 mod small_cluster;
+mod small_files;
 
 use mirrorvol_api::NodeState;
 

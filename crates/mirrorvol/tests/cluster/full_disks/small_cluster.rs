@@ -1,7 +1,7 @@
 //! A cluster whose nodes have small file systems. Mounting them needs root.
 
 use std::{
-    fs,
+    fs, io,
     ops::{Deref, RangeInclusive},
     path::Path,
     process::Command,
@@ -81,7 +81,7 @@ impl SmallCluster {
         self.mount_directory(&["-o", "loop", &image], &data_dir);
     }
 
-    fn mount_tmpfs(&mut self, size_bytes: u64, path: &str) {
+    pub fn mount_tmpfs(&mut self, size_bytes: u64, path: &str) {
         self.mount_directory(&["-t", "tmpfs", "-o", &format!("size={size_bytes}"), "tmpfs"], path);
     }
 
@@ -114,6 +114,14 @@ impl SmallCluster {
                 result => result.unwrap(),
             }
         }
+    }
+
+    /// Appends to a foreign file until the file system of `node` has no free block.
+    pub fn take_free_blocks(&self, node: &str) {
+        let path = self.get_data_dir(node).join("foreign");
+        let mut file = fs::File::options().create(true).append(true).open(path).unwrap();
+        let error = io::copy(&mut io::repeat(1), &mut file).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 
     /// Waits until the percentage that `df` shows for `node` is in `expected`.
