@@ -11,7 +11,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::LinkError;
+use crate::{LinkError, connect_to_any_address, name_resolution::resolve_address};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,8 +42,11 @@ impl Dialer {
 
     pub async fn open_socket(&self) -> Result<TcpStream, LinkError> {
         let address = self.get_address().await.ok_or(LinkError::UnknownAddress)?;
-        let socket = limit_duration(CONNECT_TIMEOUT, TcpStream::connect(&address)).await;
-        socket.map_err(|cause| LinkError::Connect { address, cause })
+        let socket = async {
+            let addresses = resolve_address(&address).await?;
+            limit_duration(CONNECT_TIMEOUT, connect_to_any_address(&addresses)).await
+        };
+        socket.await.map_err(|cause| LinkError::Connect { address, cause })
     }
 
     /// Starts a query in the background, unless one is outstanding or recent.

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     io,
-    net::Shutdown,
+    net::{Shutdown, SocketAddr},
     os::fd::AsFd,
     sync::{
         Arc,
@@ -13,8 +13,9 @@ use std::{
 };
 
 use mirrorvol_wire::{
-    Role,
+    Role, connect_to_any_address,
     credentials::{AuthorityName, CertificateSummary, Credentials, Revocations, TrustProbe},
+    resolve_host,
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -65,6 +66,10 @@ impl Connector {
             revocations: credentials.get_revocations().clone(),
             is_revoked: Arc::default(),
         })
+    }
+
+    pub async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        resolve_host(&self.address.0, self.address.1).await
     }
 
     /// Fails if the last attempt to connect found the member's certificate revoked.
@@ -119,7 +124,7 @@ impl Connector {
         &self,
         connector: &TlsConnector,
     ) -> io::Result<(TlsStream<TcpStream>, CertificateSummary)> {
-        let stream = TcpStream::connect(&self.address).await?;
+        let stream = connect_to_any_address(&self.resolve_addresses().await?).await?;
         stream.set_nodelay(true)?;
         enable_keepalive(&stream)?;
         let stream = connector.connect(Role::Etcd.get_server_name(), stream).await?;

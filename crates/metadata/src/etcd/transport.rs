@@ -22,12 +22,12 @@ use std::{
 
 use futures_util::{
     StreamExt,
-    future::{BoxFuture, join_all},
+    future::{BoxFuture, join_all, select_ok},
     stream::{self, FuturesUnordered},
 };
 use hyper_util::rt::TokioIo;
 use mirrorvol_core::{format::ActiveFormat, metadata_trust::DECISION_READ_PATH};
-use mirrorvol_wire::credentials::Credentials;
+use mirrorvol_wire::{Role, credentials::Credentials};
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
@@ -65,6 +65,12 @@ pub const PROBE_KEY: &str = "/mirrorvol/probe";
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The mean delay before each attempt to connect to one member while the others work.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// A controller's, for `FAST_RECONNECT_PERIOD` after a disconnection. It must know a restarted member
+/// before the next one fails, or that counts as an etcd restart. A whole fleet would delay the member.
+const FAST_RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const FAST_RECONNECT_PERIOD: Duration = Duration::from_secs(30);
+/// The resolver waits 5 s for each of up to two silent name servers before the third.
+const FIRST_LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 /// etcd closes a connection that pings more often than every 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 /// A watch that catches up receives up to 1,000 revisions in one message.
@@ -145,6 +151,7 @@ pub struct Transport {
     /// A moving average over the attempts that were answered.
     mean_latency_micros: AtomicU64,
     start_check: StartCheck,
+    is_controller: bool,
     pub membership: Arc<Membership>,
     pub precondition: Precondition,
     /// The highest format that this process has seen.
@@ -176,6 +183,7 @@ impl Transport {
             preferred_index: fastrand::usize(..endpoints.len()).into(),
             mean_latency_micros: 0.into(),
             start_check,
+            is_controller: credentials.get_identity().role == Role::Controller,
             precondition: Precondition::default(),
             cluster_format: ActiveFormat::default(),
             regressions: RegressionDetector::default(),
@@ -240,7 +248,13 @@ impl Transport {
     }
 
     pub async fn check_precondition(&self) -> Result<(), Error> {
-        self.precondition.check_once(|| (self.start_check)(self)).await
+        let start_check = async || {
+            // The first lookups can take longer than a call may. A failure shows in that call.
+            let lookups = self.members.iter().map(|it| Box::pin(it.connector.resolve_addresses()));
+            let _ = timeout(FIRST_LOOKUP_TIMEOUT, select_ok(lookups)).await;
+            (self.start_check)(self).await
+        };
+        self.precondition.check_once(start_check).await
     }
 
     async fn execute_transaction(
@@ -337,10 +351,17 @@ impl Transport {
 
     async fn maintain_connection(&self, index: usize) {
         loop {
+            let disconnection_time = Instant::now();
             loop {
+                let is_recent = disconnection_time.elapsed() < FAST_RECONNECT_PERIOD;
+                let (delay, refusal_delay) = match (self.is_controller, is_recent) {
+                    (true, true) => (FAST_RECONNECT_DELAY, Duration::ZERO),
+                    (true, false) => (RECONNECT_DELAY, Duration::ZERO),
+                    (false, _) => (RECONNECT_DELAY, CALL_TIMEOUT),
+                };
                 // These attempts must add no load while all of etcd is down.
                 self.connection_counts.wait_for_any_connection().await;
-                sleep(add_jitter(RECONNECT_DELAY)).await;
+                sleep(add_jitter(delay)).await;
                 let start_time = Instant::now();
                 // The answer gives the connection its first term.
                 if self.call_member(index, StatusRequest {}).await.is_some() {
@@ -348,7 +369,7 @@ impl Transport {
                 }
                 // A member without a leader refuses at once, and keeps the connection.
                 let disconnection = self.connection_counts.wait_for_disconnection(index);
-                let _ = timeout_at(start_time + CALL_TIMEOUT, disconnection).await;
+                let _ = timeout_at(start_time + refusal_delay, disconnection).await;
             }
             tracing::info!(endpoint = self.members[index].endpoint, "connected to an etcd member");
             self.connection_counts.wait_for_disconnection(index).await;

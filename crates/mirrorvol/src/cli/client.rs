@@ -31,8 +31,9 @@ use mirrorvol_core::{
 use mirrorvol_wire::{
     Credentials,
     credentials::{ApiToken, generate_random_bytes},
+    resolve_host,
 };
-use reqwest::{RequestBuilder, Response, Url, header::IF_MATCH, redirect::Policy};
+use reqwest::{RequestBuilder, Response, Url, dns, header::IF_MATCH, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::cluster_file::ClusterFile;
@@ -77,11 +78,28 @@ pub struct ApiClient {
     volume_ids: Mutex<HashMap<Name, String>>,
 }
 
+/// Gives `reqwest` the addresses that `resolve_url` has found.
+struct HostResolver;
+
+impl dns::Resolve for HostResolver {
+    fn resolve(&self, name: dns::Name) -> dns::Resolving {
+        Box::pin(
+            async move { Ok(Box::new(resolve_host(name.as_str(), 0).await?.into_iter()) as _) },
+        )
+    }
+}
+
+/// Keeps a slow lookup out of `CONNECT_TIMEOUT`. A failure shows in the request.
+async fn resolve_url(url: &Url) {
+    let _ = resolve_host(url.host_str().unwrap_or_default(), 0).await;
+}
+
 fn configure_http_client(cluster_file: &ClusterFile) -> Result<reqwest::ClientBuilder> {
     let credentials = Credentials::load(&cluster_file.credentials_dir)?;
     Ok(reqwest::Client::builder()
         .tls_backend_preconfigured(credentials.build_client_config())
         .no_proxy()
+        .dns_resolver(HostResolver)
         .redirect(Policy::none())
         .connect_timeout(CONNECT_TIMEOUT))
 }
@@ -145,6 +163,7 @@ impl ApiClient {
     pub async fn fetch_from_any_release<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let mut failures = Vec::new();
         for url in &self.controller_urls {
+            resolve_url(url).await;
             let request = self.http.get(url.join(path)?).bearer_auth(self.token.as_str());
             let response = request.timeout(QUERY_TIMEOUT).send().await;
             match response.and_then(Response::error_for_status) {
@@ -288,6 +307,7 @@ impl ApiClient {
             [url] => url,
             _ => self.query_controllers(&routes::GET_CLUSTER, &[], &Empty {}).await?.0,
         };
+        resolve_url(url).await;
         let mut health_url = url.clone();
         health_url.set_path("/health");
         let response = self.http.get(health_url).timeout(QUERY_TIMEOUT).send().await;
@@ -308,6 +328,7 @@ impl ApiClient {
     ) -> Result<(&Url, T)> {
         let attempts = self.controller_urls.iter().zip(0..).map(|(url, index)| async move {
             tokio::time::sleep(FAILOVER_DELAY * index).await;
+            resolve_url(url).await;
             let request = self.build_request(url, route, names, request).timeout(QUERY_TIMEOUT);
             (url, decode_response(self.send_request(request, route.find_volume(names)).await).await)
         });
