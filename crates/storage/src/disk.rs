@@ -158,7 +158,7 @@ pub enum Operation {
     Probe,
     /// Has no effect. It ends one part of a long computation.
     Yield,
-    /// Succeeds if the file is missing.
+    /// Succeeds if the file is missing. Its space may become free only later.
     Remove(FileId),
     /// Renames the file to `NAME.orphaned`, which storage never touches again.
     Orphan(FileId),

@@ -130,19 +130,4 @@ mod tests {
             assert_eq!(read_range(&handle, true, offset..offset + 1).unwrap()[0] == 0, is_zeroed);
         }
     }
-
-    #[test]
-    fn removal_frees_a_sparse_file_unless_it_has_another_link() {
-        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Table(VolumeId(1)));
-        let files = OpenFiles::new(directory.path().into());
-        for has_link in [false, true] {
-            let handle = files.open_file(file, true).unwrap();
-            [0, 1 << 30, 1 << 40].iter().for_each(|&it| handle.write_all_at(&[1], it).unwrap());
-            if has_link {
-                std::fs::hard_link(files.get_path(file), directory.path().join("link")).unwrap();
-            }
-            files.remove_file(file).unwrap();
-            assert_eq!(handle.metadata().unwrap().len(), u64::from(has_link) * ((1 << 40) + 1));
-        }
-    }
 }

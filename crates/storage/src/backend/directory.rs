@@ -24,6 +24,7 @@ use super::{
     file_ranges::{ZERO_CHUNK_BYTES, find_data, read_range},
     open_files::OpenFiles,
     pinned_directory::PinnedDirectory,
+    removed_files::RemovedFiles,
     reserve::ReserveFile,
 };
 use crate::{
@@ -62,6 +63,7 @@ pub struct Directory {
     pub pinned: PinnedDirectory,
     is_in_memory: bool,
     reserve: ReserveFile,
+    removed_files: RemovedFiles,
     pub files: OpenFiles,
 }
 
@@ -81,19 +83,19 @@ impl Directory {
             }
             let is_in_memory = file_system_type == libc::TMPFS_MAGIC;
             let reserve = ReserveFile::new(pinned.as_ref())?;
-            let files = OpenFiles::new(pinned.as_ref().into());
-            Ok(Self { pinned, is_in_memory, reserve, files })
+            Ok((pinned, is_in_memory, reserve))
         };
-        let directory =
-            open_directory().map_err(|error| DirectoryError::Open { path: path.into(), error })?;
-        let result = match directory.pinned.handle.try_lock() {
-            Ok(()) => directory.wait_for_earlier_writes(),
-            Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked(path.into())),
-            Err(TryLockError::Error(error)) => Err(error),
-        };
-        result
-            .map(|()| directory)
-            .map_err(|error| DirectoryError::Open { path: path.into(), error })
+        let wrap_error = |error| DirectoryError::Open { path: path.into(), error };
+        let (pinned, is_in_memory, reserve) = open_directory().map_err(wrap_error)?;
+        pinned.handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DirectoryError::Locked(path.into()),
+            TryLockError::Error(error) => wrap_error(error),
+        })?;
+        let files = OpenFiles::new(pinned.as_ref().into());
+        let removed_files = RemovedFiles::start(pinned.clone()).map_err(wrap_error)?;
+        let directory = Self { pinned, is_in_memory, reserve, removed_files, files };
+        directory.wait_for_earlier_writes().map_err(wrap_error)?;
+        Ok(directory)
     }
 
     /// A killed process exits, and unlocks the directory, without waiting for its io_uring writes.
@@ -110,6 +112,7 @@ impl Directory {
     }
 
     pub fn release_lock(&self) {
+        self.removed_files.stop();
         // Closing the handle releases it too, once the last worker has dropped its reference.
         let _ = self.pinned.handle.unlock();
     }
@@ -149,6 +152,8 @@ impl Directory {
                 let handle = self.files.open_file(file, false)?;
                 let flags =
                     if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
+                let _guard =
+                    handle.durable_write_lock.as_ref().filter(|_| is_durable).map(|it| it.lock());
                 segments.iter().try_for_each(|segment| write_segment(&handle, segment, flags))?;
                 if file.is_buffered() && !is_durable {
                     write_back_range(
@@ -193,7 +198,7 @@ impl Directory {
                 self.reserve.write_probe()?;
             }
             Operation::SyncDirectory => self.pinned.handle.sync_all()?,
-            Operation::Remove(file) => self.files.remove_file(file)?,
+            Operation::Remove(file) => self.files.remove_file(file, &self.removed_files)?,
             Operation::ResizeReserve { length, ref volumes } => {
                 return Ok(self.reserve.resize_and_measure(length, volumes)?.to_bytes());
             }

@@ -192,7 +192,9 @@ impl FileDisk {
             if directory.is_in_memory() && length_bytes <= MAX_INLINE_COPY_BYTES {
                 return self.workers.run_inline(id, operation);
             }
-            return ring.push_operation(id, handle, operation);
+            if handle.durable_write_lock.is_none() {
+                return ring.push_operation(id, handle, operation);
+            }
         }
         self.workers.push_operation(id, operation);
     }
@@ -283,5 +285,35 @@ impl Drop for FileDisk {
     fn drop(&mut self) {
         self.workers.cancel_queued_operations();
         self.finish_operations(&mut Vec::new());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `/dev/null` takes writes, and refuses direct I/O.
+    #[test]
+    fn commit_without_direct_io_waits_for_the_running_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut disk = FileDisk::open(directory.path(), Backend::Auto).unwrap();
+        let log_path = directory.path().join(FileId::Log.to_string());
+        std::os::unix::fs::symlink("/dev/null", log_path).unwrap();
+        let handle = disk.shared.directory.files.open_file(FileId::Log, false).unwrap();
+        let running_commit = handle.durable_write_lock.as_ref().unwrap().lock();
+        let data = vec![1; 2 * MAX_INLINE_COPY_BYTES as usize];
+        let segments = vec![Segment::from_buffer(0, data.into())];
+        let commit = Operation::Write { file: FileId::Log, segments, is_durable: true };
+        let operations = [commit, Operation::SyncDirectory].into_iter();
+        disk.submit_operations((0..).map(OperationId).zip(operations));
+        let mut completions = Vec::new();
+        while completions.is_empty() {
+            disk.wait_for_completion();
+            disk.take_completions(&mut completions);
+        }
+        assert_eq!(Vec::from_iter(completions.iter().map(|it| it.id)), [OperationId(1)]);
+        drop(running_commit);
+        disk.finish_operations(&mut completions);
+        assert!(completions.len() == 2 && completions.iter().all(|it| it.result.is_ok()));
     }
 }

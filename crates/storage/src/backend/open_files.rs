@@ -25,7 +25,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use super::removed_files::free_removed_file;
+use super::removed_files::RemovedFiles;
 use crate::disk::FileId;
 
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -37,6 +37,9 @@ pub struct OpenFile {
     /// Held by every system call that may change the length, and from a query of the length until
     /// the call that relies on its result.
     pub length_lock: Mutex<()>,
+    /// Held by each durable write, if the file system has no direct I/O. Linux reports a write-back
+    /// error once for each open file, so a concurrent write could take it from the one that failed.
+    pub durable_write_lock: Option<Mutex<()>>,
     /// The value of `OpenFiles::use_count` at the last use.
     last_use: AtomicU64,
 }
@@ -148,16 +151,11 @@ impl OpenFiles {
         Ok(())
     }
 
-    pub fn remove_file(&self, file: FileId) -> io::Result<()> {
-        // Otherwise the unlink would free all blocks, under `name_lock`.
-        let handle = self.retry_open(|| File::options().write(true).open(self.get_path(file)));
-        match self.remove_name(file, fs::remove_file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result?,
+    pub fn remove_file(&self, file: FileId, removed_files: &RemovedFiles) -> io::Result<()> {
+        match self.remove_name(file, |path| removed_files.remove_file(path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
         }
-        // After a failure, closing the handle frees the remainder.
-        let _ = handle.and_then(|handle| free_removed_file(&handle));
-        Ok(())
     }
 
     pub fn orphan_file(&self, file: FileId) -> io::Result<()> {
@@ -190,13 +188,19 @@ impl OpenFiles {
         let handle =
             options.read(true).write(true).create(create).mode(0o600).open(self.get_path(file))?;
         handle.lock_shared()?;
+        let mut durable_write_lock = None;
         if file.is_buffered() {
             rustix::fs::fadvise(&handle, 0, None, Advice::Random)?;
-        } else {
-            bypass_page_cache(&handle)?;
+        } else if !bypass_page_cache(&handle)? {
+            durable_write_lock = Some(Mutex::default());
         }
         let last_use = self.use_count.fetch_add(1, Ordering::Relaxed).into();
-        let opened = Arc::new(OpenFile { handle, length_lock: Mutex::default(), last_use });
+        let opened = Arc::new(OpenFile {
+            handle,
+            length_lock: Mutex::default(),
+            durable_write_lock,
+            last_use,
+        });
         self.handles.write().insert(file, opened.clone());
         Ok(opened)
     }
@@ -204,9 +208,10 @@ impl OpenFiles {
 
 /// A file system without direct I/O gives the same guarantees through its cache, once that has
 /// dropped its pages, such as those whose write-back failed in an earlier process.
-fn bypass_page_cache(handle: &File) -> rustix::io::Result<()> {
+/// Returns whether `handle` uses direct I/O.
+fn bypass_page_cache(handle: &File) -> rustix::io::Result<bool> {
     match rustix::fs::fcntl_setfl(handle, OFlags::DIRECT) {
-        Err(Errno::INVAL) => rustix::fs::fadvise(handle, 0, None, Advice::DontNeed),
-        result => result,
+        Err(Errno::INVAL) => rustix::fs::fadvise(handle, 0, None, Advice::DontNeed).map(|()| false),
+        result => result.map(|()| true),
     }
 }

@@ -3,9 +3,7 @@
 //! An operation wakes at most one worker, and that is the most recently used one. So a steady load
 //! keeps few threads, with their rings and warm caches, and the others exit.
 //!
-//! Invariants:
-//! - Whoever adds the first element to `completions` signals `notifier` afterwards.
-//! - At most one removal is queued or running. Each can take minutes, and would occupy a worker.
+//! Invariant: whoever adds the first element to `completions` signals `notifier` afterwards.
 
 use std::{
     collections::VecDeque,
@@ -31,8 +29,6 @@ type OperationRunner = Box<dyn Fn(Operation) -> Result<Bytes, DiskError> + Send 
 #[derive(Default)]
 struct State {
     queue: VecDeque<(OperationId, Operation)>,
-    /// The removals that follow the queued or running one, or `None` without such a one.
-    waiting_removals: Option<VecDeque<(OperationId, Operation)>>,
     completions: Vec<Completion>,
     worker_count: usize,
     /// The parked workers, the most recently used last.
@@ -45,13 +41,6 @@ impl State {
     fn add_completion(&mut self, completion: Completion) -> bool {
         self.completions.push(completion);
         self.completions.len() == 1
-    }
-
-    fn queue_next_removal(&mut self) {
-        match self.waiting_removals.as_mut().and_then(VecDeque::pop_front) {
-            Some(removal) => self.queue.push_back(removal),
-            None => self.waiting_removals = None,
-        }
     }
 }
 
@@ -97,13 +86,6 @@ impl WorkerPool {
         for (id, operation) in self.new_operations.drain(..) {
             self.unfinished_count += 1;
             let mut state = self.context.state.lock();
-            if matches!(operation, Operation::Remove(_)) {
-                if let Some(removals) = &mut state.waiting_removals {
-                    removals.push_back((id, operation));
-                    continue;
-                }
-                state.waiting_removals = Some(VecDeque::new());
-            }
             match operation.get_file() {
                 // A commit must not wait behind reads or a checkpoint.
                 Some(FileId::Log) => state.queue.push_front((id, operation)),
@@ -131,7 +113,6 @@ impl WorkerPool {
     pub fn cancel_queued_operations(&mut self) {
         let mut state = self.context.state.lock();
         self.unfinished_count -= state.queue.drain(..).count();
-        self.unfinished_count -= state.waiting_removals.take().map_or(0, |it| it.len());
     }
 }
 
@@ -164,16 +145,12 @@ impl Context {
         let (mut must_notify, mut has_timed_out) = (false, false);
         loop {
             if let Some((id, operation)) = state.queue.pop_front() {
-                let is_removal = matches!(operation, Operation::Remove(_));
                 let result = MutexGuard::unlocked(&mut state, || {
                     self.notify_if(must_notify);
                     (self.run_operation)(operation)
                 });
                 must_notify = state.add_completion(Completion { id, result });
                 has_timed_out = false;
-                if is_removal {
-                    state.queue_next_removal();
-                }
             } else if state.is_closed || has_timed_out && state.worker_count > 1 {
                 state.worker_count -= 1;
                 return;
@@ -187,54 +164,5 @@ impl Context {
                 has_timed_out = index.map(|index| state.idle_workers.remove(index)).is_some();
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use mirrorvol_core::id::VolumeId;
-    use rustix::event::{EventfdFlags, eventfd};
-
-    use super::*;
-
-    const TEST_TIMEOUT: Duration = Duration::from_secs(30);
-
-    fn wait_for_completions(pool: &mut WorkerPool, count: usize) -> Vec<OperationId> {
-        let (mut completions, deadline) = (Vec::new(), Instant::now() + TEST_TIMEOUT);
-        while completions.len() < count {
-            assert!(Instant::now() < deadline, "{} of {count} completions", completions.len());
-            thread::sleep(Duration::from_millis(1));
-            pool.take_completions(&mut completions);
-        }
-        completions.iter().map(|completion| completion.id).collect()
-    }
-
-    #[test]
-    fn slow_removals_delay_no_other_operation() {
-        const REMOVAL_COUNT: usize = 2 * MAX_WORKER_COUNT;
-        let removal_lock = Arc::new(Mutex::new(()));
-        let (guard, worker_lock) = (removal_lock.lock(), removal_lock.clone());
-        let run_operation = move |operation| {
-            let _guard = matches!(operation, Operation::Remove(_)).then(|| worker_lock.lock());
-            Ok(Bytes::new())
-        };
-        let notifier = Arc::new(eventfd(0, EventfdFlags::NONBLOCK).unwrap());
-        let mut pool = WorkerPool::start(Box::new(run_operation), notifier).unwrap();
-        for index in 0..REMOVAL_COUNT {
-            let file = FileId::Image(VolumeId(index as u64));
-            pool.push_operation(OperationId(index), Operation::Remove(file));
-        }
-        pool.push_operation(OperationId(REMOVAL_COUNT), Operation::SyncDirectory);
-        pool.start_operations();
-        assert_eq!(wait_for_completions(&mut pool, 1), [OperationId(REMOVAL_COUNT)]);
-
-        drop(guard);
-        wait_for_completions(&mut pool, REMOVAL_COUNT);
-        pool.push_operation(OperationId(0), Operation::Remove(FileId::Table(VolumeId(0))));
-        pool.start_operations();
-        wait_for_completions(&mut pool, 1);
-        assert!(pool.is_idle());
     }
 }

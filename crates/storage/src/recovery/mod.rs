@@ -287,7 +287,8 @@ impl<D: Disk> Recovery<'_, D> {
     /// last copy of a volume, so they are renamed instead of removed.
     ///
     /// Without a fault, that includes the files of a replica's interrupted first checkpoint. The
-    /// reserve file then takes their space, which a later truncation would free for any program.
+    /// reserve file then takes their space, which a later truncation would free for any program. So
+    /// only these are freed at once.
     fn remove_unknown_files(&mut self, replicas: &ReplicaMap, keep: bool) -> Result<(), OpenError> {
         let is_unknown = |volume| {
             replicas.states.get(&volume).is_none_or(|state| !keep && state.stored.files.is_none())
@@ -300,6 +301,9 @@ impl<D: Disk> Recovery<'_, D> {
                 self.run_operation(Operation::SyncDirectory)?;
                 self.report.faults.push(Fault::OrphanedFile(file));
             } else {
+                if file.get_volume().is_some_and(|volume| replicas.states.contains_key(&volume)) {
+                    self.run_operation(Operation::SetLength { file, length: 0, discard: true })?;
+                }
                 self.run_operation(Operation::Remove(file))?;
             }
         }
