@@ -412,6 +412,16 @@ pub enum AdminRequest {
     },
     /// Lists every node that this one has seen in the metadata store, also before a loss of that.
     ListKnownNodes,
+    /// Lets a process without the metadata store learn of revocations.
+    ExchangeRevocations(Gated<RevocationOffer, 7>),
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct RevocationOffer {
+    /// The length of the sender's revocation list.
+    pub serial_count: u64,
+    /// That list, or empty unless the receiver's is known to be shorter.
+    pub der: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -457,6 +467,7 @@ pub enum AdminReply {
         names: Vec<Name>,
         disk_id: DiskId,
     },
+    Revocations(Gated<RevocationOffer, 7>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

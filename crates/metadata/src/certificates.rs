@@ -86,13 +86,15 @@ impl Client {
         Err(create_contention_error(REVOCATIONS_KEY))
     }
 
-    /// Returns false if `der` is a proper subset of this process's list.
+    /// Returns false if this process's list should replace `der`. A list that it cannot verify may be
+    /// a later one, from an authority that its trust bundle lacks.
     fn adopt_revocations(&self, der: &[u8]) -> bool {
         let revocations = self.credentials.get_revocations();
         revocations.is_current_list(der)
-            || revocations.extend_list(
-                self.credentials.verify_revocation_list(der.into()).unwrap_or_default(),
-            )
+            || match self.credentials.verify_revocation_list(der.into()) {
+                Ok(list) => revocations.extend_list(list),
+                Err(_) => !revocations.get_list().is_later_than(der),
+            }
     }
 
     /// Enforces every revocation that etcd held when this was called.
@@ -123,6 +125,8 @@ impl Client {
 
     /// Never returns.
     pub(crate) async fn reload_certificates(&self) {
+        // etcd's list may have a signature that only the new trust bundle verifies.
+        let mut needs_revocations = false;
         loop {
             self.transport
                 .metrics
@@ -130,12 +134,16 @@ impl Client {
                 .set(self.credentials.get_certificate().expiry_seconds);
             sleep(RELOAD_INTERVAL).await;
             match self.credentials.reload_files() {
-                Ok(true) => tracing::info!("loaded a renewed certificate or trust bundle"),
+                Ok(true) => {
+                    tracing::info!("loaded a renewed certificate or trust bundle");
+                    needs_revocations = true;
+                }
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(%error, "keeping the present certificate and trust bundle")
                 }
             }
+            needs_revocations = needs_revocations && self.load_revocations().await.is_err();
         }
     }
 }

@@ -19,7 +19,8 @@ use mirrorvol_storage::{
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, LinkConfig, LinkEvent, LinkPool, Listener, ListenerError, Role,
-    ShardError, ShardSet, credentials::generate_random_bytes,
+    ShardError, ShardSet,
+    credentials::{generate_random_bytes, start_revocation_file},
 };
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
@@ -33,7 +34,7 @@ use crate::{
     Config, ConfigError, cluster_format::wait_for_cluster_format, driver::Driver,
     file_size_limit::measure_max_file_bytes, known_nodes::start_known_nodes,
     metrics::build_registry, node_state::NodeState, preparation::RequestPreparer,
-    requests::RequestSource, revocation_file::start_revocation_file, status::Status,
+    requests::RequestSource, status::Status,
 };
 
 /// In batches, each from one socket read of at most 256 KiB.
@@ -134,6 +135,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         events,
         witness.clone(),
         known_nodes,
+        credentials.clone(),
         data_dir.clone(),
         resync_received_bytes.clone(),
     );

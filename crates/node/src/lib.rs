@@ -13,7 +13,6 @@ mod planned_stop;
 mod preparation;
 mod publication;
 mod requests;
-mod revocation_file;
 mod space_reports;
 mod status;
 mod write_stages;

@@ -17,7 +17,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::Witness;
 use mirrorvol_storage::{PinnedDirectory, StagedBlocks};
-use mirrorvol_wire::{ListenerEvent, ReplySender, Role};
+use mirrorvol_wire::{Credentials, ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 
@@ -46,6 +46,7 @@ pub(crate) struct RequestSource {
     peers: BTreeSet<ConnectionId>,
     witness: Arc<Witness>,
     known_nodes: KnownNodes,
+    credentials: Credentials,
     data_dir: PinnedDirectory,
     /// The results of the requests that wait for etcd or for the file system.
     pending_inputs: FuturesOrdered<BoxFuture<'static, Input>>,
@@ -57,6 +58,7 @@ impl RequestSource {
         events: mpsc::Receiver<ListenerEvent<PreparedRequest>>,
         witness: Arc<Witness>,
         known_nodes: KnownNodes,
+        credentials: Credentials,
         data_dir: PinnedDirectory,
         resync_received_bytes: Counter,
     ) -> Self {
@@ -68,6 +70,7 @@ impl RequestSource {
             peers,
             witness,
             known_nodes,
+            credentials,
             data_dir,
             pending_inputs,
             resync_received_bytes,
@@ -139,6 +142,11 @@ impl RequestSource {
                 let names = self.known_nodes.nodes.borrow().iter().cloned().collect();
                 let result =
                     Ok(AdminReply::KnownNodes { names, disk_id: self.known_nodes.disk_id });
+                Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
+            }
+            AdminRequest::ExchangeRevocations(offer) => {
+                let answer = offer.map(|offer| self.credentials.answer_revocation_offer(&offer));
+                let result = Ok(AdminReply::Revocations(answer));
                 Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
             }
             body => Some(Input::Request(connection, Request::Admin { id, body }.into(), None)),

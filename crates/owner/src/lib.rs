@@ -16,6 +16,7 @@ mod process;
 mod reconnection;
 mod record_lookup;
 mod replica_selector;
+mod revocation_exchange;
 mod saved_acked_positions;
 mod slow_nodes;
 mod snapshot_cache;

@@ -19,6 +19,7 @@ use crate::{
     metrics::RequestMeter,
     parent_reader::ParentReaders,
     reconnection::Reconnector,
+    revocation_exchange::{ExchangeTrigger, run_exchanges},
 };
 
 pub struct PoolState {
@@ -26,6 +27,7 @@ pub struct PoolState {
     drivers: Arc<Drivers>,
     pub links: LinkPool,
     pub meter: Arc<RequestMeter>,
+    pub exchange_trigger: Arc<ExchangeTrigger>,
     parent_readers: ParentReaders,
 }
 
@@ -39,23 +41,32 @@ impl OwnerProcess {
         self.drivers.lock().push(Arc::downgrade(&drivers));
         let (resolver, recipients) = (self.resolver.clone_for_pool(), drivers.clone());
         let reconnector = self.reconnector.clone();
+        let (exchange_trigger, exchange_nodes) = ExchangeTrigger::create();
+        let exchange_trigger = Arc::new(exchange_trigger);
+        let trigger = exchange_trigger.clone();
         let links = LinkPool::new(
             credentials,
             LinkConfig::default(),
             move |node| resolver.clone().resolve_address(node),
             move |node, event| match event {
-                LinkEvent::Replies { replies, .. } => deliver_replies(&recipients, node, replies),
+                LinkEvent::Replies { replies, .. } => {
+                    trigger.note_reply(node);
+                    deliver_replies(&recipients, node, replies)
+                }
                 LinkEvent::Failed(_) => deliver_link_failure(&recipients, &reconnector, node),
             },
         );
         let meter = self.metrics.create_meter();
-        OwnerPool(Arc::new(PoolState {
+        let state = Arc::new(PoolState {
             process: self.clone(),
             drivers,
             links,
             meter,
+            exchange_trigger,
             parent_readers: Default::default(),
-        }))
+        });
+        tokio::spawn(run_exchanges(Arc::downgrade(&state), exchange_nodes));
+        OwnerPool(state)
     }
 }
 

@@ -280,7 +280,11 @@ impl<T: Send + 'static> AcceptedConnection<T> {
 
 fn is_permitted(role: Role, request: &Request) -> bool {
     match request {
-        Request::Owner { .. } | Request::Admin { body: AdminRequest::ReadIntact { .. }, .. } => {
+        Request::Owner { .. }
+        | Request::Admin {
+            body: AdminRequest::ReadIntact { .. } | AdminRequest::ExchangeRevocations(_),
+            ..
+        } => {
             matches!(role, Role::Gateway | Role::Controller)
         }
         Request::Peer { .. } => role == Role::Node,

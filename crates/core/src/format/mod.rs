@@ -97,6 +97,8 @@ define_features! {
     Inventory = 6, "hosts and lists of stopped daemons";
     /// A write's log record can have `MAX_WRITE_BLOCKS` blocks. Earlier releases refuse more than 64.
     UnalignedRecords = 7, "atomic unaligned writes of 256 KiB";
+    /// Gateways and controllers compare their revocation lists with those of the nodes.
+    RevocationExchange = 7, "revocations without etcd";
     /// A clone's record shows that its copy can restart without the cursor.
     CompleteZeroMarks = 7, "restarts of a clone's copy";
     /// An attachment lists the sources of a migration whose dirty page logs QEMU may not have read.

@@ -28,7 +28,7 @@ use crate::{
     message::{
         AdminReply, AdminRequest, IntactReadOptions, NodeError, OwnerReply, OwnerRequest,
         PeerReply, PeerRequest, Priority, RegionChecksums, ReplicaDetails, Reply, Request,
-        ResyncPlan, ResyncSource, SessionId,
+        ResyncPlan, ResyncSource, RevocationOffer, SessionId,
     },
     record::ResyncProgress,
     replica::{Content, Write},
@@ -206,6 +206,12 @@ define_stored_enum!(StoredAdminRequest for AdminRequest {
         options: Option<Gated<StoredIntactReadOptions>>,
     },
     ListKnownNodes,
+    ExchangeRevocations(value: Gated<StoredRevocationOffer, 7>),
+});
+
+define_stored_struct!(StoredRevocationOffer for RevocationOffer {
+    serial_count: u64,
+    der: Bytes,
 });
 
 define_stored_struct!(StoredIntactReadOptions for IntactReadOptions {
@@ -232,6 +238,7 @@ define_stored_enum!(StoredAdminReply for AdminReply {
     },
     Deferred,
     KnownNodes { names: Vec<Name>, disk_id: u64 },
+    Revocations(value: Gated<StoredRevocationOffer, 7>),
 });
 
 define_stored_struct!(StoredReplicaDetails for ReplicaDetails {

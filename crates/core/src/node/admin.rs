@@ -53,7 +53,9 @@ impl<S: Store> Node<S> {
                     replicas.map(|replica| (replica.volume.id, replica.summary.instance)).collect(),
                 )
             }
-            AdminRequest::ListSavedFiles | AdminRequest::ListKnownNodes => {
+            AdminRequest::ListSavedFiles
+            | AdminRequest::ListKnownNodes
+            | AdminRequest::ExchangeRevocations(_) => {
                 let reason = format!("{request:?} is answered by the daemon, which owns the files");
                 return Err(NodeError::InvalidRequest(reason));
             }

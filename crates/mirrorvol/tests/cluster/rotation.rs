@@ -17,7 +17,10 @@ use std::{
 use mirrorvol_api::ClusterEvent;
 use mirrorvol_bench::client::{Client, NbdUri};
 use mirrorvol_metadata::GatewayRegistration;
-use mirrorvol_wire::credentials::{CredentialsTree, Serial};
+use mirrorvol_wire::{
+    Authority, Role,
+    credentials::{CredentialsTree, Serial},
+};
 
 use crate::{
     access::{exchange_bytes, load_tls_config},
@@ -200,7 +203,7 @@ fn revocation_closes_the_connections_of_a_client_and_a_node() {
 }
 
 #[test]
-fn gateway_without_etcd_enforces_a_revocation_only_after_it_reconnects() {
+fn gateway_without_etcd_learns_of_a_revocation_from_a_node() {
     let (cluster, uri) = start_with_nbd_tls();
     let is_forwarding = Arc::new(AtomicBool::new(true));
     let proxy_flag = is_forwarding.clone();
@@ -220,14 +223,45 @@ fn gateway_without_etcd_enforces_a_revocation_only_after_it_reconnects() {
     wait_until("a daemon with etcd has the list", || fs::metadata(&saved_list));
     let failed_call_count = cluster.read_metric("gateway-0", FAILED_CALLS);
     cluster.wait_for_metric("gateway-0", FAILED_CALLS, failed_call_count + 1);
-    Disk::block_on(client.read(0, 4096)).unwrap();
-
-    is_forwarding.store(true, Ordering::SeqCst);
-    cluster.wait_for_log("gateway-0", "closed an NBD connection: its certificate was revoked");
     wait_until("the client is disconnected", || {
         Disk::block_on(client.read(0, 4096)).err().ok_or(())
     });
+    cluster.wait_for_log("gateway-0", "closed an NBD connection: its certificate was revoked");
     assert!(connect_client().is_err(), "the revoked client opened a new connection");
+}
+
+#[test]
+fn node_without_etcd_learns_of_a_revocation_from_a_gateway() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let is_forwarding = Arc::new(AtomicBool::new(true));
+    let proxy_flag = is_forwarding.clone();
+    let endpoint = cluster.start_etcd_proxy(move || proxy_flag.load(Ordering::SeqCst));
+    cluster.redirect_etcd_endpoint(NODE_A, &endpoint);
+    let disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    is_forwarding.store(false, Ordering::SeqCst);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    let saved_list = cluster.get_process(NODE_A).get_data_dir().join("revoked.crl");
+    wait_until("the node has the list", || {
+        disk.write(0..4096);
+        fs::read(&saved_list).ok().filter(|der| !der.is_empty()).ok_or(())
+    });
+}
+
+#[test]
+fn controller_alone_keeps_a_revocation_through_a_loss_of_etcd() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    let token = cluster.read_token("operator/alice");
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    let saved_list =
+        cluster.get_credentials_dir("controller/controller-0").join("state/revoked.crl");
+    wait_until("the controller has saved the list", || fs::metadata(&saved_list));
+    cluster.kill(&["controller", "gateway", "node"]);
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller"]);
+    assert_eq!(cluster.call_with_token(&token, "GET /v1/nodes"), 401);
 }
 
 #[test]
@@ -424,6 +458,30 @@ fn revocation_list_cannot_replace_one_that_its_writer_has_not_seen() {
         Disk::block_on(cluster.connect_etcd().replace_revocations(list)).unwrap()
     };
     assert_eq!([&["1"][..], &["2"], &["1", "2"]].map(store_list), [true, false, true]);
+}
+
+/// A daemon that a forced rotation has left behind sees such a list.
+#[test]
+fn daemons_keep_a_longer_revocation_list_that_they_cannot_verify() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.run_credentials_command(&["issue", "--operator", "alice"]).unwrap();
+    cluster.run_credentials_command(&["revoke", "operator/alice", "--yes"]).unwrap();
+    let read_version = || {
+        let output = cluster.run_etcdctl("etcd-0", &["get", "/mirrorvol/revocations", "-w=json"]);
+        serde_json::from_str::<serde_json::Value>(&output).unwrap()["kvs"][0]["version"].as_u64()
+    };
+    let previous_version = read_version().unwrap();
+    let tree = CredentialsTree::open(&cluster.get_credentials_dir("")).unwrap();
+    let mut serials = tree.list_serials(Role::Operator, &"alice".parse().unwrap()).unwrap();
+    serials.insert(Serial::from_hex(&"1".repeat(16)).unwrap());
+    let list = Authority::generate().unwrap().sign_revocation_list(&serials).unwrap();
+    assert!(Disk::block_on(cluster.connect_etcd().replace_revocations(list)).unwrap());
+
+    // A daemon synchronizes the list before it registers.
+    cluster.stop(&[NODE_A]);
+    cluster.start_processes(&[NODE_A]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(read_version(), Some(previous_version + 1));
 }
 
 fn list_operator_events(cluster: &TestCluster) -> Vec<String> {

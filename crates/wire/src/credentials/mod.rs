@@ -9,6 +9,7 @@ mod files;
 mod identity;
 mod own_key;
 mod revocation;
+mod revocation_file;
 mod rotation;
 mod token;
 mod tree;
@@ -27,9 +28,13 @@ pub use certificate::{CertificateSummary, Serial};
 use files::read_optional_file;
 pub use files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, REVOCATION_FILE, TOKEN_FILE};
 pub use identity::{Identity, METADATA_CLIENT_HOST_NAME, Role};
-use mirrorvol_core::id::{ClusterId, Name};
+use mirrorvol_core::{
+    id::{ClusterId, Name},
+    message::RevocationOffer,
+};
 use own_key::{KeyResolver, OwnKey};
 pub use revocation::{RevocationList, Revocations};
+pub use revocation_file::start_revocation_file;
 pub use rotation::{Rotation, RotationStep};
 use rustls::{
     ClientConfig, ServerConfig,
@@ -162,6 +167,16 @@ impl Credentials {
         RevocationList::parse(der, &self.verifier.get_bundle().keys)
     }
 
+    /// Enforces the list in `offer`, if it has a valid one, and returns the offer for its sender.
+    pub fn answer_revocation_offer(&self, offer: &RevocationOffer) -> RevocationOffer {
+        if offer.serial_count > self.revocations.build_offer(u64::MAX).serial_count
+            && let Ok(list) = self.verify_revocation_list(offer.der.to_vec())
+        {
+            self.revocations.extend_list(list);
+        }
+        self.revocations.build_offer(offer.serial_count)
+    }
+
     /// Loads a daemon's credentials, and checks that they were issued for `role` and `name`.
     pub fn load_for(directory: &Path, role: Role, name: &Name) -> Result<Self, CredentialsError> {
         let credentials = Self::load(directory)?;
@@ -219,7 +234,9 @@ impl Credentials {
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(self.key.clone());
         config.ignore_client_order = true;
+        // A resumed session skips the verifier, and so would outlast its client's certificate.
         config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
         config
     }
 }

@@ -3,11 +3,15 @@
 use std::collections::{BTreeSet, HashMap};
 
 use futures_util::FutureExt;
+use mirrorvol_core::message::RevocationOffer;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use x509_parser::parse_x509_crl;
 
 use super::{AuthorityName, CertificateSummary, CredentialsError, Serial, trust::AuthorityKey};
+
+/// A longer list, of over about 25,000 serial numbers, would delay the I/O on its link.
+const MAX_OFFERED_BYTES: usize = 1 << 20;
 
 /// An X.509 certificate revocation list whose signature has been verified.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +37,16 @@ impl RevocationList {
             .map(|it| Serial::from_bytes(it.raw_serial()))
             .collect();
         Ok(Self { der, serials, issuer })
+    }
+
+    /// Returns whether this list may replace `der`, whose signature need not be valid here. That
+    /// order is the same in every process, so processes with different trust bundles agree on it.
+    pub fn is_later_than(&self, der: &[u8]) -> bool {
+        let get_order = |der| {
+            let (_, list) = parse_x509_crl(der).ok()?;
+            Some((list.iter_revoked_certificates().count(), list.last_update().timestamp()))
+        };
+        get_order(&self.der) > get_order(der)
     }
 
     pub fn get_issuer(&self) -> &AuthorityName {
@@ -93,6 +107,17 @@ impl Drop for Waiter<'_> {
 impl Revocations {
     pub fn get_list(&self) -> RevocationList {
         self.0.lock().list.clone()
+    }
+
+    /// The result includes the list if that has more than `peer_serial_count` entries.
+    pub fn build_offer(&self, peer_serial_count: u64) -> RevocationOffer {
+        let RevocationList { der, serials, .. } = &self.0.lock().list;
+        let serial_count = serials.len() as u64;
+        let is_included = serial_count > peer_serial_count && der.len() <= MAX_OFFERED_BYTES;
+        RevocationOffer {
+            serial_count,
+            der: if is_included { der.clone() } else { Vec::new() }.into(),
+        }
     }
 
     /// The receiver is notified whenever the result of `get_list` may have changed.

@@ -1,14 +1,22 @@
 //! Issuing and loading credentials.
 
-use std::{fs, os::unix::fs::PermissionsExt, time::SystemTime};
+use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::SystemTime};
 
 use mirrorvol_wire::{
     Authority, Credentials, CredentialsError, Identity, Role,
     credentials::{
         ApiToken, CA_CERTIFICATE_FILE, CredentialsTree, DEFAULT_VALIDITY, KEY_FILE, RotationStep,
-        TokenError, TokenVerifier,
+        Serial, TokenError, TokenVerifier,
     },
 };
+use rustls::{
+    ClientConfig, HandshakeKind, RootCertStore,
+    client::Resumption,
+    pki_types::{CertificateDer, pem::PemObject},
+    version,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::fixture::{TestCluster, parse_name};
 
@@ -71,6 +79,56 @@ fn only_a_longer_list_of_the_own_authority_changes_the_revocations() {
     };
     assert!(extend_list(serials) && !extend_list([].into()));
     assert!(credentials.get_revocations().is_revoked(&credentials.get_certificate()));
+}
+
+#[test]
+fn only_a_longer_list_replaces_one_of_an_unknown_authority() {
+    let sign_list = |count| {
+        let serials = (1..=count).map(|it| Serial::from_hex(&format!("{it}").repeat(16)).unwrap());
+        TestCluster::new().authority.sign_revocation_list(&serials.collect()).unwrap()
+    };
+    let (longer, shorter) = (sign_list(2), sign_list(1));
+    assert!(longer.is_later_than(shorter.get_der()) && !shorter.is_later_than(longer.get_der()));
+    assert!(!longer.is_later_than(longer.get_der()));
+    assert!(shorter.is_later_than(b"") && shorter.is_later_than(b"no list"));
+}
+
+#[tokio::test]
+async fn server_resumes_no_session() {
+    let cluster = TestCluster::new();
+    let server_config = cluster.issue_credentials(Role::Gateway, "a").build_server_config();
+    let acceptor = TlsAcceptor::from(Arc::new(server_config));
+    let own_config = cluster.issue_credentials(Role::Node, "b").build_client_config();
+    for version in [&version::TLS12, &version::TLS13] {
+        let mut config = ClientConfig::builder_with_provider(own_config.crypto_provider().clone())
+            .with_protocol_versions(&[version])
+            .unwrap()
+            .with_root_certificates(load_roots(&cluster))
+            .with_client_cert_resolver(own_config.client_auth_cert_resolver.clone());
+        config.resumption = Resumption::default();
+        let connector = TlsConnector::from(Arc::new(config));
+        for _ in 0..2 {
+            let (client, server) = tokio::io::duplex(1 << 16);
+            let connection = connector.connect(Role::Gateway.get_server_name(), client);
+            let (mut client, mut server) =
+                tokio::try_join!(connection, acceptor.accept(server)).unwrap();
+            // The client receives any ticket before this byte.
+            server.write_u8(1).await.unwrap();
+            client.read_u8().await.unwrap();
+            assert_eq!(
+                server.get_ref().1.handshake_kind(),
+                Some(HandshakeKind::Full),
+                "{version:?}"
+            );
+        }
+    }
+}
+
+fn load_roots(cluster: &TestCluster) -> RootCertStore {
+    let path = cluster.issue_directory(Role::Node, "c").join(CA_CERTIFICATE_FILE);
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(path).unwrap()).unwrap();
+    roots
 }
 
 #[test]
