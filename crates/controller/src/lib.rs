@@ -16,6 +16,7 @@ mod http;
 mod inventory;
 mod member_lag;
 mod metrics;
+mod node_probes;
 mod ownership;
 mod pin;
 mod reconciler;
@@ -38,7 +39,7 @@ pub use mirrorvol_policy::settings::{Policy, PolicyError};
 use mirrorvol_telemetry::{Endpoint, EndpointError, notify_ready};
 use mirrorvol_wire::{
     Credentials, CredentialsError, Role,
-    credentials::{TokenVerifier, generate_random_bytes},
+    credentials::{TokenVerifier, generate_random_bytes, start_revocation_file},
     durable_file::resolve_state_dir,
 };
 use prometheus_client::registry::Registry;
@@ -89,6 +90,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let path = resolve_state_dir(config.state_dir, &credentials_dir);
     fs::create_dir_all(&path)
         .map_err(|cause| Error::StateDirectory { path: path.clone(), cause })?;
+    let _revocation_file = start_revocation_file(&credentials, path.clone());
     metadata.load_format(path)?;
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
@@ -140,6 +142,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(witness_rounds::run_rounds(context.clone()));
     tasks.spawn(allocation::release_unused_locks(context.clone()));
     tasks.spawn(member_lag::recheck_unconfirmed_members(context.clone()));
+    tasks.spawn(node_probes::probe_nodes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
     tasks.spawn(context.metadata.clone().follow_member_processes());

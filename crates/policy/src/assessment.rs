@@ -191,11 +191,12 @@ impl<'a> Assessment<'a> {
 }
 
 /// Counts the members that the owner reports in sync, although their nodes have no registration.
-/// They may have lost only etcd. During an alarm of etcd, the owner cannot report their failure.
+/// Unless they are silent, they have lost only etcd. During an alarm of etcd, the owner cannot report their failure.
 fn count_unregistered_members(view: &View, record: &VolumeRecord) -> usize {
     let is_counted = |report: &&ReplicaReport| {
         report.state == record::ReplicaState::InSync
             && view.find_live_process(&report.node).is_none()
+            && !view.is_node_silent(&report.node)
             && record.find_assignment(&report.node).is_some()
             && !view.has_metadata_alarm
     };
@@ -389,6 +390,19 @@ mod tests {
         assert_eq!(assess_first(&fleet).0, Degraded, "the owner reports the volume as writable");
         fleet.view.has_metadata_alarm = true;
         assert_eq!(assess_first(&fleet).0, Unavailable);
+    }
+
+    #[test]
+    fn unregistered_members_that_do_not_answer_make_an_idle_volume_unavailable() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        for (node, expected) in
+            [("node-0-0", Degraded), ("node-1-0", VolumeState::ReadOnly), ("node-2-0", Unavailable)]
+        {
+            fleet.stop_node(node);
+            fleet.view.silent_nodes.insert(node.parse().unwrap(), None);
+            assert_eq!(assess_first(&fleet).0, expected, "node={node}");
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ pub mod maintenance;
 mod move_budget;
 pub mod move_meter;
 mod observations;
+pub mod outages;
 pub mod ownership;
 pub mod placement;
 pub mod planner;

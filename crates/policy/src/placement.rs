@@ -6,9 +6,10 @@
 //! same order every round, and each node would share all its volumes with the same two peers.
 //!
 //! A node must also have the real free space for the replica's data, after the copies that are
-//! already assigned to its file system.
+//! already assigned to its file system. A registration does not show that a node can be reached, so
+//! one that has failed to answer is the last choice.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use mirrorvol_core::{
     block::BLOCK_LENGTH,
@@ -19,6 +20,7 @@ use mirrorvol_core::{
 };
 
 use crate::{
+    reachability::list_unreachable_nodes,
     space::{get_missing_bytes, get_volume_bytes},
     view::{NodeView, View},
 };
@@ -142,6 +144,7 @@ pub struct Placer {
     mean_replica_bytes: u64,
     overcommit_ratio: f64,
     random: fastrand::Rng,
+    unreachable_nodes: HashSet<Name>,
     /// Has the running nodes in maintenance, if there are any.
     maintenance_placer: Option<Box<Self>>,
 }
@@ -206,6 +209,7 @@ impl Placer {
             mean_replica_bytes: total_bytes / view.volumes.len().max(1) as u64,
             overcommit_ratio,
             random: fastrand::Rng::with_seed(seed),
+            unreachable_nodes: list_unreachable_nodes(view),
             maintenance_placer: None,
         };
         for index in 0..placer.candidates.len() {
@@ -218,6 +222,10 @@ impl Placer {
     /// Returns the last choice for a replica that writes need.
     pub fn get_maintenance_placer(&mut self) -> Option<&mut Self> {
         self.maintenance_placer.as_deref_mut()
+    }
+
+    pub fn get_unreachable_nodes(&self) -> &HashSet<Name> {
+        &self.unreachable_nodes
     }
 
     pub fn get_candidates(&self) -> &[Candidate] {
@@ -247,15 +255,23 @@ impl Placer {
         self.candidates.iter().any(|candidate| self.has_room(candidate, 0, threshold))
     }
 
-    /// Like `find_node_above`, for a replica that a volume needs. A nearly full node is the last choice.
+    /// Like `find_node_above`, for a replica that a volume needs. A nearly full node is a late
+    /// choice, and an unreachable one the last.
     pub fn find_node(
         &self,
         size: ReplicaSize,
         racks: &[&Name],
         is_allowed: impl Fn(&Name) -> bool,
     ) -> Option<&Candidate> {
-        let thresholds = [SpaceThreshold::Preferred, SpaceThreshold::NewReplica];
-        thresholds.into_iter().find_map(|it| self.find_node_above(size, it, racks, &is_allowed))
+        let find_among = |is_unreachable| {
+            let is_selected = |node: &Name| {
+                self.unreachable_nodes.contains(node) == is_unreachable && is_allowed(node)
+            };
+            let thresholds = [SpaceThreshold::Preferred, SpaceThreshold::NewReplica];
+            thresholds.into_iter().find_map(|it| self.find_node_above(size, it, racks, is_selected))
+        };
+        find_among(false)
+            .or_else(|| (!self.unreachable_nodes.is_empty()).then(|| find_among(true))?)
     }
 
     /// Returns the best node outside `racks` that `is_allowed`, and stays above `threshold` with

@@ -11,7 +11,7 @@ use std::{
 
 use mirrorvol_api::{ReplicaState, VolumeState};
 use mirrorvol_core::{
-    id::{Name, VolumeId},
+    id::Name,
     record::{Assignment, Membership, REPLICA_COUNT, VolumeRecord},
 };
 
@@ -19,10 +19,11 @@ use super::{
     assessment::{Assessment, is_scrub_pending},
     evacuation::plan_evacuations,
     move_budget::{MoveBudget, compute_move_cost},
+    outages::{ReplicaOutages, ReturningNodes},
     placement::Placer,
     reachability::UnreachableReplicas,
     rebalance::plan_moves,
-    repair::{Outage, Reassignment, plan_repair},
+    repair::{Outage, Reassignment, TargetRules, plan_repair},
     slowness::SlowReplicas,
     space::lacks_space,
     stalled_resyncs::StalledResyncs,
@@ -39,6 +40,11 @@ const URGENT_DELAY: Duration = Duration::from_secs(3);
 /// The same for a detached volume's replica that was unusable in the first pass, as all are while
 /// a cluster starts.
 const STARTUP_DELAY: Duration = Duration::from_secs(120);
+/// A node that does not answer takes an urgent replica only after this long. By then a dead node has
+/// lost its registration, so only its link to one process may have failed.
+const UNREACHABLE_TARGET_DELAY: Duration = Duration::from_secs(15);
+/// A read-only volume stops counting on a resync that has made no progress for this long.
+const URGENT_STALL_DELAY: Duration = Duration::from_secs(15);
 /// A replica on a full node gets this long for a resync that needs no new blocks.
 const FULL_NODE_DELAY: Duration = Duration::from_secs(10);
 /// If replacements stall too, the cause is not in their nodes. The remaining assignments are kept for
@@ -84,9 +90,9 @@ fn has_shared_rack(view: &View, assignments: &[Assignment]) -> bool {
     view.select_distinct_racks(assignments.iter()).len() < assignments.len()
 }
 
-/// The owner needs them only to exclude a retiring replica from the head.
+/// The owner needs them only to count racks: if a replica is retiring, or two nodes share one.
 fn list_racks(view: &View, assignments: &[Assignment]) -> BTreeMap<Name, Name> {
-    if !assignments.iter().any(|entry| entry.is_retiring) {
+    if !has_shared_rack(view, assignments) && !assignments.iter().any(|entry| entry.is_retiring) {
         return BTreeMap::new();
     }
     let nodes = assignments.iter().filter_map(|entry| view.nodes.get_key_value(&entry.node));
@@ -109,8 +115,8 @@ fn plan_rack_update(view: &View, record: &VolumeRecord) -> Option<Reassignment> 
 pub struct Planner {
     policy: Policy,
     start_time: Duration,
-    /// Since when each replica has been unable to take writes.
-    unusable_since: HashMap<(VolumeId, Name), Duration>,
+    replica_outages: ReplicaOutages,
+    returning_nodes: ReturningNodes,
     slow_replicas: SlowReplicas,
     stalled_resyncs: StalledResyncs,
     unreachable_replicas: UnreachableReplicas,
@@ -126,9 +132,10 @@ impl Planner {
     pub fn new(policy: Policy, seed: u64, now: Duration) -> Self {
         Self {
             stalled_resyncs: StalledResyncs::new(policy.node_replacement_delay, now),
+            replica_outages: ReplicaOutages::new(policy.node_replacement_delay),
+            returning_nodes: ReturningNodes::default(),
             policy,
             start_time: now,
-            unusable_since: HashMap::new(),
             slow_replicas: SlowReplicas::default(),
             unreachable_replicas: UnreachableReplicas::default(),
             rack_outage_times: HashMap::new(),
@@ -156,10 +163,15 @@ impl Planner {
         let (mut idle_volumes, mut busy_nodes) = (Vec::new(), HashSet::new());
         let mut immovable_volumes = Vec::new();
         let (mut busy_count, mut scrub_count) = (0, 0);
+        let mut returning_nodes = std::mem::take(&mut self.returning_nodes);
         for assessment in &assessments {
             let record = assessment.record;
             let get_outage = |node: &Name| self.get_outage(view, assessment, node, now);
-            let plan = plan_repair(view, assessment, get_outage, &mut placer)
+            let rules = TargetRules {
+                returning_nodes: &mut returning_nodes,
+                accepts_unreachable_node: &|| self.accepts_unreachable_node(record, now),
+            };
+            let plan = plan_repair(view, assessment, get_outage, rules, &mut placer)
                 .or_else(|| plan_rack_update(view, record));
             let copying = assessment.iter_replicas().filter(|(assignment, state)| match state {
                 ReplicaState::Behind | ReplicaState::Resyncing => {
@@ -196,6 +208,9 @@ impl Planner {
             }
         }
 
+        self.returning_nodes = returning_nodes;
+
+        busy_nodes.extend(placer.get_unreachable_nodes().iter().cloned());
         let mut moves = plan_evacuations(view, &idle_volumes, &mut busy_nodes, &mut placer);
         remove_moved_volumes(&mut idle_volumes, &moves);
         busy_count += moves.len();
@@ -208,9 +223,8 @@ impl Planner {
         if now >= self.candidates.1 + self.policy.rebalance_delay {
             let slow_nodes =
                 self.slow_replicas.iter_avoided_nodes(self.policy.node_replacement_delay);
-            budget.exclude_nodes(
-                slow_nodes.chain(self.stalled_resyncs.iter_avoided_nodes()).cloned(),
-            );
+            let avoided_nodes = slow_nodes.chain(self.stalled_resyncs.iter_avoided_nodes());
+            budget.exclude_nodes(avoided_nodes.chain(placer.get_unreachable_nodes()).cloned());
             moves.extend(plan_moves(view, &idle_volumes, budget, &mut placer));
             remove_moved_volumes(&mut idle_volumes, &moves);
         }
@@ -265,7 +279,7 @@ impl Planner {
 
     fn update_timers(&mut self, view: &View, assessments: &[Assessment], now: Duration) {
         self.unreachable_replicas.update_observations(view, assessments);
-        let mut unusable_since = HashMap::new();
+        let mut unusable = HashSet::new();
         for assessment in assessments {
             let id = assessment.record.volume.id;
             for (assignment, state) in assessment.iter_replicas() {
@@ -274,13 +288,12 @@ impl Planner {
                     || !view.nodes[&assignment.node].is_writable()
                     || lacks_space(view, assessment.record, &assignment.node)
                 {
-                    let key = (id, assignment.node.clone());
-                    let since = self.unusable_since.get(&key).copied().unwrap_or(now);
-                    unusable_since.insert(key, since);
+                    unusable.insert((id, assignment.node.clone()));
                 }
             }
         }
-        self.unusable_since = unusable_since;
+        self.replica_outages.update_series(unusable, now);
+        self.returning_nodes.update_nodes(view, now);
         self.slow_replicas.update_periods(view, now);
         self.stalled_resyncs.update_observations(view, assessments, now);
 
@@ -297,6 +310,20 @@ impl Planner {
         if candidates != self.candidates.0 {
             self.candidates = (candidates, now);
         }
+    }
+
+    /// Such a node is tried once the volume's outages are old. A replacement that has failed is tried
+    /// for the replacement delay first, so that a rack without a network collects no assignments.
+    fn accepts_unreachable_node(&self, record: &VolumeRecord, now: Duration) -> bool {
+        record.membership.assignments.iter().enumerate().all(|(index, entry)| {
+            let start =
+                self.replica_outages.find_outage_start(&(record.volume.id, entry.node.clone()));
+            let delay = match index < REPLICA_COUNT {
+                true => UNREACHABLE_TARGET_DELAY,
+                false => self.policy.node_replacement_delay.max(UNREACHABLE_TARGET_DELAY),
+            };
+            start.is_none_or(|start| now >= start + delay)
+        })
     }
 
     fn get_outage(
@@ -317,11 +344,28 @@ impl Planner {
             return Outage::Expired;
         }
         let outage = self.get_unusable_outage(view, assessment, node, now);
-        let is_stalled = outage < Outage::Expired
-            && assessment.record.membership.assignments.len() < MAX_STALLED_ASSIGNMENTS
-            && !view.nodes[node].is_in_maintenance
-            && self.stalled_resyncs.is_stalled(key.0, node);
-        if is_stalled { Outage::Stalled } else { outage }
+        let is_stalled = self.stalled_resyncs.is_stalled(key.0, node);
+        let is_flapping = self.replica_outages.is_flapping(&key);
+        let is_replaceable = || {
+            outage < Outage::Expired
+                && assessment.record.membership.assignments.len() < MAX_STALLED_ASSIGNMENTS
+                && !view.nodes[node].is_in_maintenance
+        };
+        match (is_flapping, is_stalled) {
+            (true, _) if is_replaceable() => Outage::Flapping,
+            (_, true) if is_replaceable() => Outage::Stalled,
+            _ if assessment.state == VolumeState::ReadOnly
+                && self.stalled_resyncs.get_stalled_time(key.0, node) > URGENT_STALL_DELAY
+                && assessment
+                    .record
+                    .find_assignment(node)
+                    .is_some_and(|it| it.unwitnessed_version.is_none())
+                && is_replaceable() =>
+            {
+                Outage::Awaited
+            }
+            _ => outage,
+        }
     }
 
     fn get_unusable_outage(
@@ -332,7 +376,7 @@ impl Planner {
         now: Duration,
     ) -> Outage {
         let key = (assessment.record.volume.id, node.clone());
-        let Some(&since) = self.unusable_since.get(&key) else { return Outage::None };
+        let Some(since) = self.replica_outages.find_outage_start(&key) else { return Outage::None };
         // A full node does not recover by waiting, unlike one that is down.
         let is_full = view.get_disk_state(node) == Some(DiskState::Full)
             || lacks_space(view, assessment.record, node);

@@ -19,6 +19,9 @@ use crate::{
     summary::{list_nodes, summarize_cluster},
 };
 
+#[path = "planner_tests/unreachable_nodes.rs"]
+mod unreachable_nodes;
+
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -617,7 +620,9 @@ fn unconfirmed_record_gets_no_replacement() {
         let first_node = &fleet.get_record().membership.assignments[0].node;
         let get_outage = |node: &_| if node == first_node { Outage::None } else { Outage::Awaited };
         let mut placer = Placer::new(&fleet.view, 1.0, 0);
-        let plan = plan_repair(&fleet.view, &assessment, get_outage, &mut placer);
+        let returning_nodes = &mut ReturningNodes::default();
+        let rules = TargetRules { returning_nodes, accepts_unreachable_node: &|| true };
+        let plan = plan_repair(&fleet.view, &assessment, get_outage, rules, &mut placer);
         assert_eq!(plan.is_some(), is_replaced, "{plan:?}");
     }
 }

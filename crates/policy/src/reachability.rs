@@ -1,15 +1,15 @@
-//! The replicas whose node is registered, but does not answer the volume's owners.
+//! The nodes that are registered but do not answer, and the replicas that their owners cannot reach.
 //!
 //! The controller owns a detached volume only briefly, so a finding must outlast its owner. It holds
 //! until an owner reaches the node or finds the volume unavailable, or the node restarts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use mirrorvol_api::ReplicaState;
 use mirrorvol_core::{
     counter::Epoch,
     id::{Incarnation, Name, VolumeId},
-    record::Availability,
+    record::{self, Availability},
 };
 
 use crate::{
@@ -17,6 +17,28 @@ use crate::{
     observations::{find_current_report, find_unanswered_report},
     view::View,
 };
+
+/// Returns the registered nodes that do not answer this controller, or a volume's live owner.
+pub fn list_unreachable_nodes(view: &View) -> HashSet<Name> {
+    let mut nodes: HashSet<_> =
+        HashSet::from_iter(view.silent_nodes.keys().filter(|it| view.is_node_silent(it)));
+    for record in view.volumes.values().map(|stored| &stored.record) {
+        let report = &record.status.report;
+        // An owner that reaches no replica may be the one that is cut off.
+        if matches!(report.availability, Availability::Writable | Availability::ReadOnly)
+            && record.membership.owner.as_ref().is_some_and(|owner| view.is_owner_live(owner))
+        {
+            let offline =
+                report.replicas.iter().filter(|it| it.state == record::ReplicaState::Offline);
+            nodes.extend(
+                offline
+                    .map(|it| &it.node)
+                    .filter(|node| find_unanswered_report(record, node).is_some()),
+            );
+        }
+    }
+    nodes.into_iter().filter(|node| view.find_live_process(node).is_some()).cloned().collect()
+}
 
 #[derive(Clone, Copy)]
 struct Observation {

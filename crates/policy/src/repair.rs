@@ -3,7 +3,7 @@
 //! A replica is unassigned only if it is outside the head, is not quarantined, and three others in
 //! three racks are in sync and scrubbed; or if an operator removed its node. A replacement is added
 //! beside the replica that it replaces, so whichever of the two is in sync first is kept.
-//! A blank replica whose copy cannot finish for lack of space is unassigned too.
+//! A blank replica is unassigned too, if its copy lacks space, or if it has failed and the record is full.
 //! Only an operator's removal applies to a record that is unconfirmed after an etcd restart.
 
 use mirrorvol_api::{ReplicaState, VolumeState};
@@ -14,8 +14,9 @@ use mirrorvol_core::{
 
 use super::{
     assessment::{Assessment, is_head_member, is_scrub_pending},
+    outages::ReturningNodes,
     placement::{Placer, ReplicaSize},
-    space::find_pending_copy,
+    space::{find_pending_copy, has_no_history},
 };
 use crate::{
     observations::is_quarantined,
@@ -36,6 +37,14 @@ pub enum Outage {
     Expired,
     /// Its node runs, but its resyncs have made no progress for that delay.
     Stalled,
+    /// It has failed again and again for that delay, although it may be in sync now.
+    Flapping,
+}
+
+/// Restricts the nodes that take a replacement.
+pub struct TargetRules<'a> {
+    pub returning_nodes: &'a mut ReturningNodes,
+    pub accepts_unreachable_node: &'a dyn Fn() -> bool,
 }
 
 /// New assignments for a volume, with the reason for each difference.
@@ -81,6 +90,7 @@ pub fn plan_repair(
     view: &View,
     assessment: &Assessment,
     get_outage: impl Fn(&Name) -> Outage,
+    rules: TargetRules,
     placer: &mut Placer,
 ) -> Option<Reassignment> {
     let record = assessment.record;
@@ -109,12 +119,14 @@ pub fn plan_repair(
         && ((assessment.state != VolumeState::Unavailable && !awaits_confirmation)
             || lacks_first_members)
     {
-        let substitutes = assessment.iter_substitutes().filter(|entry| is_staying(view, entry));
+        let substitutes = assessment
+            .iter_substitutes()
+            .filter(|entry| is_staying(view, entry) && get_outage(&entry.node) != Outage::Flapping);
         let retained = view.select_distinct_racks(substitutes);
         if retained.len() >= REPLICA_COUNT {
             remove_surplus(record, &retained[..REPLICA_COUNT], &mut plan);
         } else {
-            add_replicas(view, record, get_outage, placer, &mut plan);
+            add_replicas(view, record, get_outage, rules, placer, &mut plan);
         }
     }
     (!plan.reasons.is_empty()).then_some(plan)
@@ -151,8 +163,15 @@ pub fn find_drain_blocker(
          status`"
     } else if staying.len() >= REPLICA_COUNT
         || (!awaits_maintenance
-            && find_target(view, record, &staying, &record.membership.assignments, placer)
-                .is_some())
+            && find_target(
+                view,
+                record,
+                &staying,
+                &record.membership.assignments,
+                |_| true,
+                placer,
+            )
+            .is_some())
     {
         return None;
     } else if !offline.is_empty() {
@@ -192,18 +211,46 @@ fn is_staying(view: &View, assignment: &Assignment) -> bool {
     !assignment.is_retiring && !is_draining(view, &assignment.node)
 }
 
+/// A rack in which an assigned node does not answer is a late choice: the cause may be its network.
 fn find_target(
     view: &View,
     record: &VolumeRecord,
     occupied: &[Location],
     assignments: &[Assignment],
+    is_accepted: impl Fn(&Name) -> bool,
     placer: &Placer,
 ) -> Option<Name> {
+    let is_unreachable = |node: &Name| placer.get_unreachable_nodes().contains(node);
+    let is_allowed =
+        |node: &Name| assignments.iter().all(|entry| entry.node != *node) && is_accepted(node);
+    let size = ReplicaSize::from_record(view, record);
     let racks: Vec<_> = occupied.iter().map(|location| location.1).collect();
-    let is_allowed = |node: &Name| assignments.iter().all(|entry| entry.node != *node);
-    placer
-        .find_node(ReplicaSize::from_record(view, record), &racks, is_allowed)
-        .map(|node| node.name.clone())
+    let unreachable = assignments.iter().filter(|entry| is_unreachable(&entry.node));
+    let avoided_racks = unreachable.map(|entry| &view.nodes[&entry.node].rack);
+    let avoided_racks: Vec<_> = avoided_racks.chain(racks.iter().copied()).collect();
+    let preferred = (avoided_racks.len() > racks.len()).then(|| {
+        placer.find_node(size, &avoided_racks, |it| is_allowed(it) && !is_unreachable(it))
+    });
+    let found = preferred.flatten().or_else(|| placer.find_node(size, &racks, is_allowed));
+    found.map(|node| node.name.clone())
+}
+
+/// Makes room for one more assignment, if a replacement has failed before it stored anything.
+fn unassign_failed_replacement(
+    view: &View,
+    record: &VolumeRecord,
+    get_outage: impl Fn(&Name) -> Outage,
+    plan: &mut Reassignment,
+) -> bool {
+    let failed = plan.assignments.iter().map(|entry| &entry.node).find(|node| {
+        get_outage(node) != Outage::None
+            && has_no_history(view, record, node)
+            && !is_quarantined(record, node)
+            && !record.requires_all_replicas()
+    });
+    let Some(node) = failed.cloned() else { return false };
+    plan.unassign_node(&node, "its replica is still blank, and another node is tried instead");
+    true
 }
 
 fn remove_surplus(record: &VolumeRecord, retained: &[Location], plan: &mut Reassignment) {
@@ -237,6 +284,7 @@ fn add_replicas(
     view: &View,
     record: &VolumeRecord,
     get_outage: impl Fn(&Name) -> Outage,
+    rules: TargetRules,
     placer: &mut Placer,
     plan: &mut Reassignment,
 ) {
@@ -248,10 +296,21 @@ fn add_replicas(
             if occupied.len() >= count {
                 return true;
             }
-            let target = find_target(view, record, &occupied, &plan.assignments, placer);
-            let Some(node) = target.filter(|_| plan.assignments.len() < MAX_ASSIGNMENTS) else {
-                return false;
+            let is_accepted = |node: &Name| {
+                record.find_assignment(node).is_none()
+                    && rules.returning_nodes.accepts_replica(node)
+                    && (!placer.get_unreachable_nodes().contains(node)
+                        || (rules.accepts_unreachable_node)())
             };
+            let target =
+                find_target(view, record, &occupied, &plan.assignments, is_accepted, placer);
+            let Some(node) = target else { return false };
+            if plan.assignments.len() >= MAX_ASSIGNMENTS
+                && !unassign_failed_replacement(view, record, &get_outage, plan)
+            {
+                return false;
+            }
+            rules.returning_nodes.add_replica(&node);
             placer.add_replica(&node, ReplicaSize::from_record(view, record));
             plan.assign_node(view, node, reason);
         };
@@ -264,10 +323,11 @@ fn add_replicas(
     }
     let is_expected =
         |entry: &Assignment| is_staying(view, entry) && get_outage(&entry.node) < Outage::Expired;
-    let mut staying = record.membership.assignments.iter().filter(|entry| is_staying(view, entry));
-    let reason = match staying.any(|entry| get_outage(&entry.node) == Outage::Stalled) {
-        true => "it replaces a replica whose resyncs make no progress",
-        false => "it replaces a lost, draining or missing replica",
+    let staying = record.membership.assignments.iter().filter(|entry| is_staying(view, entry));
+    let reason = match staying.map(|entry| get_outage(&entry.node)).max() {
+        Some(Outage::Flapping) => "it replaces a replica that keeps failing after each resync",
+        Some(Outage::Stalled) => "it replaces a replica whose resyncs make no progress",
+        _ => "it replaces a lost, draining or missing replica",
     };
     if fill_racks(placer, REPLICA_COUNT, reason, &is_expected) {
         for entry in

@@ -80,3 +80,9 @@ pub fn find_pending_copy(view: &View, record: &VolumeRecord, node: &Name) -> Opt
 pub fn lacks_space(view: &View, record: &VolumeRecord, node: &Name) -> bool {
     find_pending_copy(view, record, node).is_some_and(|copy| copy.lacks_space)
 }
+
+/// Returns whether `node` is outside the head, is up, and reports a blank replica or none.
+pub fn has_no_history(view: &View, record: &VolumeRecord, node: &Name) -> bool {
+    find_pending_copy(view, record, node).is_some()
+        && find_usage(view, record, node).is_none_or(|usage| usage.is_blank)
+}

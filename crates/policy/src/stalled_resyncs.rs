@@ -107,9 +107,12 @@ impl StalledResyncs {
         self.stall_times.retain(|_, time| now < *time + AVOIDANCE_TIME);
     }
 
+    pub fn get_stalled_time(&self, volume: VolumeId, node: &Name) -> Duration {
+        self.observations.get(&(volume, node.clone())).map_or(Duration::ZERO, |it| it.stalled_time)
+    }
+
     pub fn is_stalled(&self, volume: VolumeId, node: &Name) -> bool {
-        let observation = self.observations.get(&(volume, node.clone()));
-        observation.is_some_and(|observation| observation.stalled_time > self.timeout)
+        self.get_stalled_time(volume, node) > self.timeout
     }
 
     /// Yields the nodes to which rebalancing would only repeat a move that has stalled.

@@ -283,6 +283,8 @@ fn list_warnings<'a>(
     let nearly_full_nodes = view.nodes.iter().filter(|(_, node)| {
         node.is_writable() && !node.space.is_full() && node.space.is_below(SpaceThreshold::Warning)
     });
+    let silent_nodes = (view.silent_nodes.keys())
+        .filter(|node| view.find_live_process(node).is_some() && view.is_node_silent(node));
     let findings: [(BTreeSet<&Name>, _); _] = [
         (
             outdated.map(|record| &record.name).chain(view.orphans.values().flatten()).collect(),
@@ -322,6 +324,11 @@ fn list_warnings<'a>(
         ),
         (shared_rack_volumes, "Healthy volumes with two replicas in one rack"),
         (changed_nodes.collect(), "Nodes whose disk has changed; check that data_dir is mounted"),
+        (
+            silent_nodes.collect(),
+            "Nodes that reach etcd, but do not answer at their address; check its name, the \
+             firewall and the network",
+        ),
         (find_nodes(NodeState::DiskFailed), "Nodes with a failed disk"),
         (find_nodes(NodeState::DiskFull), "Nodes with a full file system"),
         (nearly_full_nodes.map(|(name, _)| name).collect(), "Nodes that are nearly full"),

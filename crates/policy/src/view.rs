@@ -120,12 +120,21 @@ pub struct View {
     pub has_metadata_alarm: bool,
     /// Members of a majority whose nodes have not shown every acknowledged write, when last asked.
     pub unconfirmed_members: BTreeSet<(VolumeId, Name)>,
+    /// The nodes that have not answered this controller's last pings, each with its registration then.
+    pub silent_nodes: HashMap<Name, Option<Incarnation>>,
 }
 
 impl View {
     pub fn is_member_unconfirmed(&self, record: &VolumeRecord, node: &Name) -> bool {
         record.has_majority_head()
             && self.unconfirmed_members.contains(&(record.volume.id, node.clone()))
+    }
+
+    /// The result applies until the node answers, or registers another process.
+    pub fn is_node_silent(&self, node: &Name) -> bool {
+        self.silent_nodes.get(node).is_some_and(|&silent| {
+            self.find_live_process(node).is_none_or(|it| Some(it.incarnation) == silent)
+        })
     }
 
     pub fn find_live_process(&self, node: &Name) -> Option<&NodeProcess> {

@@ -111,7 +111,8 @@ impl LinkPool {
     /// queues of the link and of the node's disk do not delay that.
     pub async fn ping_node(&self, node: &Name) -> bool {
         let dialer = self.access_link(node, |link| link.dialer.clone());
-        let Ok(mut socket) = dialer.open_socket().await else { return false };
+        let socket = dialer.open_socket().await.inspect_err(|_| dialer.refresh_address());
+        let Ok(mut socket) = socket else { return false };
         let exchange = async {
             socket.shutdown().await?;
             socket.read(&mut [0]).await

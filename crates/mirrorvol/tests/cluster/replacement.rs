@@ -148,3 +148,35 @@ fn urgent_replacement_in_a_used_rack_is_reported_and_dropped_when_the_third_rack
     cluster.detach(VOLUME, disk);
     cluster.verify_volume();
 }
+
+#[test]
+fn new_volume_avoids_registered_nodes_that_do_not_answer() {
+    let cluster = TestCluster::start(TWO_PER_RACK);
+    cluster.stop(&SPARE_NODES);
+    cluster.create_volume("existing", 16 * VOLUME_BYTES);
+    // It completes connections and never reads them, like a node behind a broken network.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    SPARE_NODES.into_iter().for_each(|node| cluster.advertise_node_address(node, &address));
+    // The controller would keep using the former addresses, at which the nodes still listen.
+    cluster.stop(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    cluster.wait_for_cluster("the spare nodes are reported", |status| {
+        let mut warnings = status.warnings.iter().filter(|text| text.contains("do not answer"));
+        warnings.any(|text| SPARE_NODES.iter().all(|node| text.contains(node)))
+    });
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    assert_eq!(list_nodes(&cluster.get_status(VOLUME)), [NODE_A, NODE_B, NODE_C]);
+}
+
+#[test]
+fn idle_volume_is_unavailable_while_its_members_hang() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    cluster.pause(&[NODE_A, NODE_B, NODE_C]);
+    cluster.wait_for_state(VOLUME, VolumeState::Unavailable);
+    cluster.resume(&[NODE_A, NODE_B, NODE_C]);
+    disk.verify_writes();
+}
