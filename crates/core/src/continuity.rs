@@ -256,6 +256,14 @@ impl<'a> NodeSurvey<'a> {
         members.filter(|node| self.get_history(node) != NodeHistory::Intact).cloned().collect()
     }
 
+    /// Returns the assigned nodes that have neither answered nor been waived.
+    pub fn list_absent_nodes(&self) -> BTreeSet<Name> {
+        let assigned = self.record.membership.assignments.iter().map(|it| &it.node);
+        let is_absent =
+            |it: &&Name| !self.waived_nodes.contains(*it) && !self.histories.contains_key(it);
+        assigned.filter(is_absent).cloned().collect()
+    }
+
     /// Fails while the record's nodes may have acknowledged a write in a generation after the head.
     /// `WitnessCheck` covers the generations with other nodes.
     pub fn confirm_record(&self) -> Result<(), ConfirmationWait> {
@@ -264,8 +272,7 @@ impl<'a> NodeSurvey<'a> {
         let assigned =
             || record.membership.assignments.iter().map(|it| &it.node).filter(|it| !is_waived(it));
         // An absent node may have been promoted, or have continued with another absent one.
-        let absent_nodes = assigned().filter(|node| !self.histories.contains_key(node));
-        let absent_nodes = BTreeSet::from_iter(absent_nodes.cloned());
+        let absent_nodes = self.list_absent_nodes();
         if !absent_nodes.is_empty() {
             return Err(ConfirmationWait::AbsentNodes(absent_nodes));
         }

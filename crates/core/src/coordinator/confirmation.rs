@@ -87,8 +87,12 @@ impl RecordConfirmation {
         if let Some(node) = survey.find_later_node().cloned() {
             return volume.record.halt_as_outdated(node, &mut volume.context);
         }
-        // This owner's fence on the members excludes every successor but a promotion.
-        let has_fence = has_position && has_member_quorum(volume, |it| attempt.is_checked(it));
+        // This owner's fence on the members excludes every successor but a promotion, which may have
+        // had no witnesses. That acknowledged nothing without `min_write_replicas` absent nodes.
+        let min_write_replicas = volume.record.get_stored().specification.min_write_replicas;
+        let has_fence = has_position
+            && has_member_quorum(volume, |it| attempt.is_checked(it))
+            && survey.list_absent_nodes().len() < min_write_replicas;
         let has_answers = has_fence || survey.confirm_record().is_ok();
         let required_check = if has_fence { WitnessCheck::Partial } else { WitnessCheck::Complete };
         // The owner of the head knows which of its entries were committed.

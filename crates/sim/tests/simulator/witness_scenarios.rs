@@ -276,7 +276,34 @@ fn former_owner_commits_no_generation_after_a_restore_has_erased_a_promotion() {
     assert_eq!(script.get_count("witnesses: promotion forced without a quorum"), 0);
 }
 
-/// The documented limit: only A has a trace of the promotion, and the former owner does not reach A.
+/// Only A has a trace of the promotion and of the write, and the former owner does not reach A.
+#[test]
+fn former_owner_waits_for_a_node_that_may_have_acknowledged_writes_after_an_unwitnessed_promotion()
+{
+    let mut script = Script::start_with(1, 1, 3);
+    let former_host = script.host;
+    script.cut_off_host(former_host, &[Process::Node(A)]);
+    script.write_block(BLOCKS[0]);
+    script.run_for(SECOND);
+    let backup = back_up_metadata(&script);
+    script.cut_off_host(former_host, &[Process::Metadata]);
+    script.cut_off_host(former_host + 1, &[B, C].map(Process::Node));
+    let links = [B, C].map(|node| (Process::Node(node), Process::Metadata)).to_vec();
+    script.inject_fault(Fault::BlockLinks(links.clone()));
+    script.force_promote(A);
+    script.write_block(BLOCKS[1]);
+    script.crash_writer();
+    assert_eq!(script.get_count("witnesses: promotion forced without a quorum"), 1);
+
+    script.inject_fault(Fault::BlockLinks(vec![(Process::Node(A), Process::Metadata)]));
+    restore_metadata(&mut script, backup);
+    script.inject_fault(Fault::UnblockLinks(links));
+    script.reconnect_host(former_host, &[Process::Metadata]);
+    script.run_for(20 * SECOND);
+    assert!(!is_confirmed(&script));
+}
+
+/// A alone is below `min_write_replicas`, so the promotion that the restore reverts acknowledged nothing.
 #[test]
 fn former_owner_confirms_a_record_without_a_promotion_that_no_quorum_recorded() {
     let mut script = restore_beside_a_former_owner(false);
