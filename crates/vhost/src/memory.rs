@@ -235,3 +235,26 @@ impl Region {
         self.get_start() + self.mapping.get_length()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    fn add_sparse_region(size_bytes: u64) -> Result<(), DeviceError> {
+        let file = File::from(memfd_create("sparse", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(size_bytes).unwrap();
+        let description = VhostUserMemoryRegion::new(0, size_bytes, 0, 0);
+        GuestMemory::default().add_region(description, file.into())
+    }
+
+    /// Known issue: the limit counts the unplugged part of a virtio-mem region, which uses no memory.
+    #[test]
+    #[should_panic(expected = "the sparse region is refused")]
+    fn sparse_region_may_be_much_larger_than_the_host() {
+        let host_bytes = compute_max_memory_bytes() / MAX_OVERCOMMIT_FACTOR;
+        add_sparse_region(1 << 30).unwrap();
+        add_sparse_region(8 * host_bytes).expect("the sparse region is refused");
+    }
+}

@@ -155,3 +155,13 @@ fn round_covers_only_the_decisions_from_before_its_start() {
     decisions.mark_witnessed(&mut record);
     assert_eq!(PendingDecisions::from_record(&record), None);
 }
+
+/// Known issue: a quorum must keep two nodes after the loss of any rack.
+#[test]
+#[should_panic(expected = "three of five nodes are no quorum")]
+fn majority_of_the_nodes_is_a_quorum_in_small_racks() {
+    let set = build_set(&[2, 1, 1, 1]);
+    assert!(is_quorum(&set, &select_nodes(&set, |index| index >= 2)));
+    let is_reached = is_quorum(&set, &select_nodes(&set, |index| index < 3));
+    assert!(is_reached, "three of five nodes are no quorum");
+}

@@ -1,8 +1,11 @@
 //! Burst credits, and the reports of throttled time.
 
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
 use mirrorvol_api::VolumeLoad;
 
-use crate::harness::{MIB, TestCluster, Topology, scenario::assert_contains, wait_until};
+use crate::harness::{Disk, MIB, TestCluster, Topology, scenario::assert_contains, wait_until};
 
 #[test]
 fn burst_exceeds_the_sustained_limit_and_throttled_time_is_reported() {
@@ -47,4 +50,26 @@ fn burst_exceeds_the_sustained_limit_and_throttled_time_is_reported() {
     cluster.run(&set_limits("--burst-iops=100"));
     cluster.run(&set_limits("--iops=unlimited"));
     assert_eq!(cluster.get_status("vm").limits.burst, None);
+}
+
+/// Known issue: the limiter ends with the volume's last attachment. A slow machine only lowers the
+/// rate that this test bounds from above.
+#[test]
+#[should_panic(expected = "the reconnections have refilled the credits")]
+fn successive_clients_of_a_plain_name_share_the_burst_credits() {
+    const CREDIT_COUNT: u64 = 1000;
+    let cluster = TestCluster::start(Topology::default());
+    let limits = ["--iops=1", "--burst-iops=1000", "--burst-duration=1s"];
+    cluster.run(&[&["volume", "create", "vm", "--size=1M"], &limits[..]].concat());
+    let (start_time, mut read_count) = (Instant::now(), 0);
+    for _ in 0..8 {
+        let (disk, deadline) = (cluster.attach("vm"), Instant::now() + Duration::from_secs(5));
+        for _ in (0..CREDIT_COUNT * 3 / 4).step_by(10).take_while(|_| Instant::now() < deadline) {
+            let reads = (0..10).map(|_| disk.volume.client.read(0, 512));
+            read_count += Disk::block_on(try_join_all(reads)).unwrap().len() as u64;
+        }
+        cluster.detach("vm", disk);
+        let max_count = CREDIT_COUNT + start_time.elapsed().as_secs() + 10;
+        assert!(read_count <= max_count, "the reconnections have refilled the credits");
+    }
 }

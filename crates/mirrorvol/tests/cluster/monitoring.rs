@@ -120,3 +120,31 @@ fn event_history_explains_an_outage_and_outlasts_the_volume() {
         Regex::new(expected).unwrap().is_match(&actual).then_some(()).ok_or(actual)
     });
 }
+
+/// Known issue: only `cluster status` reports it, and its warning is no metric.
+#[test]
+#[should_panic(expected = "no critical alert covers the dead gateway")]
+fn dead_gateway_with_a_guest_raises_a_critical_alert() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
+    wait_until("the socket serves", || cluster.try_attach_uri(&uri, "vm")).write(0..MIB);
+    cluster.kill(&["gateway-0"]);
+    cluster.wait_for_cluster("warns of the gateway", |status| {
+        status.warnings.iter().any(|it| it.contains("Gateways with attached clients that are down"))
+    });
+    let metrics = wait_until("the volume counts as healthy", || {
+        let metrics = cluster.get_process("controller-0").scrape_metrics().unwrap();
+        let is_healthy = metrics.contains("mirrorvol_volumes{state=\"healthy\"} 1");
+        if is_healthy { Ok(metrics) } else { Err(metrics) }
+    });
+    let rule_pattern = r"expr: max\((\S+)\) > 0\s+(for: \w+\s+)?labels: \{ severity: critical";
+    let critical_series =
+        Vec::from_iter(Regex::new(rule_pattern).unwrap().captures_iter(ALERT_RULES));
+    assert!(!critical_series.is_empty());
+    let is_firing =
+        metrics.lines().filter_map(|line| line.rsplit_once(' ')).any(|(series, value)| {
+            critical_series.iter().any(|rule| &rule[1] == series) && value != "0"
+        });
+    assert!(is_firing, "no critical alert covers the dead gateway");
+}

@@ -114,7 +114,7 @@ sys.stdin.read()";
         }
     }
 
-    fn read_option_reply(&mut self, option: u32) -> (u32, Vec<u8>) {
+    pub fn read_option_reply(&mut self, option: u32) -> (u32, Vec<u8>) {
         let header: OptionReplyHeader = self.read_value();
         assert_eq!((header.magic.get(), header.option.get()), (OPTION_REPLY_MAGIC, option));
         (header.reply_type.get(), self.read_bytes(header.length.get()))
@@ -166,6 +166,12 @@ sys.stdin.read()";
     pub fn read_data(&mut self, offset: u64, length: u32) -> Vec<u8> {
         assert_eq!(self.call_command(CMD_READ, 0, offset, length), 0);
         self.read_bytes(length)
+    }
+
+    /// Returns whether a read gets any reply. The rest of that reply stays unread.
+    pub fn is_read_answered(&mut self) -> bool {
+        let request = Self::build_request(CMD_READ, 0, 0, 512);
+        self.0.write_all(request.as_bytes()).and_then(|()| self.0.read_exact(&mut [0])).is_ok()
     }
 
     #[track_caller]

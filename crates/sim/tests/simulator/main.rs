@@ -1,5 +1,6 @@
 //! Scripted scenarios, seeded runs and the exhaustive search.
 
+mod aborted_group_scenarios;
 mod acked_position_scenarios;
 mod announcement_scenarios;
 mod atomicity_scenarios;
@@ -14,6 +15,7 @@ mod blocked_request_scenarios;
 mod clone_scenarios;
 mod confirmation_scenarios;
 mod conflict_scenarios;
+mod corruption_report_scenarios;
 mod crash_scenarios;
 mod disk_fault_scenarios;
 mod erased_commit_scenarios;
@@ -50,6 +52,7 @@ mod rollback_scenarios;
 mod script;
 mod scrub_scenarios;
 mod seeded_runs;
+mod shared_disk_scenarios;
 mod silent_member_scenarios;
 mod slow_node_scenarios;
 mod slow_target_scenarios;

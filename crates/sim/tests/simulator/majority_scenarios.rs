@@ -314,3 +314,31 @@ fn majority_proposal_is_not_committed_after_the_record_requires_all_members() {
     let stamp = script.write_block(0);
     script.assert_converged(&[(0, stamp)]);
 }
+
+/// A and B hang, and the owner releases the volume. Returns whether the gateway's next owner reads.
+fn is_read_served_after_release(has_unanswered_write: bool) -> bool {
+    let mut script = start_with_majority();
+    let stamp = script.write_block(BLOCKS[0]);
+    script.run_for(5 * SECOND);
+    [A, B]
+        .into_iter()
+        .for_each(|it| script.inject_fault(Fault::SetPaused(Process::Node(it), true)));
+    if has_unanswered_write {
+        script.submit_write(BLOCKS[1]);
+        script.run_for(40 * SECOND);
+    }
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    script.release_writer();
+    script.run_for(5 * SECOND);
+    expect_no_violation(script.simulation.start_owner(script.host, None));
+    script.run_for(20 * SECOND);
+    script.read_block(BLOCKS[0]) == Some(stamp)
+}
+
+/// Known issue: a release with an unanswered write is no proof, although its acked position is exact.
+#[test]
+#[should_panic(expected = "the reconnection has ended the reads")]
+fn read_only_majority_volume_serves_reads_after_its_client_reconnects() {
+    assert!(is_read_served_after_release(false));
+    assert!(is_read_served_after_release(true), "the reconnection has ended the reads");
+}

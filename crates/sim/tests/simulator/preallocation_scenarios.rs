@@ -3,6 +3,7 @@
 use mirrorvol_core::{block::BLOCK_BYTES, coordinator::RequestId};
 use mirrorvol_sim::{
     content::{BLOCK_SECTORS, Layout},
+    naming::NodeIndex,
     oracle::{Operation, OperationKind},
     simulation::{DISK_BYTES, Fault},
 };
@@ -59,4 +60,30 @@ fn preallocations_in_the_window_leave_the_margin_of_a_resync_target_free() {
     script.inject_fault(Fault::SetAvailableBytes(C, DISK_BYTES));
     script.simulation.measure_space(C).unwrap();
     script.wait_until_in_sync(&[A, C]);
+}
+
+/// Returns whether preallocated blocks can be written once the disks are full.
+fn is_preallocation_kept(wiped_nodes: &[NodeIndex]) -> bool {
+    let mut script = Script::start_with_layout(1, 3, 3, Layout::new(0..WRITE_BLOCKS));
+    script.attach_writer();
+    let execute_operation = |script: &mut Script, kind| {
+        let sectors = 0..WRITE_BLOCKS * BLOCK_SECTORS;
+        let id = script.submit_operation(script.host, Operation { kind, sectors });
+        script.wait_for_acknowledgement(id)
+    };
+    assert!(execute_operation(&mut script, OperationKind::WriteZeros { keep_allocated: true }));
+    wiped_nodes.iter().for_each(|&node| script.inject_fault(Fault::WipeDisk(node)));
+    script.start_nodes(wiped_nodes);
+    script.run_for(10 * SECOND);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.set_available_bytes(&[A, B, C], MARGIN_BYTES / 2);
+    execute_operation(&mut script, OperationKind::Write)
+}
+
+/// Known issue: a resync copies all zeros as holes.
+#[test]
+#[should_panic(expected = "the resync has dropped the preallocation")]
+fn rebuilt_replica_keeps_the_preallocation() {
+    assert!(is_preallocation_kept(&[]));
+    assert!(is_preallocation_kept(&[C]), "the resync has dropped the preallocation");
 }

@@ -199,3 +199,24 @@ fn read_awaits_an_added_member_before_its_owner_knows_of_the_commit() {
     }
     assert_read_awaits_release(&mut script, 0);
 }
+
+fn count_members_after_requests(kind: OperationKind) -> usize {
+    let mut script = Script::start(1);
+    script.write_block(0);
+    script.run_for(10 * SECOND);
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    for _ in 0..4 {
+        script.submit_operation(script.host, Operation::from_block(kind, 0));
+        script.run_for(2 * SECOND);
+    }
+    script.count_members()
+}
+
+/// Known issue: the failure detector does not time the queries for block status.
+#[test]
+#[should_panic(expected = "block status keeps waiting for the silent member")]
+fn block_status_ejects_a_silent_member() {
+    assert_eq!(count_members_after_requests(OperationKind::Write), 2);
+    let member_count = count_members_after_requests(OperationKind::ReadAllocation);
+    assert_eq!(member_count, 2, "block status keeps waiting for the silent member");
+}

@@ -472,3 +472,21 @@ fn requester_that_dies_after_the_commit_leaves_unconfirmed_snapshots_until_it_is
     run.run_confirmation_until(ConfirmationStep::Confirmed);
     assert_eq!(run.check_groups(), 1);
 }
+
+/// Known issue: an owner that has missed the commit deletes its snapshot, and the others list theirs.
+#[test]
+#[should_panic(expected = "the group is on only some volumes")]
+fn undetected_restore_after_the_commit_leaves_a_group_on_all_volumes_or_none() {
+    let is_group_atomic = |is_owner_paused| {
+        let (mut run, backup) = GroupRun::start_before_commit();
+        if is_owner_paused {
+            run.pause_first_owner();
+        }
+        assert_eq!(run.advance_command(), GroupStep::Committing);
+        run.run_for(4 * MAX_HOLD);
+        let counts = run.restore_lists(backup);
+        counts.iter().all(|(snapshot_count, _)| *snapshot_count == counts[0].0)
+    };
+    assert!(is_group_atomic(false));
+    assert!(is_group_atomic(true), "the group is on only some volumes");
+}

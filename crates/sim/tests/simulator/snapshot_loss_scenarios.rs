@@ -887,3 +887,17 @@ fn snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds() {
         script.simulation.get_time() >= deadline
     });
 }
+
+/// Known issue: the lost page may name any block of the pool, so none is free, and the write waits.
+#[test]
+#[should_panic(expected = "the write waits for the lost pool")]
+fn write_proceeds_although_the_pool_and_a_map_page_are_lost() {
+    let is_write_acknowledged = |is_page_lost| {
+        let mut script = start_with_lost_pool(is_page_lost);
+        let id = script.submit_write(1);
+        script.run_for(20 * SECOND);
+        script.wait_for_acknowledgement(id)
+    };
+    assert!(is_write_acknowledged(false));
+    assert!(is_write_acknowledged(true), "the write waits for the lost pool");
+}

@@ -2,6 +2,7 @@
 
 mod backends;
 mod capacity;
+mod checkpoint_delays;
 mod conformance;
 mod crashes;
 mod damage;

@@ -470,3 +470,21 @@ fn command_repeats_a_change_whose_controller_has_crashed() {
         cluster.start_processes(&[CONTROLLER]);
     }
 }
+
+/// Known issue: the request's record does not list the attachments that its first attempt found.
+#[test]
+#[should_panic(expected = "the resumed evacuation has ended a later attachment")]
+fn resumed_evacuation_spares_an_attachment_that_followed_its_first_attempt() {
+    let cluster = TestCluster::start(Topology::default());
+    let (interrupt_request, api) = (install_interrupter(&cluster), Api::new(&cluster, CONTROLLER));
+    ["earlier", "later"].into_iter().for_each(|volume| create_volume(&api, volume));
+    api.execute(build_attachment("earlier"));
+    let evacuation = Request::new("DELETE", "/v1/gateways/gateway-0/attachments", Value::Null);
+    let evacuation = api.add_prefixed_key(evacuation);
+    interrupt_request(&evacuation);
+    api.execute(build_attachment("later"));
+
+    assert_eq!(api.send_until_final(&evacuation).status, 200);
+    let ids = read_attachment_ids(&api, "later");
+    assert_ne!(ids, json!([]), "the resumed evacuation has ended a later attachment");
+}

@@ -1,4 +1,6 @@
-//! What a guest can still do while its requests wait. No request here ever reaches its timeout.
+//! What a guest can still do while its requests wait, and how those are counted.
+
+use std::{thread, time::Duration};
 
 use futures_util::poll;
 use mirrorvol_vhost::protocol::*;
@@ -49,4 +51,29 @@ fn new_guest_waits_for_an_unavailable_volume() {
     cluster.wait_for_log("gateway-0", "refused a client");
     cluster.start_processes(&NODES);
     assert_eq!(Disk::block_on(reading).unwrap().capacity.get(), MIB / SECTOR_BYTES);
+}
+
+/// Known issue: the count precedes the device's repetition, and raises a critical alert.
+#[test]
+#[should_panic(expected = "the waiting write counts as an error")]
+fn write_that_outlasts_the_io_timeout_is_not_counted_as_an_error() {
+    const IO_TIMEOUT: Duration = Duration::from_secs(2);
+    let option = format!("--set=gateway.io_timeout={IO_TIMEOUT:?}");
+    let cluster = TestCluster::start_with_options(Topology::default(), &[&option]);
+    cluster.create_volume("vm", MIB);
+    let mut guest = ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[]));
+    guest.write_block(0, 1);
+    cluster.kill(&NODES[1..]);
+    cluster.wait_for_state("vm", VolumeState::ReadOnly);
+    guest.start_write(1, 4096, 2);
+    // The first read shows that the write has started, and the second that its timeout was handled.
+    guest.verify_block(0, 1);
+    thread::sleep(2 * IO_TIMEOUT);
+    guest.verify_block(0, 1);
+    cluster.start_processes(&NODES[1..]);
+    assert_eq!(guest.wait_for_answer(), (1, VIRTIO_BLK_S_OK));
+
+    let series = "mirrorvol_request_errors_total{operation=\"write\"}";
+    let error_count = cluster.read_metric("gateway-0", series);
+    assert_eq!(error_count, 0, "the waiting write counts as an error");
 }

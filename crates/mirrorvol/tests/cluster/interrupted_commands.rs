@@ -1,0 +1,126 @@
+//! What a command leaves behind if its controller crashes.
+
+use std::{fs, io::Write, process::Stdio, sync::Arc};
+
+use mirrorvol_api::RevertState;
+use mirrorvol_core::format::Format;
+use parking_lot::Mutex;
+use rustix::process::{Signal, kill_process};
+
+use crate::{
+    backups::Shell,
+    harness::{
+        Disk, MIB, TestCluster, Topology, VolumeState,
+        scenario::{VOLUME, VOLUME_BYTES},
+        wait_until,
+    },
+    metadata_loss::rebuild_metadata,
+};
+
+/// Has the files `full`, of 2 MiB, and `delta`, which grows the volume to 4 MiB.
+fn start_with_backups() -> TestCluster {
+    let cluster = TestCluster::start(Topology::default());
+    Shell(&cluster).run_script(
+        "mirrorvol volume create vm --size 2M
+        write vm 'write -P 1 0 2M'; mirrorvol snapshot create vm@monday
+        mirrorvol volume resize vm --size 4M
+        write vm 'write -P 2 0 4M'; mirrorvol snapshot create vm@tuesday
+        mirrorvol backup export vm@monday --output full
+        mirrorvol backup export vm@tuesday --since monday --output delta",
+    );
+    cluster
+}
+
+/// Known issue: only the request's handler deletes the incomplete volume.
+#[test]
+#[should_panic(expected = "the interrupted import has left its volume")]
+fn full_import_can_be_repeated_after_a_crash_of_its_controller() {
+    let cluster = start_with_backups();
+    let mut command = cluster.build_command(&["backup", "import", "copy", "--input", "-"]);
+    let mut process = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let stream = fs::read(cluster.get_scratch_path("full")).unwrap();
+    process.stdin.as_mut().unwrap().write_all(&stream[..stream.len() - 1]).unwrap();
+    cluster.wait_for_status("copy", "is being imported", |status| {
+        status.revert.as_ref().is_some_and(|revert| revert.state == RevertState::Importing)
+    });
+    cluster.kill(&["controller"]);
+    process.kill().unwrap();
+    process.wait().unwrap();
+    cluster.start_processes(&["controller"]);
+
+    let import = ["backup", "import", "copy", "--input", &cluster.get_scratch_path("full")];
+    wait_until("the import succeeds", || {
+        cluster.run_command(&import).inspect_err(|error| {
+            let is_name_taken =
+                error.to_string().contains("an import of volume copy has not finished");
+            assert!(!is_name_taken, "the interrupted import has left its volume: {error}");
+        })
+    });
+}
+
+/// Known issue: the undo of an import restores the content, and not the size.
+#[test]
+#[should_panic(expected = "the undone import has left its growth")]
+fn incremental_import_whose_controller_crashes_leaves_the_size_unchanged() {
+    let cluster = start_with_backups();
+    cluster.run(&["backup", "import", "copy", "--input", &cluster.get_scratch_path("full")]);
+    // The controller dies before it reads any answer from an etcd that has stored the growth.
+    let (etcd, name) = (cluster.connect_etcd(), "copy".parse().unwrap());
+    let controller_pid = Arc::new(Mutex::new(None));
+    let pending_pid = controller_pid.clone();
+    let endpoint = cluster.start_etcd_proxy(move || {
+        let has_grown = |_: &mut _| {
+            let stored = wait_until("etcd answers", || Disk::block_on(etcd.read_record(&name)));
+            stored.unwrap().record.volume.size_bytes > 2 * MIB
+        };
+        pending_pid
+            .lock()
+            .take_if(has_grown)
+            .inspect(|&it| kill_process(it, Signal::KILL).unwrap());
+        true
+    });
+    cluster.redirect_etcd_endpoint("controller-0", &endpoint);
+    *controller_pid.lock() = Some(cluster.get_process("controller-0").read_pid().unwrap());
+    let import = ["backup", "import", "copy", "--input", &cluster.get_scratch_path("delta")];
+    wait_until("the import has grown the volume", || {
+        let mut process = cluster.build_command(&import).stderr(Stdio::null()).spawn().unwrap();
+        let has_crashed = || controller_pid.lock().is_none();
+        wait_until("the import ends", || {
+            (has_crashed() || process.try_wait().unwrap().is_some()).then_some(()).ok_or(())
+        });
+        process.kill().ok();
+        process.wait().unwrap();
+        has_crashed().then_some(()).ok_or(())
+    });
+    cluster.kill(&["controller"]);
+    cluster.start_processes(&["controller"]);
+
+    let status = cluster.wait_for_status("copy", "has undone the import", |status| {
+        status.revert.as_ref().is_some_and(|revert| revert.state == RevertState::Cancelled)
+    });
+    assert_eq!(status.size_bytes, 2 * MIB, "the undone import has left its growth");
+}
+
+/// Known issue: only the request's handler gives the limits of format 5 to the replicas.
+#[test]
+#[should_panic(expected = "the rebuild has lost the limit")]
+fn limit_survives_a_loss_of_etcd_after_an_interrupted_finalization() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--cluster-format=5"]);
+    cluster.create_volume(VOLUME, VOLUME_BYTES);
+    cluster.run(&["volume", "limits", VOLUME, "--iops=5000"]);
+    // This is the handler's first step, which its controller does not survive.
+    wait_until("the format is raised", || {
+        Disk::block_on(cluster.connect_etcd().raise_format(Format::NEWEST))
+    });
+    cluster.kill(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    cluster.wait_for_cluster("has the new format on every daemon", |status| {
+        status.upgrade.active_format == Format::NEWEST.0
+            && status.upgrade.pending_daemons.is_empty()
+    });
+    cluster.write_detached(0..MIB);
+
+    rebuild_metadata(&cluster, None);
+    let limits = cluster.wait_for_state(VOLUME, VolumeState::Healthy).limits;
+    assert_eq!(limits.requests_per_second, Some(5000), "the rebuild has lost the limit");
+}
