@@ -63,6 +63,14 @@ pub struct RemovedNode {
     pub volume_count: usize,
 }
 
+/// What the removal of a node's former disks risks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FormerDiskPreview {
+    /// These volumes would continue without any write or snapshot block that only such a disk holds.
+    #[schema(value_type = Vec<String>)]
+    pub volumes: Vec<Name>,
+}
+
 /// Whether the nodes can be stopped now, and what their removal would risk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StopSafety {

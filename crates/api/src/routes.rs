@@ -143,6 +143,8 @@ define_routes! {
     REMOVE_GATEWAY = Delete "/v1/gateways/{gateway}", Empty => Empty;
     /// Removes a retired controller from the cluster's status. Refused while it is up.
     REMOVE_CONTROLLER = Delete "/v1/controllers/{controller}", Empty => Empty;
+    /// Lists the volumes that `REMOVE_FORMER_DISK` would change.
+    PREVIEW_FORMER_DISK = Get "/v1/nodes/{node}/former-disk", Empty => FormerDiskPreview;
     /// Declares the disks lost that a running node had before its present one.
     REMOVE_FORMER_DISK = Delete "/v1/nodes/{node}/former-disk", Empty => RemovedNode;
     /// Returns at once. Poll `GET_NODE` until `replica_count` is 0.

@@ -14,7 +14,7 @@ pub const MAX_DIFF_RANGE_COUNT: usize = 100_000;
 pub enum CreationState {
     /// It was taken during its request.
     Complete,
-    /// It is not listed by the volume's owner yet, and may never be.
+    /// It is not listed by a writable owner of the volume yet, and may never be.
     Pending,
     /// Its request has not succeeded, so it may hold writes from after that request's end.
     Unconfirmed,
@@ -24,7 +24,7 @@ pub enum CreationState {
 pub struct SnapshotStatus {
     #[schema(value_type = String)]
     pub name: Name,
-    /// A name can be reused; an id never is. A pending snapshot has none.
+    /// A name can be reused; an id never is. A pending snapshot has none, unless it is imported.
     pub id: String,
     /// The id that it shares with its imported copies, and by which a delta names its base.
     #[serde(default)]

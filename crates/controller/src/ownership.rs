@@ -15,6 +15,8 @@ use mirrorvol_core::{
 };
 use mirrorvol_metadata::find_attempt;
 use mirrorvol_owner::{OwnedVolumeHandle, VolumeStatus};
+use mirrorvol_policy::assessment::is_head_member;
+use mirrorvol_wire::AdminError;
 use tokio::time::timeout;
 
 use crate::{context::Context, failure::Failure, replicas::call_node};
@@ -129,6 +131,8 @@ pub enum OwnerLiveness {
     /// A gateway whose lease has lapsed, but a node receives its heartbeats. A controller has no guest
     /// to protect, and can finish no repair without etcd.
     HeardByNodes,
+    /// A gateway whose lease has lapsed, while no node that could hear it answers this controller.
+    Unknown,
     Absent,
 }
 
@@ -137,28 +141,37 @@ pub async fn read_owner_liveness(
     record: &VolumeRecord,
 ) -> Result<OwnerLiveness, Failure> {
     let Some(owner) = &record.membership.owner else { return Ok(OwnerLiveness::Absent) };
-    // An owner ends its heartbeats once it has registered again, so the nodes are asked first.
-    let mut nodes: Vec<_> =
-        record.membership.assignments.iter().map(|assignment| &assignment.node).collect();
-    {
+    let nodes = record.membership.assignments.iter().map(|assignment| &assignment.node);
+    let mut nodes = Vec::from_iter(nodes.filter(|_| owner.kind == OwnerKind::Gateway));
+    let has_live_member = {
         let view = &context.watcher.read_state().view;
         if view.is_owner_live(owner) {
             return Ok(OwnerLiveness::Registered);
         }
-        let is_any_live = nodes.iter().any(|node| view.find_live_process(node).is_some());
+        let is_live = |node: &Name| view.find_live_process(node).is_some();
+        let has_live_member =
+            nodes.iter().any(|node| is_live(node) && is_head_member(record, node));
         // A dead node would delay every takeover. But a fault of etcd can end all leases at once.
-        nodes.retain(|node| !is_any_live || view.find_live_process(node).is_some());
-        nodes.retain(|_| owner.kind == OwnerKind::Gateway);
-    }
+        nodes.retain(|node| !has_live_member || is_live(node));
+        has_live_member
+    };
+    // An owner ends its heartbeats once it has registered again, so the nodes are asked first.
     let request = AdminRequest::QueryHeartbeat { volume: record.volume.id };
-    let queries = nodes
-        .into_iter()
+    let queries = (nodes.iter())
         .map(|node| timeout(HEARTBEAT_QUERY_TIMEOUT, call_node(context, node, request.clone())));
-    let mut replies = join_all(queries).await.into_iter().flatten().flatten();
+    let (mut is_heard, mut has_evidence) = (false, nodes.is_empty());
+    for (node, result) in nodes.iter().zip(join_all(queries).await) {
+        let Ok(reply @ (Ok(_) | Err(AdminError::Refused { .. }))) = result else { continue };
+        is_heard |= reply.is_ok_and(|reply| reply == AdminReply::Heartbeat(Some(owner.id)));
+        // A gateway can serve without reaching any node but the members.
+        has_evidence |= !has_live_member || is_head_member(record, node);
+    }
     Ok(if context.metadata.is_owner_live(owner).await? {
         OwnerLiveness::Registered
-    } else if replies.any(|reply| reply == AdminReply::Heartbeat(Some(owner.id))) {
+    } else if is_heard {
         OwnerLiveness::HeardByNodes
+    } else if !has_evidence {
+        OwnerLiveness::Unknown
     } else {
         OwnerLiveness::Absent
     })

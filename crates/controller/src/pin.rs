@@ -40,6 +40,11 @@ pub fn find_pinned_id() -> Option<VolumeId> {
     get_pin()?.get_id()
 }
 
+/// Returns whether `If-Match` limits the request to existing volumes.
+pub fn has_expected_tags() -> bool {
+    get_pin().is_some_and(|pin| pin.expected_tags.is_some())
+}
+
 /// Shares the present request's pin and attempt with `future`, which will run in another task.
 pub fn inherit_pin<F: Future>(future: F) -> impl Future<Output = F::Output> {
     let volumes = RESOLVED_VOLUMES.try_with(Clone::clone).ok().flatten();

@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream};
+use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     id::Name,
     record::{StoredRecord, SwapOutcome, VolumeRecord},
@@ -121,9 +122,16 @@ async fn wait_for_owner(
 async fn settle_volume(context: &Arc<Context>, stored: &StoredRecord) -> Result<(), Failure> {
     if let Some(owner) = &stored.record.membership.owner
         && owner.incarnation != context.incarnation
-        && wait_for_owner(context, &stored.record, &owner.name).await? == OwnerLiveness::Registered
     {
-        return Ok(());
+        match wait_for_owner(context, &stored.record, &owner.name).await? {
+            OwnerLiveness::Absent => {}
+            OwnerLiveness::Unknown => {
+                let message =
+                    format!("no member has answered whether it hears from {}", owner.name);
+                return Err(Failure::new(ErrorCode::Unavailable, message));
+            }
+            OwnerLiveness::Registered | OwnerLiveness::HeardByNodes => return Ok(()),
+        }
     }
     context.metadata.check_cluster().await?;
     let ownership = Ownership::acquire(context, stored.clone());

@@ -32,6 +32,52 @@ export async function fetchJson(path) {
   return (await sendRequest(path)).json();
 }
 
+/** Sends the requests about one volume. None reaches another volume that takes its name. */
+export class VolumeClient {
+  /** @type {Promise<string> | undefined} */
+  #id;
+
+  /**
+   * @param {string} name
+   * @param {string} [id] Without it, the first request resolves `name`.
+   */
+  constructor(name, id) {
+    this.name = name;
+    this.#id = id === undefined ? undefined : Promise.resolve(id);
+  }
+
+  /**
+   * @param {string[]} segments follow the volume's path.
+   * @param {Record<string, string>} query
+   * @param {RequestInit} options
+   */
+  async sendRequest(segments, query = {}, options = {}) {
+    this.#id ??= fetchJson(buildVolumePath(this.name)).then(
+      (/** @type {VolumeStatus} */ volume) => volume.id,
+      (error) => {
+        this.#id = undefined;
+        throw error;
+      },
+    );
+    const headers = { "if-match": `"${await this.#id}"` };
+    return sendRequest(buildVolumePath(this.name, ...segments), query, { ...options, headers });
+  }
+
+  /**
+   * @template T
+   * @param {string[]} segments
+   * @returns {Promise<T>}
+   */
+  async fetchJson(...segments) {
+    return (await this.sendRequest(segments)).json();
+  }
+}
+
+/** @param {string[]} segments start with the volume's name. */
+export function buildVolumePath(...segments) {
+  return ["volumes", ...segments].map(encodeURIComponent).join("/");
+}
+
 /**
  * Returns a successful response, and throws for any other.
  * @param {string} path
@@ -41,10 +87,10 @@ export async function fetchJson(path) {
 export async function sendRequest(path, query = {}, options = {}) {
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
   const response = await fetch(`/v1/${path}?${parameters}`, {
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
     ...options,
+    headers: { ...options.headers, authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
   }).catch(() => {
     if (options.method || options.signal === null) {
       throw new Error("The connection to the controller has failed. The status shows the outcome.");

@@ -1,10 +1,12 @@
 // Reverts a volume, and downloads and uploads backup streams.
 
 import { runAction } from "./actions.js";
-import { encodeJson, sendRequest } from "./api.js";
+import { buildVolumePath, encodeJson, sendRequest } from "./api.js";
 import { createElement, createProgressBar, getElement, updateContent } from "./dom.js";
 import { formatBytes } from "./format.js";
-import { getSelected } from "./selection.js";
+import { getOpenVolume } from "./selection.js";
+
+/** @typedef {import("./api.js").VolumeClient} VolumeClient */
 
 /** @type {Record<RevertStatus["state"], string>} */
 const REVERT_MESSAGES = {
@@ -54,36 +56,31 @@ export function createSnapshotActions({ name, id }, previous) {
   );
 }
 
-/** @param {string[]} segments */
-function buildPath(...segments) {
-  return ["volumes", ...segments].map(encodeURIComponent).join("/");
-}
-
 /**
- * @param {string} volume
+ * @param {VolumeClient} volume
  * @param {string} snapshot
  * @param {string} snapshotId
  */
 async function revertVolume(volume, snapshot, snapshotId) {
   const body = encodeJson({ snapshot_id: snapshotId });
-  const path = buildPath(volume, "snapshots", snapshot, "revert");
+  const path = ["snapshots", snapshot, "revert"];
   /** @type {RevertStatus} */
-  const { state } = await (await sendRequest(path, {}, { method: "POST", body })).json();
+  const { state } = await (await volume.sendRequest(path, {}, { method: "POST", body })).json();
   const hasEnded = ["completed", "cancelled", "abandoned"].includes(state);
-  return `The revert of ${volume} to ${snapshot} ${hasEnded ? REVERT_MESSAGES[state] : "has started"}.`;
+  return `The revert of ${volume.name} to ${snapshot} ${hasEnded ? REVERT_MESSAGES[state] : "has started"}.`;
 }
 
 /**
  * The file appears only once the stream is complete. A browser without a file picker buffers it first.
- * @param {string} volume
+ * @param {VolumeClient} volume
  * @param {string} snapshot
  * @param {string} since is empty for a full backup
  */
 async function downloadBackup(volume, snapshot, since) {
-  const suggestedName = `${volume}@${snapshot}${since && `-since-${since}`}.backup`;
+  const suggestedName = `${volume.name}@${snapshot}${since && `-since-${since}`}.backup`;
   const handle = await window.showSaveFilePicker?.({ suggestedName });
-  const path = buildPath(volume, "snapshots", snapshot, "backup");
-  const response = await sendRequest(path, { since }, { signal: null });
+  const path = ["snapshots", snapshot, "backup"];
+  const response = await volume.sendRequest(path, { since }, { signal: null });
   try {
     if (handle) {
       await response.body?.pipeTo(await handle.createWritable());
@@ -104,12 +101,16 @@ async function downloadBackup(volume, snapshot, since) {
 /**
  * @param {string} volume
  * @param {File} file
+ * @param {VolumeClient} client is that of the open volume, and has no name if none is open.
  */
-async function importBackup(volume, file) {
+async function importBackup(volume, file, client) {
   const body = file.slice(0, file.size, "application/octet-stream");
   const options = { method: "PUT", body, signal: null };
+  const response = client.name
+    ? await client.sendRequest(["backup"], {}, options)
+    : await sendRequest(buildVolumePath(volume, "backup"), {}, options);
   /** @type {{ snapshot: string, data_bytes: number }} */
-  const result = await (await sendRequest(buildPath(volume, "backup"), {}, options)).json();
+  const result = await response.json();
   return `Imported ${volume}@${result.snapshot}, with ${formatBytes(result.data_bytes)} of data.`;
 }
 
@@ -117,16 +118,16 @@ async function importBackup(volume, file) {
 export function installBackupActions() {
   getElement("volume-status", HTMLElement).addEventListener("click", ({ target }) => {
     const { snapshot, revertId, since } = target instanceof HTMLElement ? target.dataset : {};
-    const volume = getSelected("volume");
+    const volume = getOpenVolume();
     if (snapshot === undefined) return;
     if (revertId === undefined) {
-      void runAction(`Downloading ${volume}@${snapshot}…`, () =>
+      void runAction(`Downloading ${volume.name}@${snapshot}…`, () =>
         downloadBackup(volume, snapshot, since ?? ""),
       );
     } else if (
-      confirm(`Revert ${volume} to ${snapshot}? Writes since its newest snapshot are lost.`)
+      confirm(`Revert ${volume.name} to ${snapshot}? Writes since its newest snapshot are lost.`)
     ) {
-      void runAction(`Reverting ${volume}…`, () => revertVolume(volume, snapshot, revertId));
+      void runAction(`Reverting ${volume.name}…`, () => revertVolume(volume, snapshot, revertId));
     }
   });
   const fileInput = getElement("backup-file", HTMLInputElement);
@@ -135,11 +136,13 @@ export function installBackupActions() {
   }
   fileInput.addEventListener("change", () => {
     const file = fileInput.files?.[0];
-    const volume =
-      file && (getSelected("volume") || prompt(`Import ${file.name} as which volume?`));
+    const client = getOpenVolume();
+    const volume = file && (client.name || prompt(`Import ${file.name} as which volume?`));
     fileInput.value = "";
     if (file && volume) {
-      void runAction(`Importing ${file.name} into ${volume}…`, () => importBackup(volume, file));
+      void runAction(`Importing ${file.name} into ${volume}…`, () =>
+        importBackup(volume, file, client),
+      );
     }
   });
   getElement("volume-dialog", HTMLElement).addEventListener("close", () => {

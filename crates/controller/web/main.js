@@ -7,7 +7,7 @@ import { createElement, createNotice, getElement, updateContent } from "./dom.js
 import { installNodeActions, renderDaemonTable, renderSelectedNodes } from "./machines.js";
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
-import { buildFragment, getSelected } from "./selection.js";
+import { buildFragment, getOpenVolume, getSelected } from "./selection.js";
 import { clearCheckedVolumes, installSnapshotActions } from "./snapshots.js";
 import {
   loadVolumeEvents,
@@ -120,7 +120,7 @@ const refreshDashboard = createRefreshLoop(
  * so that a silent node delays only the lineage.
  * @param {string} id
  * @param {number} intervalMillis
- * @param {(volume: string) => Promise<import("./dom.js").Child[]>} load
+ * @param {(volume: import("./api.js").VolumeClient) => Promise<import("./dom.js").Child[]>} load
  * @param {string} [ageLabelId]
  */
 function createVolumeSection(id, intervalMillis, load, ageLabelId) {
@@ -132,7 +132,7 @@ function createVolumeSection(id, intervalMillis, load, ageLabelId) {
   };
   const refreshSection = createRefreshLoop(
     intervalMillis,
-    async () => (dialog.open ? load(getSelected("volume")) : []),
+    async () => (dialog.open ? load(getOpenVolume()) : []),
     (children) => showContent(children, performance.now()),
     (error) => showContent([createNotice(error.message)], null),
   );
@@ -151,7 +151,7 @@ const volumeSections = [
 
 /** Brings the page in line with the token and the URL's fragment. */
 function refreshPage() {
-  const volume = getSelected("volume");
+  const volume = getOpenVolume().name;
   signInForm.hidden = hasToken();
   signOutButton.hidden = !hasToken();
   if (!hasToken()) {

@@ -1,7 +1,7 @@
 // Takes a snapshot of the volumes that are checked in the list. Several form a group.
 
 import { runAction } from "./actions.js";
-import { encodeJson, sendRequest } from "./api.js";
+import { VolumeClient, encodeJson, sendRequest } from "./api.js";
 import { createElement, getElement, updateContent } from "./dom.js";
 
 /**
@@ -12,6 +12,10 @@ const checkedVolumes = new Map();
 
 /** @param {VolumeStatus} volume */
 export function createVolumeCheckbox({ id, name }) {
+  if (checkedVolumes.has(id) && checkedVolumes.get(id) !== name) {
+    checkedVolumes.set(id, name);
+    showCheckedVolumes();
+  }
   const label = `Include ${name} in a snapshot`;
   return createElement("input", {
     type: "checkbox",
@@ -40,16 +44,17 @@ function showCheckedVolumes() {
 }
 
 /**
- * The ids keep the request from a later volume of the same name.
+ * The request fails unless each volume still has both its name and its id, so the result is exact.
  * @param {{ volume: string, volume_id: string, name: string }[]} snapshots
  */
 async function createSnapshots(snapshots) {
   const [first, ...others] = snapshots;
-  const [path, request] =
-    first && others.length === 0
-      ? [`volumes/id:${encodeURIComponent(first.volume_id)}/snapshots`, { name: first.name }]
-      : ["snapshot-groups", { snapshots }];
-  await sendRequest(path, {}, { method: "POST", body: encodeJson(request), signal: null });
+  const single = others.length === 0 ? first : undefined;
+  const body = encodeJson(single ? { name: single.name } : { snapshots });
+  const options = { method: "POST", body, signal: null };
+  await (single
+    ? new VolumeClient(single.volume, single.volume_id).sendRequest(["snapshots"], {}, options)
+    : sendRequest("snapshot-groups", {}, options));
   const names = snapshots.map(({ volume, name }) => `${volume}@${name}`).join(", ");
   return `Created ${names}${others.length > 0 ? ", at one point in time" : ""}.`;
 }

@@ -1,6 +1,6 @@
 // One volume: its replicas, snapshots, attachments, lineage graph and events.
 
-import { fetchJson, sendRequest } from "./api.js";
+import { sendRequest } from "./api.js";
 import { createSnapshotActions, describeRevert } from "./backups.js";
 import {
   createBadge,
@@ -15,10 +15,7 @@ import { formatBytes, formatLatency, formatNumber, formatSeconds } from "./forma
 import { createLineageGraph } from "./lineage-graph.js";
 import { createResyncBar, createVolumeBadges } from "./volume-table.js";
 
-/** @param {string} name */
-function buildVolumePath(name) {
-  return `volumes/${encodeURIComponent(name)}`;
-}
+/** @typedef {import("./api.js").VolumeClient} VolumeClient */
 
 /** @param {number} timeMillis since the Unix epoch */
 function createTime(timeMillis) {
@@ -79,13 +76,12 @@ function describeClone({ source, is_flat, total_bytes, finished_bytes }) {
   );
 }
 
-/** @param {string} name */
-export async function loadVolumeStatus(name) {
-  const path = buildVolumePath(name);
+/** @param {VolumeClient} client */
+export async function loadVolumeStatus(client) {
   /** @type {[VolumeStatus, SnapshotStatus[] | Error]} */
   const [volume, snapshotResult] = await Promise.all([
-    fetchJson(path),
-    fetchJson(`${path}/snapshots`).catch((error) => error),
+    client.fetchJson(),
+    client.fetchJson("snapshots").catch((error) => error),
   ]);
   const snapshots = snapshotResult instanceof Error ? [] : snapshotResult;
   const snapshotRows = snapshots.map((snapshot, index) => [
@@ -173,8 +169,10 @@ function formatOperationLoad({ requests_per_second, bytes_per_second, p99_latenc
   return [formatNumber(requests_per_second), formatBytes(bytes_per_second), latency];
 }
 
-/** @param {string} name */
-export async function loadVolumeTraffic(name) {
+/** @param {VolumeClient} client */
+export async function loadVolumeTraffic(client) {
+  // The load is listed by name, and this request fails if another volume has taken it.
+  const { name } = /** @type {VolumeStatus} */ (await client.fetchJson());
   /** @type {ClusterLoad} */
   const { volumes, silent_gateways } = await (await sendRequest("load", { search: name })).json();
   const load = volumes.find((volume) => volume.name === name);
@@ -188,10 +186,10 @@ export async function loadVolumeTraffic(name) {
   return [createTable([...header, "Throttled"], [row])];
 }
 
-/** @param {string} name */
-export async function loadVolumeLineage(name) {
+/** @param {VolumeClient} client */
+export async function loadVolumeLineage(client) {
   /** @type {LineageGraph} */
-  const graph = await fetchJson(`${buildVolumePath(name)}/lineage/graph`);
+  const graph = await client.fetchJson("lineage", "graph");
   const rows = graph.replicas.map(({ node, verdict, reason }) => [
     node,
     createBadge(verdict),
@@ -204,10 +202,10 @@ export async function loadVolumeLineage(name) {
   ];
 }
 
-/** @param {string} name */
-export async function loadVolumeEvents(name) {
+/** @param {VolumeClient} client */
+export async function loadVolumeEvents(client) {
   /** @type {VolumeEvent[]} */
-  const events = await fetchJson(`${buildVolumePath(name)}/events`);
+  const events = await client.fetchJson("events");
   const rows = events.map(({ time_millis, actor, message }) => [
     createTime(time_millis),
     actor,

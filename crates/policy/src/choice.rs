@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 
 use mirrorvol_api::{ChoicePreview, CountBound, DiscardedHistory};
 use mirrorvol_core::{
+    block::BLOCK_LENGTH,
     classification::{Verdict, classify_replica, select_promotion_reason},
+    counter::Sequence,
     id::{Name, SnapshotId},
     lineage::{Generation, Lineage, Position},
+    lost_blocks::MAX_LOST_EXTENT_COUNT,
     message::ReplicaDetails,
     record::{Branch, Membership, ReplicaState, VolumeRecord},
     replica::ReplicaSummary,
@@ -156,9 +159,11 @@ pub fn evaluate_choice(
         warnings.push(INCOMPLETE_PROMOTION_WARNING.into());
     }
     warnings.extend(describe_separate_histories(survey, &discarded));
+    let conflict_risk = describe_missed_conflicts(record, kept).filter(|_| needs_promotion);
     if needs_promotion {
         warnings.extend(list_promotion_risks(record, kept));
     }
+    warnings.extend(conflict_risk.clone());
     let lost_snapshots =
         find_lost_snapshots(record, directories, kept, needs_promotion, &discarded);
     if !lost_snapshots.is_empty() {
@@ -184,6 +189,7 @@ pub fn evaluate_choice(
     for id in lost_snapshots.keys() {
         hasher.update(format!(" {id}").as_bytes());
     }
+    hasher.update(conflict_risk.unwrap_or_default().as_bytes());
     let (lost_snapshot_ids, lost_snapshots) = lost_snapshots.into_iter().unzip();
     let token = hasher.finalize().to_hex()[..32].to_owned();
     let is_current = survey.iter_current(assessment).any(|current| current.member.node == *node);
@@ -286,6 +292,35 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
         risks.push(format!("{node} is {MIXED_IMAGE_DESCRIPTION}."));
     }
     risks
+}
+
+/// Names the blocks of which `kept` may have a valid old copy, because it lacks their conflict marks.
+/// Marking them again would destroy intact blocks, since the record has only a superset.
+fn describe_missed_conflicts(record: &VolumeRecord, kept: &ReplicaDetails) -> Option<String> {
+    let ReplicaSummary { lineage, sequence, .. } = &kept.summary;
+    // The sequences of another history say nothing about the head's marks.
+    let has_head = record.membership.head.as_ref().is_some_and(|head| lineage.contains(head));
+    let sequence = if has_head { *sequence } else { Sequence::ZERO };
+    let blocks = record.status.lost_blocks.collect_untrusted_blocks(sequence);
+    let runs = blocks.iterate_ranges(0..record.volume.get_client_block_count());
+    let ranges = Vec::from_iter(runs.map(|run| {
+        format!(
+            "{}-{}",
+            run.start * BLOCK_LENGTH,
+            record.volume.size_bytes.min(run.end * BLOCK_LENGTH) - 1
+        )
+    }));
+    let listed = ranges.get(..MAX_LOST_EXTENT_COUNT).map_or_else(
+        || ranges.join(", "),
+        |first| first.join(", ") + " and any others that `mirrorvol volume status` lists",
+    );
+    (!ranges.is_empty()).then(|| {
+        format!(
+            "The replicas' copies of some blocks disagreed, and {} may lack that finding. Its copies \
+             are then served, and may be older than its position. They are within the bytes {listed}.",
+            kept.member.node
+        )
+    })
 }
 
 /// Returns the snapshots that `volume export` can save whole.
@@ -404,6 +439,20 @@ mod tests {
         assert!(choice.preview.needs_promotion);
         assert_eq!(list_losses(&choice), [("node-2-0", Some(Sequence(10)), Some(5))]);
         assert_eq!(choice.lossless_discards[0].node.as_str(), "node-1-0");
+    }
+
+    #[test]
+    fn promotion_names_the_conflicts_that_its_replica_may_have_missed() {
+        let mut divergence = Divergence::new();
+        let former_token = evaluate_node(&divergence, "node-0-0").unwrap().preview.token;
+        // The quarantined replica has a higher sequence, in another history.
+        let losses = &mut divergence.fleet.edit_record().status.lost_blocks;
+        (losses.extents, losses.mark_sequence) = (vec![Extent::from_block(2)], Some(Sequence(12)));
+        let preview = evaluate_node(&divergence, "node-0-0").unwrap().preview;
+        assert!(preview.warnings.concat().contains("bytes 8192-12287"), "{preview:?}");
+        assert_ne!(preview.token, former_token);
+        let preview = evaluate_node(&divergence, "node-2-0").unwrap().preview;
+        assert!(!preview.warnings.concat().contains("disagreed"), "{preview:?}");
     }
 
     #[test]

@@ -40,6 +40,7 @@ use crate::{
     context::Context,
     failure::Failure,
     ownership::{Ownership, STEP_TIMEOUT},
+    pin::has_expected_tags,
 };
 
 /// The snapshot may wait for the slot of a deleted one.
@@ -107,6 +108,13 @@ impl Import<'_> {
         check_snapshot_list(self.context, record)?;
         let (volume, published) = (self.volume, &record.snapshots.published);
         let copy = published.iter().find(|it| it.get_content_id() == self.header.snapshot.id);
+        if copy.is_some_and(|copy| record.snapshots.may_drop_import(copy)) {
+            let message = format!(
+                "an earlier import of this backup is pending until volume {volume} is writable; see \
+                 `mirrorvol volume status {volume}`"
+            );
+            return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
+        }
         let message = match (copy, record.specification.is_importing) {
             (Some(_), true) => format!(
                 "volume {volume} has this backup, and lacks only its confirmation; run `mirrorvol \
@@ -208,6 +216,12 @@ impl Import<'_> {
                 "volume {volume} exists, and a full backup needs a new one; choose another name"
             );
             return Err(Failure::new(ErrorCode::AlreadyExists, message));
+        }
+        if has_expected_tags() {
+            let message = format!(
+                "the volume {volume} that If-Match names does not exist, and none was created"
+            );
+            return Err(Failure::new(ErrorCode::PreconditionFailed, message));
         }
         let (state, path) = (|| State(context.clone()), || Path(volume.clone()));
         let request = CreateVolumes {

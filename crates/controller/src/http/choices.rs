@@ -34,9 +34,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
-    volume_state::{
-        check_detached, check_record_current, read_detached_volume, read_status, wait_for_record,
-    },
+    volume_state::{check_detached, read_detached_volume, read_status, wait_for_record},
 };
 use crate::{
     context::Context,
@@ -219,7 +217,7 @@ async fn survey_choice(
     node: &Name,
 ) -> Result<(StoredRecord, Choice), Failure> {
     let (stored, answers) = survey_volume(context, name).await?;
-    check_record_current(context, &stored.record)?;
+    context.check_record_current(&stored.record)?;
     let mut directories = BTreeMap::new();
     for (node, answer) in &answers {
         if let Some(details) = answer.get_details()

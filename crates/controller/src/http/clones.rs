@@ -3,7 +3,7 @@
 //! Invariant: a clone's record and a deletion of its source are both written under the allocation
 //! lock, each after a check of the view for the other. So no clone outlives its source.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     Json,
@@ -21,23 +21,18 @@ use mirrorvol_core::{
 use mirrorvol_policy::{
     assessment::is_metadata_outdated,
     clones::{SourceError, check_source, find_parent_record, list_dependent_clones},
-    lineage::Answer,
 };
-use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{ApiRouter, Reply, unrecorded_replicas::list_unrecorded_replicas};
 use crate::{
     allocation::{AllocationGuard, lock_allocations},
     context::Context,
     failure::Failure,
     pin::check_resolved_snapshot,
-    replicas::{MAX_CONCURRENT_NODES, list_replicas, query_replica, reject_reply},
-    tombstone::{Tombstone, check_deletion},
+    replicas::MAX_CONCURRENT_NODES,
 };
 
-/// A node that does not list its replicas in this time is asked again by the next deletion.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LISTED_CLONE_COUNT: usize = 100;
 
 pub fn build_routes() -> ApiRouter {
@@ -187,8 +182,10 @@ async fn list_unrecorded_clones(context: &Context) -> Result<Vec<(Name, ClonePar
         (Vec::from_iter(processes), &BTreeSet::from_iter(ids))
     };
     let surveys = stream::iter(nodes).map(|(node, key)| async move {
-        let clones = timeout(SURVEY_TIMEOUT, survey_node(context, &node, known_ids)).await;
-        let clones = clones.ok()?.ok()?;
+        let clones = list_unrecorded_replicas(context, &node, known_ids).await?.into_iter();
+        let clones = Vec::from_iter(
+            clones.filter_map(|it| Some((it.label.name.clone(), it.label.get_parent()?.clone()))),
+        );
         if clones.is_empty() {
             context.surveyed_nodes.lock().insert(node, key);
         }
@@ -196,29 +193,4 @@ async fn list_unrecorded_clones(context: &Context) -> Result<Vec<(Name, ClonePar
     });
     let results: Vec<_> = surveys.buffer_unordered(MAX_CONCURRENT_NODES).collect().await;
     Ok(results.into_iter().flatten().flatten().collect())
-}
-
-async fn survey_node(
-    context: &Context,
-    node: &Name,
-    known_ids: &BTreeSet<VolumeId>,
-) -> Result<Vec<(Name, CloneParent)>, Failure> {
-    let mut clones = Vec::new();
-    for id in list_replicas(context, node).await?.into_iter().filter(|it| !known_ids.contains(it)) {
-        let details = match query_replica(context, node, id).await {
-            Answer::Replica(details) => details,
-            Answer::Missing => continue,
-            Answer::Unreachable(_) => return Err(reject_reply(node)),
-        };
-        let Some(parent) = details.label.get_parent() else { continue };
-        // The clone may be newer than `known_ids`. A deletion replaces its record by the tombstone.
-        let stored = context.metadata.read_record(&details.label.name).await?;
-        let is_known = stored.is_some_and(|it| it.record.volume.id == id)
-            || match context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await? {
-                Some(tombstone) => check_deletion(context, tombstone.value, &details).await?,
-                None => false,
-            };
-        clones.extend((!is_known).then(|| (details.label.name.clone(), parent.clone())));
-    }
-    Ok(clones)
 }

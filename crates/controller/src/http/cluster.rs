@@ -13,7 +13,7 @@ use mirrorvol_api::{
     routes::{GET_CLUSTER, REBUILD_CLUSTER},
 };
 use mirrorvol_core::{
-    id::{DiskId, Name},
+    id::{DiskId, Name, join_names},
     lineage::GenerationId,
     message::{AdminReply, AdminRequest, ReplicaDetails},
     record::{StoredRecord, VolumeRecord},
@@ -174,8 +174,19 @@ async fn attempt_rebuild(
         let is_selected =
             |name: &Name| survey.is_outdated || rebuilt.iter().any(|it| it.volume == *name);
         restore_reports(context, &survey.answered_nodes, is_selected).await?;
+        // An absent node may hold a volume that no other has. Its missing record must not count as a
+        // deletion, nor its name as free, so the cluster keeps its mark.
+        let awaited_nodes = &survey.absent_nodes - &survey.lost_nodes;
+        if survey.is_outdated && !awaited_nodes.is_empty() && refused.is_empty() {
+            let message = format!(
+                "{} did not answer, and may hold volumes; start them and rebuild again, or add \
+                 --lost-node for each that is lost for good",
+                join_names(&awaited_nodes)
+            );
+            return Err(Failure::new(ErrorCode::Conflict, message));
+        }
         // The refused volumes are now marked one by one, so the others can be used.
-        if survey.is_outdated {
+        if survey.is_outdated && awaited_nodes.is_empty() {
             // No replica shows which of a backup's snapshot attachments have ended since.
             remove_attachments(context, |_| true).await?;
             match context.metadata.finish_rebuild(change_count).await {

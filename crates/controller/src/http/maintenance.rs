@@ -24,6 +24,7 @@ use utoipa_axum::routes;
 use super::{
     ApiRouter, Reply,
     nodes::{PROBE_TIMEOUT, find_nodes, list_target_nodes, update_node},
+    unrecorded_replicas::{explain_unrecorded_volumes, list_unrecorded_volumes},
 };
 use crate::{
     context::Context,
@@ -52,9 +53,10 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     let mut queue = context.metadata.read_maintenance_queue().await?;
     // A node that has left the queue may have stopped or restarted, so the queries follow that read.
     context.synchronize_view().await?;
-    let (incarnations, lagging_nodes, etcd_health) = tokio::join!(
+    let (incarnations, lagging_nodes, unrecorded_volumes, etcd_health) = tokio::join!(
         query_substitutes(context, &nodes),
         list_lagging_nodes(context, &nodes, PROBE_TIMEOUT),
+        list_unrecorded_volumes(context, &nodes),
         context.metadata.probe_etcd_health()
     );
     context.refresh_view().await?;
@@ -70,8 +72,11 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     let earlier_requests =
         queue.list_earlier_requests(&nodes, |node| view.find_live_process(node).is_some());
     let earlier_requests = view.select_etcd_requests(target, earlier_requests);
-    let safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
+    let mut safety = maintenance::check_stop_safety(view, &queue.nodes, nodes, &silent_nodes);
+    safety.last_copy_volume_count += unrecorded_volumes.len();
+    safety.last_copy_volumes.extend(unrecorded_volumes.first().cloned());
     let etcd_blocker = maintenance::explain_unknown_replicas(view)
+        .or_else(|| explain_unrecorded_volumes(&unrecorded_volumes))
         .or_else(|| etcd_health.find_stop_blocker(&earlier_requests));
     let is_safe_to_stop = safety.is_safe_to_stop && etcd_blocker.is_none();
     Ok(Json(StopSafety { is_safe_to_stop, etcd_blocker, other_requests, ..safety }))

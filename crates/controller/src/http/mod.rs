@@ -39,6 +39,7 @@ mod snapshot_groups;
 mod snapshot_list;
 mod snapshot_requests;
 mod snapshots;
+mod unrecorded_replicas;
 mod upgrade;
 mod volume_pin;
 mod volume_state;

@@ -8,13 +8,16 @@ use axum::{
 };
 use futures_util::future::try_join_all;
 use mirrorvol_api::{
-    ErrorCode, NodeQuery, NodeState, NodeStatus, RemovedNode, SetEnabled,
+    ErrorCode, FormerDiskPreview, NodeQuery, NodeState, NodeStatus, RemovedNode, SetEnabled,
     routes::{
-        GET_NODE, GET_TARGET_DRAIN, LIST_NODES, REMOVE_FORMER_DISK, REMOVE_NODE, SET_DRAIN,
-        SET_TARGET_DRAIN,
+        GET_NODE, GET_TARGET_DRAIN, LIST_NODES, PREVIEW_FORMER_DISK, REMOVE_FORMER_DISK,
+        REMOVE_NODE, SET_DRAIN, SET_TARGET_DRAIN,
     },
 };
-use mirrorvol_core::{id::Name, record::VolumeRecord};
+use mirrorvol_core::{
+    id::{DiskId, Name},
+    record::VolumeRecord,
+};
 use mirrorvol_metadata::NodeRecord;
 use mirrorvol_policy::{
     assessment::is_marked_outdated, maintenance::explain_unknown_replicas, summary, view::View,
@@ -22,7 +25,10 @@ use mirrorvol_policy::{
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply};
+use super::{
+    ApiRouter, Reply,
+    unrecorded_replicas::{explain_unrecorded_volumes, list_unrecorded_volumes},
+};
 use crate::{
     allocation::lock_allocations, context::Context, failure::Failure, ownership::STEP_TIMEOUT,
     pin::check_resolved_disk, replicas::list_replicas,
@@ -35,7 +41,7 @@ pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_nodes))
         .routes(routes!(get_node, remove_node))
-        .routes(routes!(remove_former_disk))
+        .routes(routes!(preview_former_disk, remove_former_disk))
         .routes(routes!(set_drain))
         .routes(routes!(get_target_drain, set_target_drain))
 }
@@ -103,13 +109,16 @@ async fn get_target_drain(
     State(context): State<Arc<Context>>,
     Path(target): Path<Name>,
 ) -> Reply<Vec<NodeStatus>> {
-    check_drain_progress(&context)?;
+    let nodes = find_nodes(&context.watcher.read_state().view, &target)?;
+    check_drain_progress(&context, &nodes).await?;
     describe_target(&context, &target)
 }
 
 /// Fails while a node without assignments may still hold a current replica.
-fn check_drain_progress(context: &Context) -> Result<(), Failure> {
-    explain_unknown_replicas(&context.watcher.read_state().view).map_or(Ok(()), |reason| {
+async fn check_drain_progress(context: &Context, nodes: &BTreeSet<Name>) -> Result<(), Failure> {
+    let unrecorded_volumes = list_unrecorded_volumes(context, nodes).await;
+    let reason = explain_unknown_replicas(&context.watcher.read_state().view);
+    reason.or_else(|| explain_unrecorded_volumes(&unrecorded_volumes)).map_or(Ok(()), |reason| {
         Err(Failure::new(
             ErrorCode::Conflict,
             format!("a drain continues, but cannot finish: {reason}"),
@@ -134,7 +143,7 @@ async fn update_drains(
     if is_draining {
         // A creation that has selected these nodes is then in the view, or must select again.
         lock_allocations(context).await?;
-        check_drain_progress(context)?;
+        check_drain_progress(context, names).await?;
     }
     Ok(())
 }
@@ -189,29 +198,44 @@ async fn remove_node(
     Ok(Json(RemovedNode { volume_count: node.replica_count }))
 }
 
+/// Returns the present disk of node `name`, and the volumes that depend on a former one.
+async fn list_former_disk_volumes(
+    context: &Context,
+    name: &Name,
+) -> Result<(DiskId, Vec<Name>), Failure> {
+    context.metadata.check_cluster().await?;
+    describe_node(context, name)?;
+    let view = &context.watcher.read_state().view;
+    let Some(disk_id) = view.find_live_process(name).map(|process| process.disk_id) else {
+        let message = format!(
+            "node {name} is not running on a working disk; start it, or omit --former-disk"
+        );
+        return Err(Failure::new(ErrorCode::Conflict, message));
+    };
+    let records = view.volumes.values().map(|stored| &stored.record);
+    let mut affected = Vec::from_iter(records.filter(|it| it.has_former_disk(name, disk_id)));
+    // A refused record ends a removal, so it follows the others.
+    affected.sort_by_key(|record| is_marked_outdated(record));
+    Ok((disk_id, affected.into_iter().map(|record| record.name.clone()).collect()))
+}
+
+/// Lists the volumes that the removal of a running node's former disks would change.
+#[utoipa::path(get, path = PREVIEW_FORMER_DISK.path, params(("node" = String, Path)), responses((status = OK, body = FormerDiskPreview)))]
+async fn preview_former_disk(
+    State(context): State<Arc<Context>>,
+    Path(name): Path<Name>,
+) -> Reply<FormerDiskPreview> {
+    Ok(Json(FormerDiskPreview { volumes: list_former_disk_volumes(&context, &name).await?.1 }))
+}
+
 /// Declares the disks lost that a running node had before its present one. Volumes stop waiting for them.
 #[utoipa::path(delete, path = REMOVE_FORMER_DISK.path, params(("node" = String, Path)), responses((status = OK, body = RemovedNode)))]
 async fn remove_former_disk(
     State(context): State<Arc<Context>>,
     Path(name): Path<Name>,
 ) -> Reply<RemovedNode> {
-    context.metadata.check_cluster().await?;
-    describe_node(&context, &name)?;
-    let (disk_id, volumes) = {
-        let view = &context.watcher.read_state().view;
-        let Some(disk_id) = view.find_live_process(&name).map(|process| process.disk_id) else {
-            let message = format!(
-                "node {name} is not running on a working disk; start it, or omit --former-disk"
-            );
-            return Err(Failure::new(ErrorCode::Conflict, message));
-        };
-        check_resolved_disk(&name, Some(disk_id))?;
-        let records = view.volumes.values().map(|stored| &stored.record);
-        let mut affected = Vec::from_iter(records.filter(|it| it.has_former_disk(&name, disk_id)));
-        // A refused record ends the request, so it follows the others.
-        affected.sort_by_key(|record| is_marked_outdated(record));
-        (disk_id, Vec::from_iter(affected.into_iter().map(|record| record.name.clone())))
-    };
+    let (disk_id, volumes) = list_former_disk_volumes(&context, &name).await?;
+    check_resolved_disk(&name, Some(disk_id))?;
     for volume in &volumes {
         let remove = |record: &mut VolumeRecord| {
             record.remove_former_disk(&name, disk_id);

@@ -13,7 +13,7 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent, cover_bytes},
-    id::{Name, SnapshotId, join_names},
+    id::{Name, SnapshotId},
     record::VolumeRecord,
     snapshot::{
         Creation, Snapshot, SnapshotArea, SnapshotError, SnapshotList, SnapshotReadError,
@@ -37,7 +37,7 @@ use super::{
         REQUEST_TIMEOUT, abandon_request, describe_timeout, execute_guarded_request,
         execute_request,
     },
-    volume_state::{check_record_current, wait_for_record},
+    volume_state::{check_snapshot_list, read_confirmed_volume, wait_for_record},
 };
 use crate::{
     actor::{edit_effects, run_until_client_exit},
@@ -97,7 +97,11 @@ pub fn describe_snapshot(
     let to_range = |extent| to_byte_range(extent, size_bytes);
     let lost_ranges = list.list_lost_extents(snapshot).into_iter().map(to_range).collect();
     let is_open = list.open_creations.contains_key(&name);
-    let creation = if is_open { CreationState::Unconfirmed } else { CreationState::Complete };
+    let creation = match is_open {
+        true => CreationState::Unconfirmed,
+        false if list.may_drop_import(snapshot) => CreationState::Pending,
+        false => CreationState::Complete,
+    };
     SnapshotStatus {
         id: id.to_string(),
         content_id: snapshot.get_content_id().to_string(),
@@ -144,11 +148,7 @@ pub async fn read_snapshots(
     volume: &Name,
     is_selected: impl Fn(&SnapshotStatus) -> bool,
 ) -> Result<Vec<SnapshotStatus>, Failure> {
-    let mut record = context.read_volume(volume).await?.record;
-    if record.snapshots.is_unconfirmed {
-        context.metadata.read_snapshot_record(volume).await?;
-        record = context.read_volume(volume).await?.record;
-    }
+    let record = read_confirmed_volume(context, volume).await?;
     let mut snapshots = describe_snapshots(context, &record, &list_attachments(context).await?)?;
     snapshots.retain(is_selected);
     add_details(context, snapshots.iter_mut().map(|status| (volume, status)).collect(), false)
@@ -162,14 +162,8 @@ pub fn describe_snapshots(
     record: &VolumeRecord,
     attachments: &[SnapshotAttachment],
 ) -> Result<Vec<SnapshotStatus>, Failure> {
-    check_record_current(context, record)?;
+    check_snapshot_list(context, record)?;
     let list = &record.snapshots;
-    if list.is_unconfirmed {
-        let names = join_names(list.published.iter().map(|snapshot| &snapshot.name));
-        let message =
-            format!("{}. The unconfirmed list has [{names}]", SnapshotError::UnconfirmedList);
-        return Err(Failure::new(ErrorCode::VolumeUnavailable, message));
-    }
     let published = list.published.iter().map(|it| describe_snapshot(list, it, attachments));
     Ok(published.chain(list.iterate_pending().map(describe_pending)).collect())
 }
@@ -290,7 +284,9 @@ async fn resolve_deletion(
     name: &Name,
 ) -> Result<Option<SnapshotId>, Failure> {
     let is_pending = |list: &SnapshotList| list.iterate_pending().any(|(other, _)| other == name);
+    context.metadata.read_snapshot_record(volume).await?;
     let withdraw = |record: &mut VolumeRecord| {
+        check_snapshot_list(context, record)?;
         let id = record.snapshots.find_snapshot(name).ok().map(|snapshot| snapshot.id);
         if id.is_some() || is_pending(&record.snapshots) {
             check_resolved_snapshot(name, id)?;
@@ -303,7 +299,8 @@ async fn resolve_deletion(
         return Ok(Some(list.find_snapshot(name)?.id));
     }
     let find_outcome = |VolumeRecord { snapshots, .. }: &VolumeRecord| {
-        (!is_pending(snapshots)).then(|| snapshots.find_snapshot(name).ok().map(|it| it.id))
+        (!is_pending(snapshots) && !snapshots.is_unconfirmed)
+            .then(|| snapshots.find_snapshot(name).ok().map(|it| it.id))
     };
     let outcome = wait_for_record(context, volume, REQUEST_TIMEOUT, find_outcome).await;
     outcome.ok_or_else(|| describe_timeout(volume))
@@ -343,4 +340,36 @@ async fn diff_snapshots(
     let ranges = blocks.iterate_ranges(start..end).take(MAX_DIFF_RANGE_COUNT);
     let ranges = ranges.map(|run| to_byte_range(Extent::from_range(run), new.size_bytes));
     Ok(Json(ranges.collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use mirrorvol_core::{
+        counter::Epoch,
+        format::{ActiveFormat, Feature, Format},
+    };
+
+    use super::*;
+
+    #[test]
+    fn last_import_is_pending_until_a_writable_owner_lists_it() {
+        let format = ActiveFormat::new(Format::NEWEST);
+        let published = Vec::from_iter((1..=2).map(|id| Snapshot {
+            id: SnapshotId(id),
+            name: format!("backup-{id}").parse().unwrap(),
+            size_bytes: 512,
+            created_millis: 0,
+            epoch: Epoch(1),
+            origin_id: Some(format.gate_value(Feature::Reverts, SnapshotId(id + 10)).unwrap()),
+            group_id: None,
+        }));
+        for (is_provisional, expected) in
+            [(true, CreationState::Pending), (false, CreationState::Complete)]
+        {
+            let list =
+                SnapshotList { published: published.clone(), is_provisional, ..Default::default() };
+            let states = published.iter().map(|it| describe_snapshot(&list, it, &[]).creation);
+            assert_eq!(Vec::from_iter(states), [CreationState::Complete, expected]);
+        }
+    }
 }

@@ -84,10 +84,6 @@ pub async fn read_detached_volume(context: &Context, name: &Name) -> Result<Stor
     }
 }
 
-pub fn check_record_current(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
-    context.check_record_current(record)
-}
-
 /// Fails if the record's list of snapshots may differ from the volume's.
 pub fn check_snapshot_list(context: &Context, record: &VolumeRecord) -> Result<(), Failure> {
     context.check_record_current(record)?;
@@ -125,7 +121,10 @@ pub async fn check_detached(context: &Context, record: &VolumeRecord) -> Result<
     }
     if let Some(owner) =
         record.membership.owner.as_ref().filter(|owner| owner.kind == OwnerKind::Gateway)
-        && read_owner_liveness(context, record).await? != OwnerLiveness::Absent
+        && matches!(
+            read_owner_liveness(context, record).await?,
+            OwnerLiveness::Registered | OwnerLiveness::HeardByNodes
+        )
     {
         let message =
             format!("volume {} has a client on {}; disconnect it first", record.name, owner.name);

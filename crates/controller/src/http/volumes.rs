@@ -140,7 +140,8 @@ async fn list_events(
     Ok(Json(events.collect()))
 }
 
-/// Chooses whether all members or a majority store a write before it is acknowledged.
+/// Chooses whether all members or a majority store a write before it is acknowledged. With `majority`,
+/// the loss of two disks can lose flushed writes although the third replica is intact.
 #[utoipa::path(put, path = SET_WRITE_QUORUM.path, params(("volume" = String, Path)), request_body = SetWriteQuorum, responses((status = OK, body = VolumeStatus)))]
 async fn set_write_quorum(
     State(context): State<Arc<Context>>,

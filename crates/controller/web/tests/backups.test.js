@@ -145,3 +145,46 @@ test("a group snapshot is refused if a checked volume was replaced", async () =>
   await clickButton("Clear");
   assert.equal(await selectCheckbox("vm-2").isChecked(), false);
 });
+
+/**
+ * Gives `name` to a new volume.
+ * @param {string} name
+ * @param {string} newName of the present one
+ */
+async function replaceVolume(name, newName) {
+  await runCommand("volume", "rename", name, newName);
+  await runCommand("volume", "create", name, "--size=1MiB");
+}
+
+test("the snapshot of a renamed volume is reported only under its new name", async () => {
+  await selectCheckbox("vm-3").check();
+  await page.getByLabel("Filter by name").fill("vm-1");
+  await waitForCount("#volume-table tbody tr", 1);
+  await replaceVolume("vm-3", "renamed");
+  await submitSnapshot("moved", "Create snapshot");
+  await waitForText("#actions", /Created|no longer exists or was renamed/);
+  assert.deepEqual([await listSnapshots("renamed"), await listSnapshots("vm-3")], [[], []]);
+
+  await page.getByLabel("Filter by name").fill("renamed");
+  await waitForText("#snapshot-volumes", "renamed");
+  await submitSnapshot("moved", "Create snapshot");
+  await waitForText("#actions", "Created renamed@moved.");
+  assert.deepEqual(await listSnapshots("renamed"), [["moved"]]);
+});
+
+test("an open dialog does not follow its name to another volume", async () => {
+  /** @param {string} volume @returns {Promise<string>} */
+  const readId = async (volume) =>
+    JSON.parse((await runCommand("volume", "status", volume, "--json")).stdout).id;
+  await page.getByRole("link", { name: "vm-3" }).click();
+  await waitForText("#volume-status", await readId("vm-3"));
+  await replaceVolume("vm-3", "former");
+  const id = await readId("vm-3");
+  await waitForText("#volume-status", id);
+  assert.match(await page.locator("#volume-status").innerText(), /no longer exists or was renamed/);
+
+  await clickButton("Close");
+  await page.waitForURL((url) => !url.hash.includes("volume"));
+  await page.getByRole("link", { name: "vm-3" }).click();
+  await waitForText("#volume-status code", id);
+});

@@ -166,6 +166,14 @@ impl SnapshotList {
         self.damaged.contains(&snapshot.id) || self.is_damaged_in_format_2(snapshot)
     }
 
+    /// Returns whether `snapshot` may be an import whose commit was not acknowledged, so that a later
+    /// owner drops it. Any other creation is open until then, and none starts before the former's end.
+    pub fn may_drop_import(&self, snapshot: &Snapshot) -> bool {
+        self.is_provisional
+            && snapshot.origin_id.is_some()
+            && self.published.last() == Some(snapshot)
+    }
+
     pub fn is_damaged_in_format_2(&self, snapshot: &Snapshot) -> bool {
         snapshot.epoch < self.format_2_damage_epoch
     }

@@ -139,7 +139,7 @@ async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Resu
         bail!(
             "this would declare {node} lost, with {}. {risk} Nothing was changed: add --yes to \
              confirm",
-            format_count(status.replica_count, "replica")
+            format_count(status.replica_count, "assigned replica")
         );
     }
     let removed = context.api.call_route(routes::REMOVE_NODE, &[node], &Empty {}).await?;
@@ -150,11 +150,18 @@ async fn remove_node(context: &Context, node: &Name, is_confirmed: bool) -> Resu
 
 async fn remove_former_disk(context: &Context, node: &Name, is_confirmed: bool) -> Result<()> {
     if !is_confirmed {
-        context.api.fetch_value(routes::GET_NODE, &[node]).await?;
+        let volumes = context.api.fetch_value(routes::PREVIEW_FORMER_DISK, &[node]).await?.volumes;
+        let risk = match volumes.len() {
+            0 => "No volume depends on it.".into(),
+            count => format!(
+                "{} ({}) would continue without any write or snapshot block that only it holds.",
+                format_count(count, "volume"),
+                format_list(&volumes)
+            ),
+        };
         bail!(
-            "this would declare the former disk of {node} lost. The volumes that wait for it would \
-             continue without any write that only it holds. If it is merely not mounted, mount it and \
-             restart the node instead. Nothing was changed: add --yes to confirm"
+            "this would declare the former disk of {node} lost. {risk} If it is merely not mounted, \
+             mount it and restart the node instead. Nothing was changed: add --yes to confirm"
         );
     }
     let removed = context.api.call_route(routes::REMOVE_FORMER_DISK, &[node], &Empty {}).await?;

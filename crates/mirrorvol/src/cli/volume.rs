@@ -363,7 +363,8 @@ async fn print_events(context: &Context, name: &Name) -> Result<()> {
 pub enum QuorumChoice {
     /// Every replica that is in sync. This is the default
     All,
-    /// Two of three. After the gateway's crash, one surviving replica cannot be proven current
+    /// Two of three. The loss of two disks can lose flushed writes, and after the gateway's crash one
+    /// surviving replica cannot be proven current
     Majority,
 }
 
@@ -374,5 +375,12 @@ async fn set_quorum(context: &Context, name: &Name, choice: QuorumChoice) -> Res
     };
     let request = SetWriteQuorum { write_quorum };
     let volume = context.api.call_route(routes::SET_WRITE_QUORUM, &[name], &request).await?;
+    if write_quorum == WriteQuorum::Majority {
+        eprintln!(
+            "Warning: a write to {name} is now acknowledged by two replicas, even if it is flushed. If \
+             both of their disks are lost, so is that write, although the third replica is intact. \
+             `mirrorvol volume quorum {name} all` ends this risk."
+        );
+    }
     context.print_result(&volume, |_| format!("The write quorum of {name} is {write_quorum}."))
 }

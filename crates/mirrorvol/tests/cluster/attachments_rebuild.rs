@@ -14,8 +14,8 @@ use crate::{
         wait_until,
     },
     metadata_loss::{
-        REBUILD, REBUILD_RESTORED, back_up_etcd, rebuild_metadata, replace_etcd,
-        wait_for_live_nodes, wait_for_nodes,
+        REBUILD, REBUILD_RESTORED, back_up_etcd, clear_cluster_mark, rebuild_metadata,
+        replace_etcd, wait_for_live_nodes, wait_for_nodes,
     },
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
@@ -38,6 +38,7 @@ fn refuse_volume(cluster: &TestCluster, backup: Option<&str>) {
     wait_for_live_nodes(cluster, &[NODE_A, NODE_B]);
     let command = if backup.is_some() { &REBUILD_RESTORED[..] } else { &REBUILD };
     cluster.assert_refused(command, "refused 1 volume");
+    clear_cluster_mark(cluster);
 }
 
 /// Starts two gateways, which keep their TCP ports when they restart, and creates `VOLUME`.

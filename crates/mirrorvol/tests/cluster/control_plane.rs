@@ -1,12 +1,15 @@
 //! No fault of etcd, and no second process with its name, disturbs a gateway that works.
 
 use std::{
+    fs,
     io::Write,
+    net::TcpListener,
     process::Command,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Instant,
 };
 
 use mirrorvol_core::counter::Epoch;
@@ -17,6 +20,7 @@ use rustix::process::Signal;
 use crate::harness::{
     BINARY, Disk, MIB, NODES, TestCluster, Topology, VolumeState,
     etcd::{EtcdProcess, RequestCapture},
+    links::Links,
     run_program,
     scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
     wait_until,
@@ -72,6 +76,37 @@ fn gateway_without_etcd_keeps_its_volume_until_the_nodes_stop_hearing_from_it() 
         (read_epoch(&cluster) > epoch).then_some(()).ok_or(())
     });
     cluster.kill(&["gateway"]);
+}
+
+#[test]
+fn gateway_without_etcd_keeps_its_volume_while_the_controller_reaches_no_node() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    let links = Arc::new(Links::default());
+    for node in NODES {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy_address = listener.local_addr().unwrap().to_string();
+        links.start_proxy(listener, node, cluster.read_manifest_field(node, "address"));
+        cluster.advertise_node_address(node, &proxy_address);
+    }
+    // A process keeps the former address of a node to which it has connected.
+    cluster.stop(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    let controller = cluster.get_process("controller-0");
+    links.add_process(&controller.name, controller.read_pid().unwrap());
+    let is_connected = insert_etcd_proxy(&cluster);
+    let disk = cluster.attach(VOLUME);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let epoch = read_epoch(&cluster);
+    NODES.iter().for_each(|node| links.set_cutoff(&controller.name, node, Some(Instant::now())));
+    is_connected.store(false, Ordering::SeqCst);
+    wait_until("the controller has asked the nodes", || {
+        assert_eq!(read_epoch(&cluster), epoch, "the volume was taken over");
+        let log = fs::read_to_string(&controller.log_file).unwrap();
+        log.contains("no member has answered").then_some(()).ok_or(())
+    });
+    links.release_all();
+    wait_for_output(&cluster, &["volume", "events", VOLUME], "still hear from it");
+    assert_undisturbed(&cluster, &disk, epoch);
 }
 
 #[test]

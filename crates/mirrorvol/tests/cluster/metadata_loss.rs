@@ -65,6 +65,15 @@ pub fn rebuild_metadata(cluster: &TestCluster, backup: Option<&str>) {
     wait_until("the rebuild succeeds", || cluster.run_command(command));
 }
 
+/// Follows a rebuild that lacked nodes. Only the marks of the refused records remain, as they do after
+/// any other refusal.
+pub fn clear_cluster_mark(cluster: &TestCluster) {
+    let client = cluster.connect_etcd();
+    wait_until("the mark is cleared", || {
+        Disk::block_on(client.finish_rebuild(client.get_change_count()))
+    });
+}
+
 /// Returns `None` if the read fails.
 pub fn read_first_byte(disk: &Disk) -> Option<u8> {
     Disk::block_on(disk.volume.client.read(0, 4096)).ok().map(|data| data[0])
@@ -434,6 +443,7 @@ fn volume_that_a_rebuild_refused_is_not_assumed_unused() {
     replace_etcd(&cluster, None);
     wait_for_detection(&cluster, 2);
     cluster.run_failing(&REBUILD);
+    clear_cluster_mark(&cluster);
     cluster.assert_refused(&["volume", "delete", VOLUME, "--yes"], "are unknown");
     cluster.assert_refused(&["snapshot", "list", VOLUME], "are unknown");
 }

@@ -263,7 +263,9 @@ fn restart_with_two_wiped_replicas(crash: fn(&TestCluster)) -> TestCluster {
 #[test]
 fn two_wiped_replicas_are_rebuilt_from_the_third_once_their_former_disks_are_removed() {
     let cluster = restart_with_two_wiped_replicas(crash_all_except_etcd);
-    cluster.assert_refused(&["node", "remove", NODE_A, "--former-disk"], "Nothing was changed");
+    let preview = cluster.run_failing(&["node", "remove", NODE_A, "--former-disk"]);
+    assert_contains(&preview, &format!("1 volume ({VOLUME}) would continue without any write"));
+    assert_contains(&preview, "Nothing was changed");
     assert_contains(
         &cluster.run(&["node", "remove", NODE_C, "--former-disk", "--yes"]),
         "0 volumes",

@@ -16,8 +16,8 @@ use crate::{
         wait_until,
     },
     metadata_loss::{
-        DAEMONS, REBUILD, REBUILD_RESTORED, probe_first_byte, read_first_byte, rebuild_metadata,
-        replace_etcd, wait_for_detection, wait_for_live_nodes, wait_for_nodes,
+        DAEMONS, REBUILD, REBUILD_RESTORED, clear_cluster_mark, probe_first_byte, read_first_byte,
+        rebuild_metadata, replace_etcd, wait_for_detection, wait_for_live_nodes, wait_for_nodes,
     },
 };
 
@@ -79,6 +79,7 @@ fn snapshot_list_is_not_empty_after_a_refused_rebuild() {
     cluster.start_processes(&["controller"]);
     wait_for_live_nodes(&cluster, &[NODE_B, NODE_C]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    clear_cluster_mark(&cluster);
     let result = cluster.query_json::<Vec<SnapshotStatus>>(&["snapshot", "list", VOLUME]);
     let is_empty = result.is_ok_and(|snapshots| snapshots.is_empty());
     assert!(!is_empty, "`snapshot list` succeeded without the existing snapshot");
@@ -132,6 +133,7 @@ fn owner_of_a_refused_volume_does_not_mark_the_cluster_again() {
     replace_etcd(&cluster, None);
     wait_for_nodes(&cluster, 2);
     cluster.assert_refused(&REBUILD, "refused 1 volume");
+    clear_cluster_mark(&cluster);
     cluster.resume(&["gateway"]);
     write_across_acked_position_update(&disk);
     Disk::block_on(cluster.connect_etcd().check_cluster()).unwrap();
@@ -147,6 +149,7 @@ fn guest_continues_after_a_rebuild_refuses_its_restored_record() {
     replace_etcd(&cluster, Some(&backup));
     wait_for_live_nodes(&cluster, &[NODE_A, NODE_B]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    clear_cluster_mark(&cluster);
     write_across_acked_position_update(&disk);
     cluster.start_processes(&[NODE_C]);
     wait_for_live_nodes(&cluster, &[NODE_A, NODE_B, NODE_C]);
@@ -485,6 +488,7 @@ fn write_quorum_of_a_refused_volume_cannot_be_changed() {
     let cluster = TestCluster::start_with_volume(&[]);
     cluster.stop(&[NODE_C]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    clear_cluster_mark(&cluster);
     cluster.assert_refused(&["volume", "quorum", VOLUME, "all"], "cluster rebuild");
 }
 
@@ -496,6 +500,7 @@ fn refused_deletion_of_a_live_successor_advises_no_force() {
     cluster.run(&["volume", "create", VOLUME, "--size=1MiB"]);
     cluster.stop(&[NODE_C]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    clear_cluster_mark(&cluster);
     let error = cluster.run_failing(&DELETION);
     assert!(error.contains("cluster rebuild"), "{error}");
     assert!(!error.contains("--force"), "the advice deletes a live volume: {error}");

@@ -23,7 +23,7 @@ use crate::{
         },
         wait_until,
     },
-    metadata_loss::{REBUILD_RESTORED, replace_etcd, wait_for_live_nodes},
+    metadata_loss::{REBUILD_RESTORED, clear_cluster_mark, replace_etcd, wait_for_live_nodes},
     raw_nbd::LOOPBACK_TCP_OPTION,
 };
 
@@ -453,6 +453,7 @@ fn restore_refused_record(cluster: &TestCluster, change: impl FnOnce()) {
         let error = cluster.run_failing(&REBUILD_RESTORED);
         if error.contains("refused 1 volume") { Ok(()) } else { Err(error) }
     });
+    clear_cluster_mark(cluster);
 }
 
 #[test]

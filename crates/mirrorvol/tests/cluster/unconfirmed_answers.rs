@@ -8,7 +8,7 @@ use mirrorvol_core::{lineage::WriteQuorum, record::VolumeRecord};
 use crate::{
     attachments::start_with_etcd_proxy,
     harness::{Disk, Guest, MIB, TestCluster, Topology, scenario::VOLUME, wait_until},
-    metadata_loss::REBUILD_RESTORED,
+    metadata_loss::{REBUILD_RESTORED, clear_cluster_mark},
 };
 
 #[test]
@@ -22,6 +22,7 @@ fn no_stop_or_drain_is_approved_beside_a_refused_volume() {
     };
     cluster.stop(&[absent_node]);
     cluster.assert_refused(&REBUILD_RESTORED, "refused 1 volume");
+    clear_cluster_mark(&cluster);
     cluster.assert_refused(&["node", "maintenance", "start", node], "cluster rebuild");
     cluster.assert_refused(&["node", "maintenance", "check", node], "Resolve that first");
     cluster.run(&["node", "maintenance", "end", node]);

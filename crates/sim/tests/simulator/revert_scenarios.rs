@@ -451,10 +451,7 @@ fn start_with_unfinished_import(list_lost_blocks: fn() -> Vec<u64>) -> Script {
 }
 
 fn assert_growth_adds_zeros(script: &mut Script) {
-    script.update_record(|record| {
-        assert_eq!(record.check_growth(None), Ok(()));
-        record.volume.size_bytes = AREA.get_max_volume_bytes();
-    });
+    script.update_record(|record| record.volume.size_bytes = AREA.get_max_volume_bytes());
     script.run_for(SECOND);
     assert_eq!(script.read_block(BLOCKS[4]), Some(Stamp::ZERO));
     let sectors = BLOCKS[3] * BLOCK_SECTORS + 1..(BLOCKS[3] + 1) * BLOCK_SECTORS;

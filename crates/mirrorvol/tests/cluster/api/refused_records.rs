@@ -2,7 +2,7 @@
 
 use mirrorvol_api::{CreationState, RebuildReport, SnapshotStatus};
 use mirrorvol_core::record::VolumeRecord;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Api, Request};
 use crate::{
@@ -24,6 +24,23 @@ fn run_refused_rebuild(cluster: &TestCluster, command: &[&str]) -> RebuildReport
     })
 }
 
+/// Returns once the nodes have deleted their replicas of `vm`.
+fn erase_volume(cluster: &TestCluster) {
+    // Only a written replica has an image, whose removal shows its deletion.
+    let disk = cluster.attach("vm");
+    disk.fill_range(0..4096, 1);
+    cluster.detach("vm", disk);
+    let images = NODES.map(|node| cluster.get_image_path("vm", node));
+    let wait_for_images = |should_exist: bool| {
+        wait_until(&format!("the images have should_exist={should_exist}"), || {
+            images.iter().find(|path| path.exists() != should_exist).map_or(Ok(()), Err)
+        })
+    };
+    wait_for_images(true);
+    cluster.run(&["volume", "delete", "vm", "--yes"]);
+    wait_for_images(false);
+}
+
 #[test]
 fn commands_change_no_refused_record() {
     let cluster = TestCluster::start(Topology::default());
@@ -32,9 +49,13 @@ fn commands_change_no_refused_record() {
     let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
     guest.write_block(1);
     let expected = cluster.get_status("vm");
-    cluster.kill(&NODES[2..]);
+    // With an absent node instead, the whole cluster would stay marked.
+    cluster.stop(&NODES[2..]);
+    let disk = cluster.back_up_data_dir(NODES[2]);
+    cluster.wipe_data_dir(NODES[2]);
     replace_etcd(&cluster, None);
-    wait_for_live_nodes(&cluster, &NODES[..2]);
+    cluster.start_processes(&NODES[2..]);
+    wait_for_live_nodes(&cluster, &NODES);
     run_refused_rebuild(&cluster, &REBUILD);
 
     for command in [
@@ -44,15 +65,37 @@ fn commands_change_no_refused_record() {
         "volume confirm-import vm --yes",
         "volume flatten vm",
         "snapshot delete vm@daily --yes",
+        "gateway evacuate gateway-0 --yes",
         "gateway remove gateway-0",
     ] {
         cluster.assert_refused(&Vec::from_iter(command.split(' ')), "cluster rebuild");
     }
+    cluster.stop(&NODES[2..]);
+    cluster.restore_data_dir(NODES[2], &disk);
     cluster.start_processes(&NODES[2..]);
-    wait_for_nodes(&cluster, 3);
     wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
     let status = cluster.get_status("vm");
     assert_eq!((status.labels, status.limits), (expected.labels, expected.limits));
+    guest.verify_block(1);
+}
+
+#[test]
+fn volume_whose_nodes_all_miss_a_rebuild_keeps_its_name_and_its_guest() {
+    let cluster = TestCluster::start(Topology { nodes_per_rack: 2, ..Topology::default() });
+    cluster.create_volume("vm", MIB);
+    let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
+    guest.write_block(1);
+    let expected = cluster.get_status("vm");
+    let nodes = Vec::from_iter(expected.replicas.iter().map(|replica| replica.node.as_str()));
+    cluster.pause(&nodes);
+    replace_etcd(&cluster, None);
+    wait_for_nodes(&cluster, 3);
+    cluster.assert_refused(&REBUILD, "did not answer");
+    cluster.assert_refused(&["volume", "create", "vm", "--size=1MiB"], "cluster rebuild");
+
+    cluster.resume(&nodes);
+    wait_until("the rebuild succeeds", || cluster.run_command(&REBUILD));
+    assert_eq!(cluster.get_status("vm").id, expected.id);
     guest.verify_block(1);
 }
 
@@ -73,6 +116,7 @@ fn snapshot_commands_wait_for_an_unconfirmed_list() {
     Disk::block_on(etcd.update_record(&name, forget_snapshots)).unwrap();
     let group = json!({"snapshots": [{"volume": "vm", "name": "daily"}]});
     let requests = [
+        Request::for_volume("DELETE", "vm", "/snapshots/daily", Value::Null),
         Request::for_volume("POST", "vm", "/snapshots", json!({"name": "daily"})),
         Request::new("POST", "/v1/snapshot-groups", group),
         Request::for_volume("PUT", "vm", "/size", json!({"size_bytes": 2 * MIB})),
@@ -101,7 +145,8 @@ fn refused_record_is_not_deleted_under_its_former_name() {
     cluster.detach("kept", disk);
     cluster.stop(&nodes);
     replace_etcd(&cluster, Some(&backup));
-    run_refused_rebuild(&cluster, &REBUILD_RESTORED);
+    let options = Vec::from_iter(nodes.iter().flat_map(|node| ["--lost-node", node]));
+    run_refused_rebuild(&cluster, &[&REBUILD_RESTORED[..], &options].concat());
     let creation = ["volume", "create", "vm", "--size=1MiB", "--skip-existing"];
     cluster.assert_refused(&creation, "is unavailable");
     cluster.start_processes(&nodes);
@@ -116,16 +161,33 @@ fn refused_record_is_not_deleted_under_its_former_name() {
 }
 
 #[test]
+fn nodes_of_a_volume_without_a_record_are_neither_drained_nor_stopped() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    erase_volume(&cluster);
+    cluster.create_volume("vm", MIB);
+    replace_etcd(&cluster, Some(&backup));
+    wait_for_live_nodes(&cluster, &NODES);
+    run_refused_rebuild(&cluster, &REBUILD_RESTORED);
+    cluster.run(&["volume", "delete", "vm", "--force", "--yes"]);
+
+    cluster
+        .assert_refused(&["node", "remove", NODES[0]], "only copy of some writes of 1 volume (vm)");
+    for command in
+        [["node", "drain", NODES[0], "--wait"], ["node", "maintenance", "start", NODES[0]]]
+    {
+        cluster.assert_refused(&command, "volume vm has replicas there, but no record");
+    }
+}
+
+#[test]
 fn guest_keeps_a_volume_that_was_renamed_to_the_name_of_a_deleted_one() {
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volumes(&["vm", "restored"], MIB).unwrap();
     let [deleted_id, expected_id] = ["vm", "restored"].map(|name| cluster.get_status(name).id);
-    let images = NODES.map(|node| cluster.get_image_path("vm", node));
     let backup = back_up_etcd(&cluster, "etcd-0");
-    cluster.run(&["volume", "delete", "vm", "--yes"]);
-    wait_until("the images are deleted", || {
-        images.iter().find(|it| it.exists()).map_or(Ok(()), Err)
-    });
+    erase_volume(&cluster);
     cluster.run(&["volume", "rename", "restored", "vm"]);
     let guest = Guest::start(&cluster.get_uri("gateway-0", "vm"));
     guest.write_block(1);

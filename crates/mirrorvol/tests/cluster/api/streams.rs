@@ -44,6 +44,22 @@ fn upload_with_a_key_is_refused_before_its_body_arrives() {
 }
 
 #[test]
+fn full_backup_for_the_id_of_a_deleted_volume_creates_none() {
+    let cluster = TestCluster::start(Topology::default());
+    let api = Api::new(&cluster, "controller-0");
+    cluster.create_volume("copy", MIB);
+    let header = format!("If-Match: \"{}\"\r\n", cluster.get_status("copy").id);
+    let backup = Shell(&cluster).run_script(
+        "mirrorvol snapshot create copy@monday >&2; mirrorvol backup export copy@monday --output -
+        mirrorvol volume delete copy --force --yes >&2",
+    );
+    let mut stream = start_upload(&api, backup.len(), &header);
+    stream.write_all(&backup).unwrap();
+    assert_contains(&read_response(stream), "precondition_failed");
+    assert_eq!(api.query("/v1/volumes/copy")["code"], "not_found");
+}
+
+#[test]
 fn target_that_is_too_long_with_the_name_of_its_volume_is_refused() {
     let cluster = TestCluster::start(Topology::default());
     let (api, name) = (Api::new(&cluster, "controller-0"), "v".repeat(63));
