@@ -297,6 +297,7 @@ impl VolumeProvider {
         {
             return Err(Refusal::NotFound(format!("snapshot {} was replaced", state.name)));
         }
+        self.quota.mark_inherited();
         let was_interrupted = Some(state.has_interruption);
         self.export_snapshot(state, found, attached, connection, None, was_interrupted)
     }
@@ -362,6 +363,7 @@ impl VolumeProvider {
         opened: VolumeConnection,
         size_bytes: u64,
     ) -> Result<GatewayExport, Refusal> {
+        self.quota.mark_inherited();
         let charge = self.quota.charge_volume(name.as_str(), self.socket.as_fd())?;
         Ok(self.export_volume(name, opened, size_bytes, charge))
     }

@@ -1,6 +1,14 @@
 //! The gateway's limits on connections and socket buffers, which no volume can use up.
 
-use std::{collections::HashMap, io, os::fd::BorrowedFd, sync::Arc};
+use std::{
+    collections::HashMap,
+    io,
+    os::fd::BorrowedFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use mirrorvol_session::Refusal;
 use mirrorvol_wire::{ConnectionSlot, ConnectionSource, ConnectionTable, EvictionGuard};
@@ -27,6 +35,7 @@ pub struct ConnectionQuota {
     quotas: Arc<Quotas>,
     pub slot: Arc<ConnectionSlot>,
     source: ConnectionSource,
+    is_inherited: AtomicBool,
 }
 
 /// Counts one connection for the volume `name`, until it is dropped.
@@ -52,18 +61,25 @@ impl Quotas {
         source: ConnectionSource,
     ) -> Option<ConnectionQuota> {
         let slot = self.table.admit_connection(source).await?;
-        Some(ConnectionQuota { quotas: self.clone(), slot, source })
+        Some(ConnectionQuota { quotas: self.clone(), slot, source, is_inherited: false.into() })
     }
 }
 
 impl ConnectionQuota {
+    /// A predecessor has admitted the connection. It keeps its share, in any order of the restoration.
+    pub fn mark_inherited(&self) {
+        self.is_inherited.store(true, Ordering::Relaxed);
+    }
+
     /// Counts the connection for the volume `name`, protects it from eviction, and sizes the buffers
     /// of its `socket`. A volume gets another connection only while it has fewer than remain
     /// available, so the last slots go to the first connections of other volumes.
     pub fn charge_volume(&self, name: &str, socket: BorrowedFd) -> Result<VolumeCharge, Refusal> {
         let mut counts = self.quotas.connection_counts.lock();
         let count = counts.get(name).copied().unwrap_or(0);
-        if count >= MAX_CONNECTIONS_PER_VOLUME.min(self.quotas.table.count_available_slots()) {
+        if count >= MAX_CONNECTIONS_PER_VOLUME.min(self.quotas.table.count_available_slots())
+            && !self.is_inherited.load(Ordering::Relaxed)
+        {
             return Err(Refusal::Denied(format!(
                 "volume {name} has {count} connections, which is its share of this gateway: close \
                  some of them"

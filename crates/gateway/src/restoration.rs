@@ -96,7 +96,7 @@ pub async fn restore_volume_connections(
         let opened = VolumeConnection::restore_volume(&acceptor.gateway, &name, connections, token);
         for (opened, (stream, provider, state, replies)) in opened.into_iter().zip(services) {
             let export = match &state.phase {
-                Phase::Transmission(it) => {
+                Phase::Transmission(it) | Phase::Continuation(it, _) => {
                     provider.restore_volume(name.clone(), opened, it.parameters.size_bytes)
                 }
                 Phase::Negotiation(_) => Err(Refusal::Denied("it has selected no export".into())),

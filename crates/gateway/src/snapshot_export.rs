@@ -259,7 +259,13 @@ impl Source {
             // A client whose snapshot is deleted stays connected, and so can end with `NBD_CMD_DISC`.
             Err(cause) => {
                 tracing::warn!(snapshot = %self.snapshot.name, "{cause}");
-                IoError::Timeout
+                match cause {
+                    SnapshotReadError::Parent(error) => error.into(),
+                    SnapshotReadError::Removed(
+                        SnapshotError::NotFound(_) | SnapshotError::Damaged(_),
+                    ) => IoError::Corrupt { block: request.get_bytes().start / BLOCK_LENGTH },
+                    _ => IoError::Timeout,
+                }
             }
         };
         self.reader.record_error(&request);

@@ -1,5 +1,6 @@
 //! What an NBD connection reports when a restart has suspended it.
 
+use mirrorvol_core::attachment::RetainedConnection;
 use mirrorvol_nbd::{Suspension, state::ConnectionState};
 use tokio_util::sync::CancellationToken;
 
@@ -14,6 +15,17 @@ use crate::{
 };
 
 impl VolumeProvider {
+    /// Returns `None` unless a connection to a volume is open.
+    pub async fn describe_volume_connection(&self) -> Result<Option<RetainedConnection>, Report> {
+        let Some((name, opened)) = self.opened.get() else { return Ok(None) };
+        opened.describe_connection().await.map_err(|NotWritable| {
+            Report::Refused(format!(
+                "volume {name} is not writable, and a new owner may need more of its nodes than \
+                 the present one; see `mirrorvol volume status {name}`"
+            ))
+        })
+    }
+
     /// Returns `None` if the client has selected no export.
     async fn describe_opened_export(&self) -> Result<Option<ExportState>, Report> {
         if let Some(mut state) = self.opened_snapshot.get().cloned() {
@@ -23,12 +35,7 @@ impl VolumeProvider {
             return Ok(Some(ExportState::Snapshot(state)));
         }
         let Some((name, opened)) = self.opened.get() else { return Ok(None) };
-        let retained = opened.describe_connection().await.map_err(|NotWritable| {
-            Report::Refused(format!(
-                "volume {name} is not writable, and a new owner may need more of its nodes than \
-                 the present one; see `mirrorvol volume status {name}`"
-            ))
-        })?;
+        let retained = self.describe_volume_connection().await?;
         let (retained, open_index) = (retained.ok_or(Report::Closing)?, opened.connection.id.0);
         Ok(Some(ExportState::Volume(VolumeState::new(name.clone(), open_index, retained))))
     }

@@ -47,6 +47,9 @@ impl DeviceConnection {
         inherited: Option<InheritedDevice>,
     ) -> Result<(), DeviceError> {
         let attachment = &self.attached.attachment;
+        if inherited.is_some() {
+            self.provider.quota.mark_inherited();
+        }
         let (mut device, takeover_token) = match inherited {
             Some(InheritedDevice { state, descriptors, takeover_token }) => (
                 Device::restore_device(socket, attachment.id.0, state, descriptors)?,
@@ -177,7 +180,9 @@ impl DeviceConnection {
         let role =
             SocketRole::Connection { export: None, frontend: FrontendState::VhostUser(state) };
         let state = SocketState { attachment: Some(self.attached.attachment.id), role };
-        let report = Report::Suspended(self.provider.socket.clone(), state.into(), files);
+        let refusal = self.provider.describe_volume_connection().await.err();
+        let report =
+            refusal.unwrap_or(Report::Suspended(self.provider.socket.clone(), state.into(), files));
         self.provider
             .participant
             .as_ref()

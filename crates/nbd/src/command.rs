@@ -79,3 +79,11 @@ pub fn validate_command(
         _ => Ok(command),
     }
 }
+
+impl RequestHeader {
+    /// Returns the command for the range without its first `length_bytes`, with the same cookie.
+    pub(crate) fn skip_bytes(&self, length_bytes: u64) -> Self {
+        let offset = self.offset.get().wrapping_add(length_bytes).into();
+        Self { offset, length: (self.length.get() - length_bytes as u32).into(), ..*self }
+    }
+}

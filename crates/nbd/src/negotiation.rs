@@ -17,7 +17,7 @@ use crate::{
     option::{ClientOption, MAX_OPTION_BYTES, OptionError, decode_option},
     protocol::*,
     state::{
-        ConnectionState, ContextSelection, NegotiationState, Phase, SessionParameters,
+        Backlog, ConnectionState, ContextSelection, NegotiationState, Phase, SessionParameters,
         TransmissionState,
     },
     suspension::{SuspendableStream, Suspension},
@@ -45,6 +45,7 @@ pub struct NegotiatedExport<E> {
     pub export: E,
     pub replies: Arc<ReplyQueue>,
     pub state: TransmissionState,
+    pub backlog: Backlog,
     /// Precedes the bytes in the socket.
     pub input: Bytes,
 }
@@ -66,7 +67,7 @@ pub struct NegotiatedConnection<S, E> {
 }
 
 impl<S, E> NegotiatedConnection<S, E> {
-    /// Continues a connection that was suspended in `Phase::Transmission`. `export` reports its
+    /// Continues a connection that was suspended after its negotiation. `export` reports its
     /// results to `replies`.
     pub fn restore(
         socket: S,
@@ -74,9 +75,9 @@ impl<S, E> NegotiatedConnection<S, E> {
         export: E,
         replies: Arc<ReplyQueue>,
     ) -> Option<Self> {
-        let Phase::Transmission(state) = phase else { return None };
+        let (state, backlog) = phase.into_transmission()?;
         let stream = Either::Left(SuspendableStream::new(socket, &output));
-        Some(Self { stream, session: NegotiatedExport { export, replies, state, input } })
+        Some(Self { stream, session: NegotiatedExport { export, replies, state, backlog, input } })
     }
 
     pub fn get_export(&self) -> &E {
@@ -383,7 +384,16 @@ impl<P: ExportProvider> Negotiation<'_, P> {
             bitmap_count: bitmap_names.len(),
         };
         let state = TransmissionState { parameters, has_writes: false, next_error: None };
-        Ok((info, NegotiatedExport { export, replies, state, input: Bytes::new() }))
+        Ok((
+            info,
+            NegotiatedExport {
+                export,
+                replies,
+                state,
+                backlog: Backlog::default(),
+                input: Bytes::new(),
+            },
+        ))
     }
 
     fn build_details(&self, info: ExportInfo) -> ExportDetails {

@@ -2,8 +2,11 @@
 //!
 //! A reply is queued only once its result is complete, so an error follows a successful header only
 //! in a streamed reply. Memory stays charged to the connection's window until the reply is written.
+//!
+//! The segments of a command are answered in order. So its unanswered part is a shorter command, which
+//! a suspension can put back into the input.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
 use mirrorvol_core::{
@@ -33,7 +36,6 @@ pub enum ReplyFormat {
 /// The part of its command that a request is.
 pub enum RequestPart {
     Whole,
-    /// The group's requests complete in any order.
     Segment(Arc<Mutex<SegmentGroup>>),
     /// The block status in one context: that dirty bitmap or, without an index, the allocation.
     Context(Arc<Mutex<SegmentGroup>>, Option<usize>),
@@ -45,6 +47,10 @@ pub enum RequestPart {
 }
 
 impl RequestPart {
+    fn get_group(&self) -> Option<&Arc<Mutex<SegmentGroup>>> {
+        if let Self::Segment(group) | Self::Context(group, _) = self { Some(group) } else { None }
+    }
+
     pub fn get_bitmap_index(&self) -> Option<usize> {
         if let Self::Context(_, index) = self { *index } else { None }
     }
@@ -52,13 +58,21 @@ impl RequestPart {
 
 /// The progress of a command that consists of several requests.
 pub struct SegmentGroup {
+    request_count: usize,
     remaining_count: usize,
+    /// Of the submitted requests that are not answered, in order.
+    tags: VecDeque<usize>,
     error: Option<CommandError>,
 }
 
 impl SegmentGroup {
     pub fn new(request_count: usize) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Self { remaining_count: request_count, error: None }))
+        let (remaining_count, tags) = (request_count, VecDeque::new());
+        Arc::new(Mutex::new(Self { request_count, remaining_count, tags, error: None }))
+    }
+
+    pub fn has_unanswered_requests(&self) -> bool {
+        !self.tags.is_empty()
     }
 
     pub fn take_error(&mut self) -> Option<CommandError> {
@@ -67,11 +81,29 @@ impl SegmentGroup {
 }
 
 pub struct PendingRequest {
-    pub cookie: u64,
+    pub header: RequestHeader,
     pub format: ReplyFormat,
     pub offset_bytes: u64,
+    /// Empty unless it is a write.
+    pub payload: Bytes,
     pub charged_bytes: usize,
     pub part: RequestPart,
+}
+
+struct Entry {
+    /// Numbers the requests in the order of their submission.
+    serial: u64,
+    request: PendingRequest,
+    /// It waits for the earlier requests of its command.
+    result: Option<Result<IoReply, IoError>>,
+}
+
+/// The unanswered parts of commands, in the encoding of a client.
+#[derive(Default)]
+pub struct WithdrawnCommands {
+    pub input: Vec<u8>,
+    pub command_count: usize,
+    pub charged_bytes: usize,
 }
 
 /// Encoded replies, and the memory to release once they are written.
@@ -86,11 +118,18 @@ pub struct ReplyBatch {
 pub struct ReplyQueue {
     state: Mutex<QueueState>,
     changed: Notify,
+    /// Notified when the last outstanding request of a withdrawal has returned.
+    returned: Notify,
 }
 
 #[derive(Default)]
 struct QueueState {
-    requests: Slab<PendingRequest>,
+    requests: Slab<Entry>,
+    next_serial: u64,
+    /// The requests that the export has not completed.
+    outstanding_count: usize,
+    /// A request that times out stays unanswered.
+    is_withdrawing: bool,
     batch: ReplyBatch,
     /// The bytes that follow `batch.buffers`.
     tail: BytesMut,
@@ -101,8 +140,13 @@ struct QueueState {
 impl ReplySink for ReplyQueue {
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
         self.update_state(|state| {
-            let request = state.requests.remove(tag as usize);
-            state.push_result(request, result);
+            state.outstanding_count -= 1;
+            if !state.is_withdrawing || !matches!(result, Err(IoError::Timeout)) {
+                state.store_result(tag as usize, result);
+            }
+            if state.is_withdrawing && state.outstanding_count == 0 {
+                self.returned.notify_one();
+            }
         });
     }
 
@@ -115,7 +159,63 @@ impl ReplySink for ReplyQueue {
 impl ReplyQueue {
     /// Returns the request's tag.
     pub(crate) fn register_request(&self, request: PendingRequest) -> u64 {
-        self.state.lock().requests.insert(request) as u64
+        let (mut state, group) = (self.state.lock(), request.part.get_group().cloned());
+        let entry = Entry { serial: state.next_serial, request, result: None };
+        let tag = state.requests.insert(entry);
+        state.next_serial += 1;
+        state.outstanding_count += 1;
+        group.inspect(|group| group.lock().tags.push_back(tag));
+        tag as u64
+    }
+
+    /// Precedes `Export::withdraw_requests`.
+    pub(crate) fn start_withdrawal(&self) {
+        self.state.lock().is_withdrawing = true;
+    }
+
+    /// Returns once the export has completed every request. It fails those commands that cannot start
+    /// again: one whose earlier segment has failed, and a block status whose reply has begun.
+    pub(crate) async fn finish_withdrawal(&self) {
+        while self.state.lock().outstanding_count > 0 {
+            self.returned.notified().await;
+        }
+        self.update_state(|state| {
+            state.is_withdrawing = false;
+            let must_fail = |entry: &Entry| match &entry.request.part {
+                RequestPart::Segment(group) => group.lock().error.is_some(),
+                RequestPart::Context(group, _) => {
+                    let group = group.lock();
+                    group.remaining_count < group.request_count
+                }
+                _ => false,
+            };
+            let failed =
+                state.requests.iter().filter(|(_, it)| it.result.is_none() && must_fail(it));
+            for tag in Vec::from_iter(failed.map(|(tag, _)| tag)) {
+                state.store_result(tag, Err(IoError::Timeout));
+            }
+        });
+    }
+
+    /// Follows `finish_withdrawal`. A command whose last segments were not submitted lacks their payload.
+    pub(crate) fn take_withdrawn_commands(&self) -> WithdrawnCommands {
+        let mut entries = Vec::from_iter(self.state.lock().requests.drain());
+        entries.sort_by_key(|entry| entry.serial);
+        let is_same_command = |a: &Entry, b: &Entry| {
+            let groups = a.request.part.get_group().zip(b.request.part.get_group());
+            groups.is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+        };
+        let mut commands = WithdrawnCommands::default();
+        for parts in entries.chunk_by(is_same_command) {
+            let PendingRequest { header, offset_bytes, .. } = &parts[0].request;
+            commands.input.extend(header.skip_bytes(offset_bytes - header.offset.get()).as_bytes());
+            commands.command_count += 1;
+            for Entry { request, .. } in parts {
+                commands.input.extend_from_slice(&request.payload);
+                commands.charged_bytes += request.charged_bytes;
+            }
+        }
+        commands
     }
 
     /// Answers a command that needs no request. It is charged `REQUEST_OVERHEAD_BYTES`.
@@ -176,8 +276,26 @@ impl ReplyQueue {
 }
 
 impl QueueState {
+    fn store_result(&mut self, tag: usize, result: Result<IoReply, IoError>) {
+        let Some(group) = self.requests[tag].request.part.get_group().cloned() else {
+            let request = self.requests.remove(tag).request;
+            return self.push_result(request, result);
+        };
+        self.requests[tag].result = Some(result);
+        loop {
+            let next_tag =
+                group.lock().tags.pop_front_if(|tag| self.requests[*tag].result.is_some());
+            let Some(Entry { request, result, .. }) = next_tag.map(|it| self.requests.remove(it))
+            else {
+                return;
+            };
+            self.push_result(request, result.expect("it has a result"));
+        }
+    }
+
     fn push_result(&mut self, request: PendingRequest, result: Result<IoReply, IoError>) {
-        let PendingRequest { cookie, format, offset_bytes, charged_bytes, part } = request;
+        let PendingRequest { header, format, offset_bytes, charged_bytes, part, .. } = request;
+        let cookie = header.cookie.get();
         self.batch.charged_bytes += charged_bytes;
         let mut error = result.as_ref().err().map(|error| CommandError {
             code: match error {

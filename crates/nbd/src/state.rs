@@ -2,6 +2,8 @@
 //!
 //! These types are a format between adjacent releases. Their field names must not change.
 
+use std::{collections::VecDeque, ops::Range};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,41 @@ pub struct ConnectionState {
 pub enum Phase {
     Negotiation(NegotiationState),
     Transmission(TransmissionState),
+    /// Version 0.2.0 cannot decode it, so a restart into that version fails while a backlog exists.
+    Continuation(TransmissionState, Box<Backlog>),
+}
+
+impl Phase {
+    /// Uses `Transmission` wherever that can describe `backlog`.
+    pub(crate) fn from_transmission(mut state: TransmissionState, mut backlog: Backlog) -> Self {
+        let has_only_error = backlog.commands.len() == 1 && backlog.commands[0].is_some();
+        if backlog.streamed_range.is_empty() && (backlog.commands.is_empty() || has_only_error) {
+            state.next_error = backlog.commands.pop_front().flatten();
+            return Self::Transmission(state);
+        }
+        Self::Continuation(state, backlog.into())
+    }
+
+    /// Returns `None` during the negotiation. `next_error` moves to the backlog.
+    pub fn into_transmission(self) -> Option<(TransmissionState, Backlog)> {
+        match self {
+            Self::Negotiation(_) => None,
+            Self::Transmission(mut state) => {
+                let commands = state.next_error.take().map(Some).into_iter().collect();
+                Some((state, Backlog { commands, ..Backlog::default() }))
+            }
+            Self::Continuation(state, backlog) => Some((state, *backlog)),
+        }
+    }
+}
+
+/// The commands that a suspension has interrupted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// The rest of a read whose reply has begun. It precedes all other commands.
+    pub streamed_range: Range<u64>,
+    /// For each of the first commands in the input, its error. Without one, the export has had it.
+    pub commands: VecDeque<Option<CommandError>>,
 }
 
 /// The greeting has been sent, or is in `ConnectionState::output`.

@@ -51,6 +51,10 @@ impl<S> SuspendableStream<S> {
         token
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     pub fn copy_unsent(&self) -> Bytes {
         Bytes::copy_from_slice(&self.unsent)
     }

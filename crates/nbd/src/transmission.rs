@@ -3,16 +3,17 @@
 //! The reader decodes everything that one socket read returned and submits it as one batch. It
 //! submits that batch before it waits for anything else, since the wait may depend on its replies.
 //!
-//! A suspension stops the reader before a command, or within a write's payload. It then puts the
-//! rest of that write back into its buffer, as a shorter command with the same cookie.
+//! A suspension stops the reader before a command, or between two of its segments. It then puts the
+//! rest of that command back into its buffer, as a shorter one with the same cookie. The commands that
+//! the export does not finish soon are withdrawn, and precede it there.
 
 use std::{io::IoSlice, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mirrorvol_core::coordinator::IoRequest;
 use mirrorvol_session::{
-    MAX_BATCH_BYTES, REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, Window, compute_segment_charge,
-    split_range,
+    FirstAttempt, MAX_BATCH_BYTES, REQUEST_OVERHEAD_BYTES, SEGMENT_BYTES, SUSPENSION_TIMEOUT,
+    Window, compute_segment_charge, split_range,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -20,7 +21,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::{
     ConnectionError, Export, ReplyQueue, Submission, Suspension,
@@ -28,7 +29,7 @@ use crate::{
     negotiation::{ClientStream, NegotiatedExport, Stream, get_plain_stream},
     protocol::*,
     reply::{MAX_EXTENT_COUNT, PendingRequest, ReplyBatch, ReplyFormat, RequestPart, SegmentGroup},
-    state::{CommandError, ConnectionState, Phase, TransmissionState},
+    state::{Backlog, CommandError, ConnectionState, Phase, TransmissionState},
 };
 
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
@@ -46,9 +47,10 @@ pub async fn serve_commands(
     window: &Window<'_>,
     suspension: &impl Suspension,
 ) -> Result<(), ConnectionError> {
-    let NegotiatedExport { mut export, replies, mut state, mut input } = session;
+    let NegotiatedExport { mut export, replies, mut state, mut backlog, mut input } = session;
     loop {
         let suspension_request = get_plain_stream(&mut stream).follow_suspension(suspension);
+        let has_unsent = get_plain_stream(&mut stream).has_unsent();
         let (read_half, mut output) = io::split(&mut stream as &mut dyn Stream);
         let mut buffer = BytesMut::with_capacity(INPUT_BUFFER_BYTES);
         buffer.extend_from_slice(&std::mem::take(&mut input));
@@ -61,18 +63,20 @@ pub async fn serve_commands(
             replies: &replies,
             window,
             state: &mut state,
+            backlog: &mut backlog,
+            is_repeated: false,
             suspension_request,
             interrupted_group: None,
         };
         // The writer releases this once it has sent what the last suspension left.
         assert!(window.try_reserve(REQUEST_OVERHEAD_BYTES), "the window is empty");
         let unread = tokio::select! {
-            result = reader.read_commands() => result?,
+            result = reader.read_commands(has_unsent) => result?,
             Err(error) = write_replies(&mut output, &replies, window) => return Err(error),
         };
         let Some(unread) = unread else { return Ok(output.shutdown().await?) };
         input = unread;
-        let phase = Phase::Transmission(state.clone());
+        let phase = Phase::from_transmission(state.clone(), backlog.clone());
         let output = get_plain_stream(&mut stream).copy_unsent();
         suspension.hold_connection(ConnectionState { phase, input: input.clone(), output }).await;
     }
@@ -129,51 +133,93 @@ struct CommandReader<'a, E> {
     replies: &'a ReplyQueue,
     window: &'a Window<'a>,
     state: &'a mut TransmissionState,
+    backlog: &'a mut Backlog,
+    /// The export has had the present command before a suspension.
+    is_repeated: bool,
     suspension_request: CancellationToken,
-    /// The submitted segments of the write within which the reader was suspended.
+    /// The submitted segments of the command within which the reader was suspended.
     interrupted_group: Option<Arc<Mutex<SegmentGroup>>>,
 }
 
 impl<E: Export> CommandReader<'_, E> {
-    /// Returns `Ok` once every command that it has started is answered: with the unread input after
-    /// a suspension, and with `None` after `CMD_DISC`.
-    async fn read_commands(mut self) -> Result<Option<Bytes>, ConnectionError> {
-        match self.start_commands().await {
+    /// Returns `Ok` once no request is outstanding: with the unread input after a suspension, and with
+    /// `None` after `CMD_DISC`. With `has_unsent`, it first waits for the last suspension's replies.
+    async fn read_commands(mut self, has_unsent: bool) -> Result<Option<Bytes>, ConnectionError> {
+        match self.start_commands(has_unsent).await {
             Ok(disconnect_header) => {
                 self.export.note_disconnect_command(self.state.has_writes);
-                self.wait_for(self.window.wait_until_empty()).await;
+                self.wait_unless_suspended(self.window.wait_until_empty()).await.ok();
                 // Only a suspension empties the window without sending its replies.
                 if !self.suspension_request.is_cancelled() {
                     return Ok(None);
                 }
                 self.unread_bytes(disconnect_header.as_bytes());
             }
-            Err(ConnectionError::Io(error)) if error.kind() == SUSPENDED => {
-                self.wait_for(self.window.wait_until_empty()).await;
-                if let Some(group) = &self.interrupted_group {
-                    self.state.next_error = group.lock().take_error();
-                }
-            }
+            Err(ConnectionError::Io(error)) if error.kind() == SUSPENDED => {}
             Err(error) => return Err(error),
         }
+        self.withdraw_commands().await;
         Ok(Some(self.buffer.freeze()))
     }
 
+    /// Empties the window. The commands that have not finished in time return to the buffer.
+    async fn withdraw_commands(&mut self) {
+        if self.wait_for(timeout(SUSPENSION_TIMEOUT, self.window.wait_until_empty())).await.is_err()
+        {
+            self.replies.start_withdrawal();
+            self.export.withdraw_requests();
+            self.replies.finish_withdrawal().await;
+        }
+        if let Some(group) = self.interrupted_group.take() {
+            let mut group = group.lock();
+            let (error, is_withdrawn) = (group.take_error(), group.has_unanswered_requests());
+            // The rest of the command fails, or joins its withdrawn segments.
+            if self.is_repeated && (error.is_some() || is_withdrawn) {
+                self.backlog.commands.pop_front();
+            }
+            if error.is_some() {
+                self.backlog.commands.push_front(error);
+            } else if is_withdrawn {
+                self.buffer.advance(size_of::<RequestHeader>());
+            }
+        }
+        let commands = self.replies.take_withdrawn_commands();
+        self.unread_bytes(&commands.input);
+        (0..commands.command_count).for_each(|_| self.backlog.commands.push_front(None));
+        self.window.release_bytes(commands.charged_bytes);
+        self.wait_for(self.window.wait_until_empty()).await;
+    }
+
     /// Returns the header of `CMD_DISC`.
-    async fn start_commands(&mut self) -> Result<RequestHeader, ConnectionError> {
+    async fn start_commands(&mut self, has_unsent: bool) -> Result<RequestHeader, ConnectionError> {
+        if has_unsent || !self.backlog.streamed_range.is_empty() {
+            self.wait_unless_suspended(self.window.wait_until_empty()).await?;
+            self.continue_stream().await?;
+        }
         while !self.suspension_request.is_cancelled() {
             let header = self.read_header().await?;
-            let command = match self.state.next_error.take() {
+            let earlier = self.backlog.commands.pop_front();
+            self.is_repeated = earlier == Some(None);
+            let command = match earlier.flatten() {
                 Some(error) => Err(error),
                 None => validate_command(&header, self.state.parameters),
             };
             self.state.has_writes |=
                 matches!(command, Ok(Command::Write | Command::WriteZeros { .. }));
-            match command {
+            let result = match command.clone() {
                 Ok(Command::Disconnect) => return Ok(header),
-                Ok(Command::NoOperation) => self.answer_command(&header, None).await?,
-                Ok(command) => self.start_command(&header, command).await?,
-                Err(error) => self.answer_command(&header, Some(error)).await?,
+                Ok(Command::NoOperation) => self.answer_command(&header, None).await,
+                Ok(command) => self.start_command(&header, command).await,
+                Err(error) => self.answer_command(&header, Some(error)).await,
+            };
+            if result.is_err() && (self.is_repeated || command.is_err()) {
+                self.backlog.commands.push_front(command.err());
+            }
+            result?;
+            self.continue_stream().await?;
+            if self.is_repeated && self.backlog.commands.is_empty() {
+                // This frees the allocation that has held the withdrawn payloads.
+                self.unread_bytes(&[]);
             }
         }
         Err(io::Error::from(SUSPENDED).into())
@@ -183,11 +229,9 @@ impl<E: Export> CommandReader<'_, E> {
         self.buffer = [bytes, &self.buffer].concat()[..].into();
     }
 
-    /// Puts back the write of `header`, without the first `consumed_bytes` of its payload.
-    fn unread_write(&mut self, header: &RequestHeader, consumed_bytes: u32) {
-        let offset = header.offset.get().wrapping_add(consumed_bytes.into()).into();
-        let length = (header.length.get() - consumed_bytes).into();
-        self.unread_bytes(RequestHeader { offset, length, ..*header }.as_bytes());
+    /// Puts back the command of `header`, without the first `consumed_bytes` of its range.
+    fn unread_command(&mut self, header: &RequestHeader, consumed_bytes: u64) {
+        self.unread_bytes(header.skip_bytes(consumed_bytes).as_bytes());
     }
 
     async fn read_header(&mut self) -> Result<RequestHeader, ConnectionError> {
@@ -207,13 +251,13 @@ impl<E: Export> CommandReader<'_, E> {
         header: &RequestHeader,
         error: Option<CommandError>,
     ) -> io::Result<()> {
-        if header.command == CMD_WRITE
-            && let Err(cause) = self.discard_payload(header).await
-        {
-            self.state.next_error = error;
-            return Err(cause);
+        self.reserve_memory(REQUEST_OVERHEAD_BYTES)
+            .await
+            .inspect_err(|_| self.unread_command(header, 0))?;
+        if header.command == CMD_WRITE {
+            let result = self.discard_payload(header).await;
+            result.inspect_err(|_| self.window.release_bytes(REQUEST_OVERHEAD_BYTES))?;
         }
-        self.reserve_memory(REQUEST_OVERHEAD_BYTES).await;
         self.replies.push_status(header.cookie.get(), self.select_format(header), error);
         Ok(())
     }
@@ -227,7 +271,8 @@ impl<E: Export> CommandReader<'_, E> {
                 let group = SegmentGroup::new(segments.len());
                 for segment in segments {
                     let part = RequestPart::Segment(group.clone());
-                    self.start_request(header, command, segment, part).await?;
+                    let result = self.start_request(header, command, segment, part).await;
+                    result.inspect_err(|_| self.interrupted_group = Some(group.clone()))?;
                 }
                 Ok(())
             }
@@ -236,18 +281,28 @@ impl<E: Export> CommandReader<'_, E> {
                 let bitmaps = (0..self.state.parameters.bitmap_count).map(Some);
                 let contexts: Vec<_> = allocation.into_iter().chain(bitmaps).collect();
                 let group = SegmentGroup::new(contexts.len());
-                for bitmap_index in contexts {
+                for (index, bitmap_index) in contexts.into_iter().enumerate() {
                     let part = RequestPart::Context(group.clone(), bitmap_index);
-                    self.start_request(header, command, range.clone(), part).await?;
+                    if index == 0 {
+                        self.start_request(header, command, range.clone(), part).await?;
+                        continue;
+                    }
+                    // No shorter command has only the remaining contexts.
+                    while !self.window.try_reserve(compute_charge(command, &range)) {
+                        self.wait_for(self.window.wait_for_release()).await;
+                    }
+                    self.push_request(header, command, range.clone(), part).await?;
                 }
                 Ok(())
             }
             Command::Read { .. } if is_long => {
                 while !self.window.try_reserve(compute_charge(command, &range)) {
                     if self.window.is_empty() {
-                        return self.stream_read(header, command, range).await;
+                        self.start_stream(header, range).await;
+                        return Ok(());
                     }
-                    self.wait_for(self.window.wait_for_release()).await;
+                    let result = self.wait_unless_suspended(self.window.wait_for_release()).await;
+                    result.inspect_err(|_| self.unread_command(header, 0))?;
                 }
                 self.push_request(header, command, range, RequestPart::Whole).await
             }
@@ -255,24 +310,37 @@ impl<E: Export> CommandReader<'_, E> {
         }
     }
 
-    /// Sends a contiguous reply for which the pool has no room, one segment at a time. The window
-    /// is empty before each segment, so no other reply comes between them.
-    async fn stream_read(
-        &mut self,
-        header: &RequestHeader,
-        command: Command,
-        range: Range<u64>,
-    ) -> io::Result<()> {
-        let mut part = RequestPart::StreamStart { total_bytes: header.length.get() as usize };
-        for segment in split_range(range) {
-            self.start_request(header, command, segment, part).await?;
-            self.wait_for(self.window.wait_until_empty()).await;
-            if !self.replies.is_stream_started() {
-                break;
+    /// Begins a contiguous reply for which the pool has no room. It is sent one segment at a time. The
+    /// window is empty before each, so no other reply comes between them.
+    async fn start_stream(&mut self, header: &RequestHeader, range: Range<u64>) {
+        self.backlog.streamed_range = range;
+        let total_bytes = header.length.get() as usize;
+        self.stream_segment(header, RequestPart::StreamStart { total_bytes }).await;
+        if !self.replies.is_stream_started() {
+            self.backlog.streamed_range = Range::default();
+        }
+    }
+
+    async fn continue_stream(&mut self) -> io::Result<()> {
+        while !self.backlog.streamed_range.is_empty() {
+            if self.suspension_request.is_cancelled() {
+                return Err(SUSPENDED.into());
             }
-            part = RequestPart::StreamContinuation;
+            // These segments have no reply header, and are never withdrawn.
+            self.stream_segment(&RequestHeader::new_zeroed(), RequestPart::StreamContinuation)
+                .await;
         }
         Ok(())
+    }
+
+    async fn stream_segment(&mut self, header: &RequestHeader, part: RequestPart) {
+        let segment =
+            split_range(self.backlog.streamed_range.clone()).next().expect("it is not empty");
+        let command = Command::Read { is_contiguous: true };
+        self.backlog.streamed_range.start = segment.end;
+        assert!(self.window.try_reserve(compute_charge(command, &segment)), "the window is empty");
+        self.push_request(header, command, segment, part).await.expect("a read has no payload");
+        self.wait_for(self.window.wait_until_empty()).await;
     }
 
     async fn start_request(
@@ -282,7 +350,8 @@ impl<E: Export> CommandReader<'_, E> {
         range: Range<u64>,
         part: RequestPart,
     ) -> io::Result<()> {
-        self.reserve_memory(compute_charge(command, &range)).await;
+        let result = self.reserve_memory(compute_charge(command, &range)).await;
+        result.inspect_err(|_| self.unread_command(header, range.start - header.offset.get()))?;
         self.push_request(header, command, range, part).await
     }
 
@@ -303,10 +372,7 @@ impl<E: Export> CommandReader<'_, E> {
                 Ok(data) => IoRequest::Write { offset_bytes, data },
                 Err(error) => {
                     self.window.release_bytes(charged_bytes);
-                    self.unread_write(header, (offset_bytes - header.offset.get()) as u32);
-                    if let RequestPart::Segment(group) = part {
-                        self.interrupted_group = Some(group);
-                    }
+                    self.unread_command(header, offset_bytes - header.offset.get());
                     return Err(error);
                 }
             },
@@ -320,8 +386,13 @@ impl<E: Export> CommandReader<'_, E> {
             }
             Command::NoOperation | Command::Disconnect => unreachable!("{command:?} is no request"),
         };
-        let (cookie, bitmap_index) = (header.cookie.get(), part.get_bitmap_index());
-        let pending = PendingRequest { cookie, format, offset_bytes, charged_bytes, part };
+        let payload = match &request {
+            IoRequest::Write { data, .. } => data.clone(),
+            _ => Bytes::new(),
+        };
+        let bitmap_index = part.get_bitmap_index();
+        let pending =
+            PendingRequest { header: *header, format, offset_bytes, payload, charged_bytes, part };
         let tag = self.replies.register_request(pending);
         let is_continuation = header.offset != offset_bytes;
         self.batch.push(Submission {
@@ -329,7 +400,7 @@ impl<E: Export> CommandReader<'_, E> {
             request,
             is_continuation,
             bitmap_index,
-            first_attempt: None,
+            first_attempt: self.is_repeated.then_some(FirstAttempt::Inherited),
         });
         self.batch_bytes += charged_bytes;
         if self.batch_bytes >= MAX_BATCH_BYTES {
@@ -348,10 +419,19 @@ impl<E: Export> CommandReader<'_, E> {
         }
     }
 
-    async fn reserve_memory(&mut self, size_bytes: usize) {
-        while !self.window.try_reserve(size_bytes) {
-            self.wait_for(self.window.wait_for_release()).await;
+    async fn reserve_memory(&mut self, size_bytes: usize) -> io::Result<()> {
+        // During a suspension the writer keeps all replies, so the window would bound nothing.
+        while self.suspension_request.is_cancelled() || !self.window.try_reserve(size_bytes) {
+            self.wait_unless_suspended(self.window.wait_for_release()).await?;
         }
+        Ok(())
+    }
+
+    async fn wait_unless_suspended(&mut self, event: impl Future<Output = ()>) -> io::Result<()> {
+        let request = self.suspension_request.clone();
+        self.wait_for(request.run_until_cancelled(event)).await;
+        // A suspension also empties the window.
+        if request.is_cancelled() { Err(SUSPENDED.into()) } else { Ok(()) }
     }
 
     async fn wait_for<T>(&mut self, event: impl Future<Output = T>) -> T {
@@ -399,7 +479,7 @@ impl<E: Export> CommandReader<'_, E> {
         let mut length = header.length.get() as usize;
         while length > 0 {
             if let Err(error) = self.fill_buffer(1).await {
-                self.unread_write(header, header.length.get() - length as u32);
+                self.unread_command(header, (header.length.get() - length as u32).into());
                 return Err(error);
             }
             let buffered_length = length.min(self.buffer.len());

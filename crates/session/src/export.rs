@@ -5,6 +5,9 @@ use mirrorvol_core::{
     coordinator::{IoError, IoReply, IoRequest},
 };
 
+/// How long a frontend waits for its requests before it withdraws them for a restart, which fails after 1 s.
+pub const SUSPENSION_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(400);
+
 pub type FirstAttempt = mirrorvol_core::attachment::FirstAttempt<std::time::Instant>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

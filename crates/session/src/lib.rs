@@ -9,7 +9,8 @@ mod memory;
 mod segment;
 
 pub use export::{
-    Export, ExportInfo, FirstAttempt, Refusal, ReplySink, Submission, is_error_temporary,
+    Export, ExportInfo, FirstAttempt, Refusal, ReplySink, SUSPENSION_TIMEOUT, Submission,
+    is_error_temporary,
 };
 pub use memory::{MAX_BATCH_BYTES, MemoryPool, REQUEST_OVERHEAD_BYTES, Window};
 pub use segment::{SEGMENT_BYTES, compute_segment_charge, split_range};

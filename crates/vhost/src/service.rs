@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use mirrorvol_session::{Export, Submission, Window};
+use mirrorvol_session::{Export, SUSPENSION_TIMEOUT, Submission, Window};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout},
@@ -36,8 +36,6 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 
 /// How long the stop of a queue waits for the requests at the export, before it withdraws them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for a suspension, which fails after 1 s.
-const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// An open session.
 pub struct Disk<E> {

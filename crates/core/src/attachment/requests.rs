@@ -202,6 +202,12 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
                 state.connection.complete_request(tag, Err(IoError::Timeout));
                 continue;
             }
+            if self.first_waiting_serial.is_none()
+                && repetition.is_some_and(|it| self.repetition_guard.is_unchecked(it))
+            {
+                (self.is_awaiting_proof, self.first_waiting_serial) =
+                    (true, Some(self.next_serial));
+            }
             let entry = state.requests.vacant_entry();
             let request_id = RequestId { client: id.0, tag: entry.key() as u64 };
             let pending = entry.insert(PendingRequest {
@@ -264,14 +270,15 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         let is_unchecked = |(_, pending): (_, &PendingRequest)| {
             pending.repetition.is_some_and(|it| self.repetition_guard.is_unchecked(it))
         };
-        if !self.is_awaiting_proof || self.iter_requests().any(is_unchecked) {
+        if !self.is_awaiting_proof || self.iter_waiting().any(is_unchecked) {
             return false;
         }
-        (self.is_awaiting_proof, self.first_waiting_serial) = (false, None);
         self.close_disconnected(sink);
-        let mut requests: Vec<_> = self.iter_requests().collect();
+        let mut requests: Vec<_> = self.iter_waiting().collect();
         requests.sort_by_key(|(_, pending)| (!is_write(&pending.request), pending.serial));
-        for id in Vec::from_iter(requests.into_iter().map(|(id, _)| id)) {
+        let ids = Vec::from_iter(requests.into_iter().map(|(id, _)| id));
+        (self.is_awaiting_proof, self.first_waiting_serial) = (false, None);
+        for id in ids {
             let state = self.connections.get_mut(&ConnectionId(id.client)).expect("it is listed");
             let pending = &mut state.requests[id.tag as usize];
             if let Err(error) = pending.forward_request(id, &mut self.repetition_guard, sink, now) {

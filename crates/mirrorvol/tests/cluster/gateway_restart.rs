@@ -260,13 +260,13 @@ fn gateway_continues_after_each_failure_of_its_successor() {
 }
 
 #[test]
-fn restart_is_refused_while_a_request_is_stalled_or_a_volume_is_read_only() {
+fn restart_passes_on_a_stalled_request_and_is_refused_if_it_would_lose_a_proof() {
     let cluster = start_cluster(&["vm"]);
     let disk = cluster.attach("vm");
     disk.write_blocks([0]);
     cluster.pause(&["node"]);
     let write = disk.spawn_write(0..BLOCK_BYTES);
-    cluster.assert_restart_fails(BINARY, "volume vm has requests");
+    cluster.restart_gateway_in_place();
     cluster.resume(&["node"]);
     Disk::block_on(write).unwrap().unwrap();
     cluster.wait_for_state("vm", VolumeState::Healthy);
@@ -284,6 +284,18 @@ fn restart_is_refused_while_a_request_is_stalled_or_a_volume_is_read_only() {
         matches!(availability, Availability::Unavailable { .. }).then_some(()).ok_or(availability)
     });
     cluster.assert_restart_fails(BINARY, "volume vm is not writable");
+}
+
+#[test]
+fn restart_of_a_nearly_full_gateway_closes_no_connection() {
+    let cluster =
+        TestCluster::start_with_options(Topology::default(), &["--set=gateway.max_connections=12"]);
+    // The restoration is in the order of the names.
+    let names = ["z", "z", "z", "z", "a", "b", "c", "d", "e", "f"];
+    names[3..].iter().for_each(|name| cluster.create_volume(name, MIB));
+    let disks = names.map(|name| cluster.attach(name));
+    cluster.restart_gateway_in_place();
+    disks.iter().for_each(|disk| disk.write_blocks([0]));
 }
 
 #[test]

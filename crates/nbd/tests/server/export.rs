@@ -30,6 +30,10 @@ pub struct State {
     pub open_count: usize,
     /// Requests that contain this offset fail.
     pub failing_offset: Option<u64>,
+    /// Requests that contain one of these offsets are held.
+    pub stalled_offsets: Vec<u64>,
+    /// The largest input and output of a suspension.
+    pub max_suspended_bytes: usize,
     pub held: Vec<(Arc<ReplyQueue>, Submission)>,
     pub is_client_disconnected: bool,
 }
@@ -128,7 +132,10 @@ impl Export for MemoryExport {
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
         let mut state = self.state.lock();
         for submission in batch.drain(..) {
-            if self.name.starts_with(STALLED) {
+            let range = submission.request.get_bytes();
+            if self.name.starts_with(STALLED)
+                || state.stalled_offsets.iter().any(|it| range.contains(it))
+            {
                 state.held.push((self.replies.clone(), submission));
             } else {
                 self.replies

@@ -7,6 +7,7 @@ use mirrorvol_nbd::{
     protocol::*,
     state::{ConnectionState, Phase},
 };
+use mirrorvol_session::MemoryPool;
 use tokio::{
     io::{DuplexStream, duplex},
     sync::SetOnce,
@@ -43,7 +44,11 @@ async fn serve_until_suspended(
     transfer: &Transfer,
 ) -> Result<(), ConnectionError> {
     let connection = match state {
-        Some(state @ ConnectionState { phase: Phase::Transmission(_), .. }) => {
+        Some(
+            state @ ConnectionState {
+                phase: Phase::Transmission(_) | Phase::Continuation(..), ..
+            },
+        ) => {
             let replies = Arc::new(ReplyQueue::default());
             let (_, export) = fixture.open_export(DISK, &[], replies.clone()).await?;
             NegotiatedConnection::restore(socket, state, export, replies)
@@ -62,7 +67,10 @@ fn connect_client(fixture: &Arc<Fixture>, socket_bytes: usize) -> RawClient {
             let suspend_server = async {
                 sleep(SERVER_LIFETIME).await;
                 transfer.request.cancel();
-                transfer.state.wait().await.clone()
+                let state = transfer.state.wait().await.clone();
+                let max_bytes = &mut fixture.state.lock().max_suspended_bytes;
+                *max_bytes = (state.input.len() + state.output.len()).max(*max_bytes);
+                state
             };
             tokio::select! {
                 result = serve_until_suspended(&fixture, &mut socket, state.take(), &transfer) => {
@@ -171,4 +179,64 @@ async fn replies_before_a_disconnect_command_are_sent() {
     client.send_chunks(&requests.concat(), 56).await;
     client.receive_chunks(16 + 200_000, 10_000).await;
     client.expect_end().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_commands_pass_to_the_successor_and_are_answered_once() {
+    let fixture = Arc::<Fixture>::default();
+    let mut client = open_disk(&fixture).await;
+    // The segments after the stalled one finish, and the last write exceeds the window.
+    fixture.state.lock().stalled_offsets = vec![0, MIB as u64 + 300_000, 8 * MIB as u64];
+    let writes = [(1, 0, 4096), (2, MIB, MIB), (3, 8 * MIB, 17 * MIB)]
+        .map(|(cookie, offset, length)| (cookie, offset as u64, generate_data(length)));
+    let encode_write = |(cookie, offset, data): &(u64, u64, Vec<u8>)| {
+        [encode_request(CMD_WRITE, 0, *cookie, *offset, data.len() as u32), data.clone()].concat()
+    };
+    let input = writes.iter().flat_map(encode_write).collect::<Vec<_>>();
+    let end_stall = async {
+        while fixture.state.lock().max_suspended_bytes < 12 * MIB {
+            sleep(SERVER_LIFETIME).await;
+        }
+        fixture.state.lock().stalled_offsets.clear();
+    };
+    tokio::join!(client.send_bytes(&input), end_stall);
+
+    let mut replies = Vec::new();
+    for _ in &writes {
+        let Reply { cookie, error, .. } = client.read_reply(0).await;
+        replies.push((cookie, error));
+    }
+    replies.sort();
+    assert_eq!(replies, [(1, 0), (2, 0), (3, 0)]);
+    for (_, offset, data) in &writes {
+        assert!(fixture.state.lock().content[*offset as usize..][..data.len()] == *data);
+    }
+    client.expect_working_io().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_for_a_paused_client_do_not_grow_with_each_suspension() {
+    let fixture = Arc::<Fixture>::default();
+    let mut client = open_disk(&fixture).await;
+    for cookie in 0..4 {
+        client.send_bytes(&encode_request(CMD_READ, 0, cookie, 0, 10 * MIB as u32)).await;
+    }
+    sleep(8 * SERVER_LIFETIME).await;
+    assert!(fixture.state.lock().max_suspended_bytes <= 16 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streamed_read_is_suspended_between_its_segments() {
+    let memory = Arc::<MemoryPool>::default();
+    let fixture = Arc::new(Fixture { server: Server::new(memory.clone()), ..Fixture::default() });
+    let mut client = open_disk(&fixture).await;
+    let data = generate_data(SIZE_BYTES as usize);
+    fixture.state.lock().content = data.clone();
+    let windows = Vec::from_iter((0..40).map(|index| memory.open_window(&index.to_string())));
+    windows.iter().for_each(|window| while window.try_reserve(MIB) {});
+
+    client.send_bytes(&encode_request(CMD_READ, 0, 1, 512, 8 * MIB as u32)).await;
+    assert!(client.receive_chunks(16 + 8 * MIB, MIB).await[16..] == data[512..][..8 * MIB]);
+    assert!(fixture.state.lock().max_suspended_bytes < MIB);
+    client.expect_working_io().await;
 }

@@ -163,7 +163,9 @@ fn frontend_repeats_only_the_writes_that_began_after_the_foreign_one() {
     fixture.table.expire_requests(Duration::ZERO, fixture.now);
     assert!(fixture.table.poll_proof(&mut fixture.sink, fixture.now));
     fixture.submit_write(1, Some(1));
-    assert_eq!(fixture.take_outcomes(), (vec![], vec![(1, IoError::Timeout); 2]));
+    assert_eq!(fixture.take_outcomes(), (vec![], vec![(1, IoError::Timeout)]));
+    fixture.table.expire_requests(Duration::ZERO, fixture.now);
+    assert_eq!(fixture.take_outcomes(), (vec![], vec![(1, IoError::Timeout)]));
 
     fixture.start_ownership(ForeignWrites::Until(Epoch(2)));
     fixture.submit_write(1, Some(1));
