@@ -26,6 +26,11 @@ The gateway takes it when it sees the guest run. A missing lock only makes a wri
 
 What remains is a guest that first ran at the destination while that gateway was down, or after its restart. Nothing distinguishes it from run 2 until it sends a request or is paused and resumed. So it waits, and the log says what ends the wait.
 
+## Who writes in a migration
+
+The lineage does not show whether a gateway wrote for a client or for itself, as for a clone's copy. Adding that needs a format, and a new generation at the first write of a client.
+Keeping [the idle gateway](bugs/idle-gateway-failed-migrating-guest.md) from writing needs neither.
+
 ## The test
 
 The simulator's guests speak no virtio. So `crates/vhost/src/tests/migrations` runs the real device, request table and search of the lineage under a paused clock, with QEMU's messages from a seed.

@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use mirrorvol_core::{
     attachment::{Observation, list_competitors},
     id::{Name, VolumeId},
-    record::{Owner, StoredRecord},
+    record::{Availability, Owner, StoredRecord, VolumeRecord},
 };
 use mirrorvol_metadata::{Error, GatewayRegistration};
-use tokio::time::timeout;
+use mirrorvol_wire::LinkPool;
+use tokio::{task::JoinSet, time::timeout};
 
 use crate::daemon::Gateway;
 
@@ -25,6 +26,7 @@ pub async fn observe_volume(
     name: Name,
     owner: Option<Owner>,
     known_id: Option<VolumeId>,
+    links: LinkPool,
 ) -> Result<VolumeState, Error> {
     let Gateway { metadata, registration, .. } = &*gateway;
     let registered = timeout(REGISTRATION_TIMEOUT, registration.wait_until_registered());
@@ -50,6 +52,32 @@ pub async fn observe_volume(
         let entry = metadata.get_entry::<GatewayRegistration>(competitor).await?;
         observation.live_gateways.extend(entry.map(|it| (it.value.name, it.value.incarnation)));
     }
+    let record = &stored.record;
+    let owning_gateway = record.membership.owner.as_ref().and_then(Owner::get_gateway);
+    if record.attachments.is_migrating() && owning_gateway.is_some_and(|it| *it != gateway.name) {
+        observation.is_isolated = !can_reach_members(&links, record).await;
+    }
     observation.is_registered = registration.is_registered();
     Ok((Some(stored.into()), observation))
+}
+
+/// Returns whether enough members accept a connection to match the service of the present owner.
+async fn can_reach_members(links: &LinkPool, record: &VolumeRecord) -> bool {
+    let Some(head) = &record.membership.head else { return true };
+    let required_count = match record.status.report.availability {
+        Availability::Writable => record.specification.min_write_replicas.min(head.members.len()),
+        _ => 1,
+    };
+    let mut probes = JoinSet::new();
+    for member in &head.members {
+        let (links, node) = (links.clone(), member.node.clone());
+        probes.spawn(async move { links.probe_node(&node).await });
+    }
+    let mut reached_count = 0;
+    while reached_count < required_count
+        && let Some(result) = probes.join_next().await
+    {
+        reached_count += usize::from(result.unwrap_or(false));
+    }
+    reached_count >= required_count
 }

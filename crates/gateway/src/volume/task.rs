@@ -422,7 +422,8 @@ impl VolumeTask {
                 let owner =
                     volume.and_then(|volume| volume.get_status().record.membership.owner.clone());
                 let known_id = self.manager.get_record().map(|record| record.volume.id);
-                let read = observe_volume(gateway.clone(), name.clone(), owner, known_id);
+                let links = handle.shard.state.get_links().clone();
+                let read = observe_volume(gateway.clone(), name.clone(), owner, known_id, links);
                 self.call = Some(Box::pin(async { CallResult::Read(read.await) }));
             }
             Action::SwapRecord { stored, record } => {

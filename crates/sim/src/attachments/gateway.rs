@@ -266,6 +266,7 @@ impl GatewayProcess {
             metadata.iter_attachments().filter(|it| it.is_explicit() && it.gateway == self.name);
         let socket = SocketState::Listening { address: String::new() };
         Observation {
+            is_isolated: false,
             is_registered: true,
             is_confirmed: metadata.is_confirmed(),
             live_gateways: competitors

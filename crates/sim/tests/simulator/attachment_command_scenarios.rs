@@ -187,6 +187,61 @@ fn handover_closes_no_connection_of_a_writable_or_read_only_volume() {
     }
 }
 
+/// Both gateways have a connected writer, and gateway 1 owns the volume.
+fn hand_over_to_destination() -> Fixture {
+    let mut fixture = Fixture::start();
+    for gateway in [0, 1] {
+        let attachment = fixture.attach_writer(gateway, SOCKET, gateway == 1).unwrap();
+        fixture.open_connection(gateway, select_attachment(&attachment, 1), WRITABLE);
+    }
+    for is_waiting in [true, false] {
+        fixture.now += Duration::from_secs(1);
+        fixture.managers.get_mut(&1).unwrap().set_requests_waiting(is_waiting, fixture.now);
+        fixture.run_managers();
+    }
+    assert_eq!(get_owner_name(&fixture), Some(get_gateway_name(1)));
+    fixture
+}
+
+fn get_owner_name(fixture: &Fixture) -> Option<mirrorvol_core::id::Name> {
+    fixture.record.membership.owner.as_ref().map(|owner| owner.name.clone())
+}
+
+#[test]
+fn fenced_owner_of_a_migration_is_the_first_to_acquire_the_volume_again() {
+    for is_other_waiting in [false, true] {
+        let mut fixture = hand_over_to_destination();
+        fixture.managers.get_mut(&0).unwrap().set_requests_waiting(is_other_waiting, fixture.now);
+        // The fixture runs gateway 0 first.
+        let reader = fixture.build_attachment(1, SOCKET, Access::ReadOnly);
+        fixture.run_command(Command::Attach { attachment: reader, is_migration: false }).unwrap();
+        assert_eq!(get_owner_name(&fixture), Some(get_gateway_name(1)), "{is_other_waiting}");
+    }
+}
+
+#[test]
+fn gateway_of_a_migration_replaces_a_dead_owner_only_for_a_request() {
+    let mut fixture = hand_over_to_destination();
+    fixture.managers.remove(&1);
+    fixture.notify_gateways();
+    assert_eq!(get_owner_name(&fixture), Some(get_gateway_name(1)));
+    fixture.managers.get_mut(&0).unwrap().set_requests_waiting(true, fixture.now);
+    fixture.run_managers();
+    assert_eq!(get_owner_name(&fixture), Some(get_gateway_name(0)));
+}
+
+#[test]
+fn gateway_that_reaches_no_node_requests_no_handover() {
+    let mut fixture = hand_over_to_destination();
+    fixture.managers.get_mut(&0).unwrap().set_requests_waiting(true, fixture.now);
+    for (isolated_gateway, expected) in [(Some(0), 1), (None, 0)] {
+        fixture.isolated_gateway = isolated_gateway;
+        fixture.now += Duration::from_secs(1);
+        fixture.run_managers();
+        assert_eq!(get_owner_name(&fixture), Some(get_gateway_name(expected)));
+    }
+}
+
 #[test]
 fn repeated_command_changes_nothing_and_a_mistyped_id_is_refused() {
     let mut fixture = Fixture::start();

@@ -57,6 +57,8 @@ pub struct Fixture {
     pub is_metadata_down: bool,
     /// The metadata store answers reads, and refuses plain swaps.
     pub is_metadata_full: bool,
+    /// It reaches no node.
+    pub isolated_gateway: Option<GatewayIndex>,
     /// What each new owner reports. It confirms the record unless that is `Unavailable`.
     pub availability: Availability,
     /// The gateways that are registered and running.
@@ -75,6 +77,7 @@ impl Fixture {
             is_confirmed: true,
             is_metadata_down: false,
             is_metadata_full: false,
+            isolated_gateway: None,
             availability: Availability::Writable,
             managers: (0..3).map(create_manager).collect(),
             now: Duration::ZERO,
@@ -261,6 +264,7 @@ impl Fixture {
                     is_registered: true,
                     is_confirmed: self.is_confirmed,
                     live_gateways,
+                    is_isolated: self.isolated_gateway == Some(index),
                     sockets: own.map(|entry| (entry.id, state.clone())).collect(),
                 };
                 let stored = StoredRecord { revision: 1, record: record.clone() };

@@ -138,6 +138,9 @@ pub struct Observation {
     pub is_confirmed: bool,
     /// The registered gateways among `list_competitors`.
     pub live_gateways: Vec<(Name, Incarnation)>,
+    /// The other gateway of a migration owns the volume, and this one reaches too few of its members to
+    /// serve it as well.
+    pub is_isolated: bool,
     /// The sockets of this gateway's explicit attachments.
     pub sockets: Vec<(AttachmentId, SocketState)>,
 }

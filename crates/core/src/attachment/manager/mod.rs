@@ -24,8 +24,9 @@ use super::{
 use crate::{
     continuity::is_record_rolled_back,
     coordinator::CloseReason,
+    counter::Epoch,
     id::Name,
-    record::{Availability, VolumeRecord},
+    record::{Availability, Membership, VolumeRecord},
 };
 
 /// Lets the requests that waited for a takeover start before the volume is handed back.
@@ -67,6 +68,8 @@ pub struct AttachmentManager {
     has_waiting_requests: bool,
     /// Until when the gateway for which the volume was released gets to acquire it.
     handover_deadline: Option<Duration>,
+    /// The last gateway that has owned the volume without releasing it, or for which it was released.
+    last_gateway_owner: Option<(Name, Epoch)>,
     actions: VecDeque<Action>,
 }
 
@@ -82,6 +85,7 @@ impl AttachmentManager {
             read_time: None,
             has_waiting_requests: false,
             handover_deadline: None,
+            last_gateway_owner: None,
             actions: VecDeque::new(),
         }
     }
@@ -237,6 +241,7 @@ impl AttachmentManager {
 
     pub fn handle_owner_close(&mut self, reason: CloseReason, now: Duration) {
         (self.ownership, self.has_proof) = (Ownership::None, false);
+        self.follow_owner(reason == CloseReason::Released);
         // Its clients may have read a state that lacks acknowledged writes.
         let is_history_uncertain = matches!(
             reason,
@@ -329,7 +334,23 @@ impl AttachmentManager {
             self.refuse_connection(connection, refusal);
         }
         self.record = record;
+        self.follow_owner(false);
         self.demote_socket_writers();
+    }
+
+    /// Updates `last_gateway_owner` from the record. `is_released` tells that its owner has left since.
+    fn follow_owner(&mut self, is_released: bool) {
+        let Some(record) = &self.record else { return };
+        let Membership { epoch, handover_request, .. } = &record.membership;
+        let is_same_epoch = self.last_gateway_owner.as_ref().is_some_and(|it| it.1 == *epoch);
+        match get_owning_gateway(record).filter(|_| !is_released) {
+            Some(gateway) => self.last_gateway_owner = Some((gateway.clone(), *epoch)),
+            // The requester's ownership may end before this gateway has read of it.
+            None if is_same_epoch => {
+                self.last_gateway_owner = handover_request.clone().map(|name| (name, *epoch));
+            }
+            None => {}
+        }
     }
 
     fn demote_socket_writers(&mut self) {

@@ -19,6 +19,8 @@ use crate::{
 
 /// How long the gateway for which a volume was released gets to acquire it.
 const HANDOVER_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The same for the gateway of a migration from which a controller has taken it.
+const RETURN_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// Applies after a failure of the metadata store, unless a new connection waits.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -183,7 +185,9 @@ impl AttachmentManager {
             TakeoverDecision::OwnedBy(owner) => Plan::Wait(Refusal::InUse(owner)),
             // Others would take an unregistered gateway for dead, and displace it.
             _ if !observation.is_registered => Plan::Wait(Refusal::NotRegistered),
-            TakeoverDecision::Share => Plan::Follow { can_request_handover: true },
+            TakeoverDecision::Share => {
+                Plan::Follow { can_request_handover: !observation.is_isolated }
+            }
             TakeoverDecision::Yield
                 if now < *self.handover_deadline.get_or_insert(now + HANDOVER_GRACE_PERIOD) =>
             {
@@ -192,7 +196,34 @@ impl AttachmentManager {
                     false => Plan::Wait(Refusal::HandoverPending),
                 }
             }
+            _ if record.attachments.is_migrating() && self.must_defer(record, observation, now) => {
+                Plan::Follow { can_request_handover: false }
+            }
             TakeoverDecision::Acquire | TakeoverDecision::Yield => Plan::Acquire,
+        }
+    }
+
+    /// Returns whether this gateway of a migration leaves the free volume to the other. Any write here,
+    /// even for a snapshot, would fail the writes that the last owner has to repeat.
+    fn must_defer(
+        &mut self,
+        record: &VolumeRecord,
+        observation: &Observation,
+        now: Duration,
+    ) -> bool {
+        let mut openings = self.connections.openings.values();
+        let is_idle = !self.has_waiting_requests
+            && !openings.any(|it| matches!(it.request.client, Client::ByName(_)));
+        match &self.last_gateway_owner {
+            Some((name, _)) if *name == self.gateway => false,
+            // A controller has fenced it without a drain.
+            Some((name, epoch))
+                if *epoch < record.membership.epoch
+                    && observation.live_gateways.iter().any(|(other, _)| other == name) =>
+            {
+                is_idle || now < *self.handover_deadline.get_or_insert(now + RETURN_GRACE_PERIOD)
+            }
+            _ => is_idle,
         }
     }
 
