@@ -6,7 +6,7 @@ use mirrorvol_core::continuity::Continuity;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::record::ClusterRecord;
@@ -21,6 +21,10 @@ use crate::{
 
 /// How long a survey waits for further members. A takeover may be waiting for it.
 const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// How long a survey is repeated for a member that has outlasted an election, but does not answer in
+/// the new term yet. Without it, the election would count as an etcd restart until a later survey.
+const SURVIVOR_TIMEOUT: Duration = Duration::from_secs(1);
+const SURVIVOR_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Applies while a member that has not answered may show that the last etcd restart was none.
 const SURVEY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -78,7 +82,12 @@ impl ClusterMonitor {
         let change_count = self.transport.terms.get_change_count();
         let is_retry_due = self.state.lock().retry_time.is_some_and(|it| it <= Instant::now());
         if is_retry_due || self.state.lock().surveyed_count != Some(change_count) {
-            let answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+            let deadline = Instant::now() + SURVIVOR_TIMEOUT;
+            let mut answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+            while self.lacks_survivor(&answers) && Instant::now() < deadline {
+                sleep(SURVIVOR_RETRY_DELAY).await;
+                answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+            }
             self.extend_connections(&answers, change_count);
             let mut state = self.state.lock();
             if state.surveyed_count != Some(change_count) {
@@ -88,6 +97,22 @@ impl ClusterMonitor {
             (state.answers, state.surveyed_count) = (answers, Some(change_count));
         }
         Ok(change_count)
+    }
+
+    /// Returns whether the open connections could show that the last term continues an earlier one,
+    /// and `answers` do not.
+    fn lacks_survivor(&self, answers: &[MemberAnswer]) -> bool {
+        let member_count = self.transport.iter_endpoints().len();
+        let answered = Vec::from_iter(answers.iter().map(|answer| answer.terms.clone()));
+        let last_term = answered.iter().map(|terms| *terms.end()).max().unwrap_or_default();
+        let open = (0..member_count).filter_map(|index| {
+            self.transport.get_connection_number(index)?;
+            Some(self.transport.terms.get_first_term(index)?..=last_term)
+        });
+        let is_continued = |connections: &[_]| {
+            *find_continuous_terms(connections, member_count, last_term).start() < last_term
+        };
+        !is_continued(&answered) && is_continued(&Vec::from_iter(open))
     }
 
     /// A full etcd stores no terms, so the connections keep them through a rolling restart.

@@ -1,6 +1,6 @@
 //! The value of the cluster record, and the rules by which it changes.
 
-use std::{cmp::Ordering, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use mirrorvol_core::{
     continuity::{Continuity, Term, TermHistory, TermRange},
@@ -32,9 +32,7 @@ pub struct EtcdHistory {
     pub(crate) terms: TermHistory,
     /// A random number, which changes with the start of the latest range in `terms`.
     pub(crate) etcd_restart_id: u64,
-    /// The members of every quorum that has answered on connections from after the last etcd
-    /// restart. Any other may have been partitioned from a restored quorum, so it cannot close that
-    /// etcd restart alone.
+    /// Only a daemon of 0.2.0 reads it: the members that it lets dismiss the last etcd restart alone.
     pub(crate) etcd_restart_member_ids: Option<BTreeSet<u64>>,
     /// It and `waived_nodes` apply to the last etcd restart.
     pub(crate) witness_check: WitnessCheck,
@@ -89,16 +87,6 @@ impl EtcdHistory {
     pub fn set_witness_check(&mut self, check: WitnessCheck) {
         (self.witness_check, self.unchecked_etcd_restart_revision) = (check, None);
     }
-
-    fn add_range(&mut self, first: Term, last: Term) {
-        let previous_first = self.terms.get_latest().first;
-        self.terms.add_range(TermRange { first, last });
-        match self.terms.get_latest().first.cmp(&previous_first) {
-            Ordering::Greater => self.etcd_restart_member_ids = None,
-            Ordering::Less => self.etcd_restart_member_ids = Some(BTreeSet::new()),
-            Ordering::Equal => {}
-        }
-    }
 }
 
 impl ClusterRecord {
@@ -117,6 +105,7 @@ impl ClusterRecord {
     }
 
     /// Extends the history by the terms of `answers`, or marks the record if a member's log was replaced.
+    /// A single running member proves nothing, since it may have missed writes that a restored one lost.
     /// `etcd_restart_id` applies if the last etcd restart changes.
     pub fn apply_survey(
         &mut self,
@@ -140,30 +129,13 @@ impl ClusterRecord {
         let connections = Vec::from_iter(answers.iter().map(|answer| answer.terms.clone()));
         for connection in &connections {
             let terms = find_continuous_terms(&connections, member_count, *connection.end());
-            history.add_range(build_term(terms.start()), build_term(terms.end()));
-        }
-        let etcd_restart_term = history.terms.get_latest().first;
-        let later_answers =
-            answers.iter().filter(|it| build_term(it.terms.start()) >= etcd_restart_term);
-        let later_ids = BTreeSet::from_iter(later_answers.map(|it| it.status.header.member_id));
-        let previous_last = history.terms.get_previous().map(|range| range.last);
-        if previous_last.is_some() && later_ids.len() > member_count / 2 {
-            history.etcd_restart_member_ids =
-                Some(history.etcd_restart_member_ids.as_ref().unwrap_or(&later_ids) & &later_ids);
-        }
-        let etcd_restart_member_ids = history.etcd_restart_member_ids.clone();
-        for MemberAnswer { status, terms, .. } in answers {
-            let can_dismiss_etcd_restart = etcd_restart_member_ids
-                .as_ref()
-                .is_none_or(|it| it.contains(&status.header.member_id));
-            let min_term =
-                previous_last.filter(|_| can_dismiss_etcd_restart).unwrap_or(etcd_restart_term);
-            let last = build_term(terms.end());
-            history.add_range(build_term(terms.start()).max(min_term).min(last), last);
+            let (first, last) = (build_term(terms.start()), build_term(terms.end()));
+            history.terms.add_range(TermRange { first, last });
         }
         if history.terms.get_latest().first != previous_first {
             (history.etcd_restart_id, history.attestation) =
                 (etcd_restart_id, Attestation::default());
+            history.etcd_restart_member_ids = Some(BTreeSet::new());
         }
         if history.terms.get_latest().first > previous_first {
             history.set_witness_check(WitnessCheck::Pending);
@@ -215,7 +187,7 @@ mod tests {
     #[test]
     fn surviving_members_dismiss_the_etcd_restart_that_a_new_process_has_recorded() {
         let new_survey = &[(0, 3..=3), (1, 3..=3)];
-        assert_eq!(find_etcd_restart_term(&[new_survey, &[(1, 2..=3)]]), 0);
+        assert_eq!(find_etcd_restart_term(&[new_survey, &[(0, 2..=3), (1, 2..=3)]]), 0);
         let other_survey = &[(0, 3..=3), (2, 3..=3)];
         assert_eq!(
             find_etcd_restart_term(&[new_survey, other_survey, &[(1, 2..=3), (2, 2..=3)]]),
@@ -223,10 +195,12 @@ mod tests {
         );
     }
 
-    /// The documented limit: this equals the restart of one member of a working etcd.
+    /// Member 0 may be restored, and member 2 may have missed the writes that 0 and 1 committed.
     #[test]
-    fn restart_of_one_member_while_another_is_down_is_no_etcd_restart() {
-        assert_eq!(find_etcd_restart_term(&[&[(0, 3..=3), (2, 2..=3)]]), 0);
+    fn restart_of_one_member_while_another_is_down_is_an_etcd_restart() {
+        let survey = &[(0, 3..=3), (2, 2..=3)];
+        assert_eq!(find_etcd_restart_term(&[survey]), 3);
+        assert_eq!(find_etcd_restart_term(&[survey, &[(2, 2..=3)]]), 3);
     }
 
     #[test]

@@ -34,3 +34,19 @@ fn restart_of_two_members_is_an_etcd_restart_and_that_of_one_is_not() {
     cluster.resume(&["etcd-2"]);
     assert!(read_terms().first > term, "a surviving minority hides the etcd restart");
 }
+
+#[test]
+fn restart_of_one_member_while_another_is_down_is_an_etcd_restart() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    let client = cluster.connect_etcd();
+    let read_terms = || wait_until("etcd answers", || Disk::block_on(client.check_cluster())).terms;
+    cluster.move_etcd_leader("etcd-0");
+    let term = read_terms().last;
+    cluster.kill(&["etcd-0", "etcd-1"]);
+    cluster.start_processes(&["etcd-0"]);
+    let terms = wait_until("etcd has a new term", || {
+        let terms = read_terms();
+        (terms.last > term).then_some(terms).ok_or(terms)
+    });
+    assert!(terms.first > term, "one surviving member hides the etcd restart");
+}

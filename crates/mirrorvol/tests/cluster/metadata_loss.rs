@@ -395,10 +395,15 @@ fn rejoin_etcd_member(cluster: &TestCluster, arguments: &str) {
     let peer_url = cluster.read_manifest_field("etcd-0", "peer_url");
     cluster.run_etcdctl("etcd-1", &["member", "add", "etcd-0", "--peer-urls", &peer_url]);
 
+    let previous_count = cluster.count_identifications("controller-0");
     let etcd = EtcdProcess::start(arguments, "--initial-cluster-state=existing");
     cluster.run_etcdctl("etcd-0", &["endpoint", "health"]);
+    cluster.wait_for_identification("controller-0", previous_count);
     drop(etcd);
+    let previous_count = cluster.count_identifications("controller-0");
     cluster.start_processes(&["etcd-0"]);
+    // Until the member serves, the failure of another one is a loss of the quorum.
+    cluster.wait_for_identification("controller-0", previous_count);
 }
 
 #[test]
@@ -419,16 +424,38 @@ fn init_on_a_lost_etcd_does_not_hide_the_loss() {
 
 #[test]
 fn write_that_needs_an_ejection_waits_for_the_quorum() {
+    check_ejection_without_a_quorum(false);
+}
+
+/// The restarted member may have been restored, and the running one may have lagged.
+#[test]
+fn write_that_needs_an_ejection_waits_for_its_node_after_a_crash_of_the_quorum() {
+    check_ejection_without_a_quorum(true);
+}
+
+fn check_ejection_without_a_quorum(has_crashed: bool) {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     cluster.create_volume(VOLUME, VOLUME_BYTES);
     let disk = cluster.attach(VOLUME);
     disk.write(get_region(0));
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    cluster.kill(&["etcd-0", "etcd-1", NODE_C]);
+    cluster.wait_for_identification("controller-0", 2);
+    match has_crashed {
+        true => cluster.kill(&["etcd-0", "etcd-1"]),
+        false => cluster.pause(&["etcd-0", "etcd-1"]),
+    }
+    cluster.kill(&[NODE_C]);
     let write = disk.spawn_write(get_region(0));
     cluster.assert_refused(&["volume", "status", VOLUME], "etcd is unavailable");
     assert!(!write.is_finished());
-    cluster.start_processes(&["etcd-0"]);
+    if has_crashed {
+        cluster.start_processes(&["etcd-0"]);
+        cluster.wait_for_status_text(&format!("--without {NODE_C}"));
+        assert!(!write.is_finished());
+        cluster.start_processes(&[NODE_C]);
+    } else {
+        cluster.resume(&["etcd-0"]);
+    }
     Disk::block_on(write).unwrap().unwrap();
     cluster.start_processes(&[NODE_C]);
     cluster.detach(VOLUME, disk);
