@@ -111,6 +111,11 @@ struct AcceptedConnection {
 }
 
 impl AcceptedConnection {
+    fn new(request: OpenRequest, attachment: ListEntry, follows_interruption: bool) -> Self {
+        let (follows_hangup, answer_time) = (false, Duration::ZERO);
+        Self { request, attachment, follows_interruption, follows_hangup, answer_time }
+    }
+
     fn has_binding(&self, binding: &Binding) -> bool {
         let own = self.request.client.build_binding(&self.attachment);
         own.is_some_and(|own| own.id == binding.id && own.replaces_binding(binding))
@@ -274,8 +279,7 @@ impl Connections {
         access: Access,
     ) -> Option<Binding> {
         let Opening { request, .. } = self.openings.remove(&connection).expect("it is opening");
-        let (attachment, answer_time) =
-            (ListEntry { access, ..entry.build_list_entry() }, Duration::ZERO);
+        let attachment = ListEntry { access, ..entry.build_list_entry() };
         let binding = request.client.build_binding(&attachment);
         let (mut follows_interruption, mut follows_hangup) = (false, false);
         if let Some(binding) = &binding {
@@ -291,14 +295,8 @@ impl Connections {
             self.bindings.push(binding.clone());
             self.disconnected_ids.remove(&entry.id);
         }
-        let accepted = AcceptedConnection {
-            request,
-            attachment,
-            follows_interruption,
-            follows_hangup,
-            answer_time,
-        };
-        self.accepted.insert(connection, accepted);
+        let accepted = AcceptedConnection::new(request, attachment, follows_interruption);
+        self.accepted.insert(connection, AcceptedConnection { follows_hangup, ..accepted });
         binding
     }
 
@@ -335,14 +333,7 @@ impl Connections {
         let attachment = ListEntry { id, gateway, principal, access, alias, listed_epoch };
         let expected_volume = Some(retained.volume_id);
         let request = OpenRequest { client, new_id: id, expected_volume, certificate_serial: None };
-        let (follows_hangup, answer_time) = (false, Duration::ZERO);
-        let accepted = AcceptedConnection {
-            request,
-            attachment,
-            follows_interruption,
-            follows_hangup,
-            answer_time,
-        };
+        let accepted = AcceptedConnection::new(request, attachment, follows_interruption);
         self.accepted.insert(connection, accepted);
     }
 
