@@ -16,4 +16,7 @@ So a majority that still has the gateway's head shows that no command has succee
 
 A confirmation counts for 1 s, so that reads need no second round trip, and the command waits that long. This assumes that the gateway's monotonic clock runs, which a suspended machine's does not.
 
+**The cost is that every later generation counts as a revocation.** A reader fails after `io_timeout` if its gateway alone is cut off from etcd while the volume changes its owner or members, or if etcd and a majority of the members are down.
+A gateway may ask a node only for reads, whose replies show a generation's id and no content of it, so a mark needs a new message and a new field on the replicas. `reader_of_a_gateway_without_etcd_outlasts_an_unrelated_generation` is the expected failure.
+
 Two gaps remain. A majority of the members that shares the gateway's partition keeps confirming after the volume was repaired without them. And a gateway that returns only after a rebuild of etcd stores the attachments that it still serves again.

@@ -7,6 +7,8 @@
 //!
 //! No process survives a restart of the host, so nothing is synced.
 
+mod forked_workers;
+
 use std::{
     collections::BTreeSet,
     fs::{self, DirBuilder, File},
@@ -23,6 +25,7 @@ use mirrorvol_core::{
 use parking_lot::Mutex;
 use rustix::process::geteuid;
 
+use self::forked_workers::WorkerConnection;
 use crate::process::list_exited;
 
 const DIRECTORY_NAME: &str = "mirrorvol-bindings";
@@ -53,6 +56,7 @@ pub struct HostTable {
     /// The names that may have a binding of this gateway. Sweeping the others would make a host's
     /// work grow with the square of its gateways.
     swept_names: Mutex<BTreeSet<String>>,
+    worker_connections: Mutex<Vec<WorkerConnection>>,
 }
 
 fn format_binding(Binding { process, id, gateway, kind }: &Binding) -> String {
@@ -102,7 +106,12 @@ impl HostTable {
     pub fn open(nbd_socket: &Path, gateway: &Name) -> Result<Self, HostTableError> {
         let directory = nbd_socket.with_file_name(DIRECTORY_NAME);
         let swept_names = Mutex::new(list_directory(&directory).into_iter().flatten().collect());
-        let table = Self { directory, gateway: gateway.clone(), swept_names };
+        let table = Self {
+            directory,
+            gateway: gateway.clone(),
+            swept_names,
+            worker_connections: Mutex::default(),
+        };
         let result = create_directory(&table.directory).and_then(|()| {
             let is_own = fs::symlink_metadata(&table.directory)?.uid() == geteuid().as_raw();
             is_own.then_some(()).ok_or(ErrorKind::PermissionDenied.into())

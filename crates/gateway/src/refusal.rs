@@ -46,7 +46,9 @@ pub fn explain_refusal(name: &Name, gateway: &Name, refusal: &attachment::Refusa
     let reason = match refusal {
         MissingVolume => return describe_missing_volume(name),
         Unavailable(availability) => format!("{}; {status}", describe_availability(availability)),
-        Fenced => format!("{refusal}; restart it, or {attach} and use that URI"),
+        Fenced => format!(
+            "{refusal}; restart it (for a forked worker, its parent), or {attach} and use that URI"
+        ),
         Detached => format!("{refusal}; {attach}, and start a new client on its URI"),
         InUse(_) => format!("{refusal}; run `mirrorvol volume detach {name}`, or {takeover}"),
         EarlierConnection => {

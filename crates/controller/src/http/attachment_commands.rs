@@ -44,8 +44,16 @@ pub async fn execute_command(
     command: &Command,
 ) -> Result<(), Failure> {
     let history_id = compute_history_id(context.metadata.check_cluster().await?);
+    let condition: ReplicaCondition = match command {
+        Command::Evacuate(gateway)
+            if !context.read_volume(name).await?.record.may_have_client_on(gateway) =>
+        {
+            VolumeRecord::is_list_stored
+        }
+        _ => VolumeRecord::is_list_durable,
+    };
     write_command(context, name, command).await?;
-    wait_for_list(context, name, VolumeRecord::is_list_durable).await?;
+    wait_for_list(context, name, condition).await?;
     // Absent nodes may have a later generation, and with it a list, that a restored record lacks.
     let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
     let cause = loop {

@@ -181,6 +181,14 @@ impl VolumeRecord {
         }
     }
 
+    /// Returns whether `gateway` has an attachment, or may still send the write of a detached client.
+    /// Only the owner that committed the head sends writes.
+    pub fn may_have_client_on(&self, gateway: &Name) -> bool {
+        let head_gateway = self.membership.head.as_ref().and_then(|head| head.gateway.as_ref());
+        self.attachments.has_gateway(gateway)
+            || (head_gateway == Some(gateway) && !self.is_clean_release())
+    }
+
     /// Returns whether `required_count` members have the list, or all that are not removed.
     fn has_list_on_members(&self, required_count: usize, replicas: &[ReplicaDetails]) -> bool {
         let list = self.attachments.build_list();

@@ -6,7 +6,7 @@ mod task;
 use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_core::{
-    attachment::{Access, ConnectionId, OpenRequest, RetainedConnection},
+    attachment::{Access, Client, ConnectionId, OpenRequest, RetainedConnection, WriterScope},
     id::Name,
     record::VolumeRecord,
 };
@@ -95,8 +95,13 @@ impl VolumeConnection {
         gateway: &Arc<Gateway>,
         name: &Name,
         connection: Arc<Connection>,
-        request: OpenRequest,
+        mut request: OpenRequest,
     ) -> Result<(Self, OpenedVolume), Refusal> {
+        if let Client::ByName(process) | Client::ById { scope: WriterScope::Process(process), .. } =
+            &mut request.client
+        {
+            gateway.get_host_table().classify_worker(name.as_str(), process, &connection).await;
+        }
         let (sender, receiver) = oneshot::channel();
         let volume =
             send_message(gateway, name.clone(), Message::Open(connection.clone(), request, sender));

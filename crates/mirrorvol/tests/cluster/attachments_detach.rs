@@ -243,6 +243,18 @@ fn detach_needs_no_operator_after_the_loss_of_a_rack_and_the_gateway() {
 }
 
 #[test]
+fn failed_detach_of_a_read_only_volume_fails_only_the_evacuation_of_its_own_gateway() {
+    let cluster = TestCluster::start_for_guests();
+    let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &[]).1);
+    guest.write_block(1);
+    cluster.wait_for_state("vm", VolumeState::Healthy);
+    cluster.kill(&["gateway-0", NODES[0], NODES[1]]);
+    cluster.assert_refused(&["volume", "detach", "vm"], UNCONFIRMED);
+    cluster.run(&["gateway", "evacuate", "gateway-1", "--yes"]);
+    cluster.assert_refused(&["gateway", "evacuate", "gateway-0", "--yes"], UNCONFIRMED);
+}
+
+#[test]
 fn failed_commands_do_not_prolong_the_outage_of_a_running_guest() {
     let cluster = TestCluster::start_for_guests();
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);

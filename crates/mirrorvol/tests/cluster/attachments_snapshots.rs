@@ -10,6 +10,7 @@ use std::{
 };
 
 use mirrorvol_bench::client::{Client, NbdUri};
+use mirrorvol_metadata::SnapshotSocket;
 
 use crate::{
     attachments::start_with_etcd_proxy,
@@ -139,6 +140,17 @@ fn reader_of_an_unregistered_gateway_is_served_until_the_evacuation() {
     });
     cluster.run(&["gateway", "evacuate", "gateway-0", "--yes"]);
     assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the evacuated reader is served");
+}
+
+/// Known issue: the members do not show whether a generation has ended a snapshot's attachment.
+#[test]
+#[should_panic(expected = "the attached reader has stopped")]
+fn reader_of_a_gateway_without_etcd_outlasts_an_unrelated_generation() {
+    let (cluster, _is_reachable, _, reader) = start_isolated_reader();
+    let uri = cluster.get_uri("gateway-1", VOLUME);
+    wait_until("a guest starts", || Guest::try_start(&uri, |it| it)).write_block(1);
+    thread::sleep(SnapshotSocket::LEASE_DURATION);
+    assert!(Disk::block_on(reader.read(0, 4096)).is_ok(), "the attached reader has stopped");
 }
 
 #[test]

@@ -223,7 +223,7 @@ struct ForkingForwarder(Child);
 
 impl ForkingForwarder {
     const SCRIPT: &str = "
-import contextlib, select, socket, socketserver, sys
+import contextlib, os, select, socket, socketserver, sys, time
 
 class Handler(socketserver.BaseRequestHandler):
     def handle(self):
@@ -239,10 +239,14 @@ class Handler(socketserver.BaseRequestHandler):
 
     def finish(self):
         print(flush=True)
+        self.request.close()
+        while sys.argv[3] == 'true' and os.getppid() == parent_pid:
+            time.sleep(0.1)
 
 class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
     pass
 
+parent_pid = os.getpid()
 server = Server(sys.argv[1], Handler)
 print(flush=True)
 server.serve_forever()
@@ -250,8 +254,16 @@ server.serve_forever()
 
     /// Returns once `listen_path` accepts connections.
     fn start(listen_path: &str, target: &NbdUri) -> Self {
+        Self::start_with_lifetime(listen_path, target, false)
+    }
+
+    /// With `keeps_workers`, each worker runs until the forwarder exits.
+    fn start_with_lifetime(listen_path: &str, target: &NbdUri, keeps_workers: bool) -> Self {
         let mut command = Command::new("python3");
-        command.args(["-c", Self::SCRIPT, listen_path]).arg(get_socket(target));
+        command
+            .args(["-c", Self::SCRIPT, listen_path])
+            .arg(get_socket(target))
+            .arg(keeps_workers.to_string());
         let mut forwarder = Self(command.stdout(Stdio::piped()).spawn().unwrap());
         forwarder.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         forwarder
@@ -315,6 +327,29 @@ fn guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name() {
     let _forwarder = ForkingForwarder::start(&listen_path, &uri);
     let is_written = wait_until("the write has a result", || former.poll_request().ok_or(()));
     assert!(!is_written, "the former guest has written");
+}
+
+/// Each worker keeps running after its connection has ended, as those of a process pool do.
+#[test]
+fn running_sibling_of_an_interrupted_writer_only_reads() {
+    for is_attached in [false, true] {
+        let cluster = TestCluster::start_for_guests();
+        let target = match is_attached {
+            true => cluster.create_attachment("vm", "gateway-0", &[]).1,
+            false => cluster.get_uri("gateway-0", "vm"),
+        };
+        let listen_path = cluster.get_scratch_path("forwarder.sock");
+        let _forwarder = ForkingForwarder::start_with_lifetime(&listen_path, &target, true);
+        let uri = NbdUri::from_socket(listen_path, &target.export);
+        let connect = || Disk::block_on(Client::connect(&uri, Duration::ZERO));
+        let first = connect().unwrap();
+        assert!(!first.is_read_only());
+        assert!(connect().unwrap().is_read_only());
+        cluster.kill(&["gateway-0"]);
+        cluster.start_processes(&["gateway-0"]);
+        let second = wait_until("the gateway accepts a connection", connect);
+        assert!(second.is_read_only(), "is_attached={is_attached}");
+    }
 }
 
 #[test]

@@ -32,9 +32,11 @@ impl ProcessIdentity {
             == (&other.boot_id, other.pid, other.start_ticks)
     }
 
-    /// A process and its forked workers share their bindings.
+    /// The workers that have the same `parent` share their bindings. That process has its own.
     pub fn is_same_client(&self, other: &Self) -> bool {
-        self.is_same_process(other) || self.get_client() == other.get_client()
+        self.is_same_process(other)
+            || (self.parent.is_some()
+                && (&self.boot_id, self.parent) == (&other.boot_id, other.parent))
     }
 
     /// Returns the parent of a forked worker, and any other process itself.
