@@ -24,6 +24,9 @@ After a crash of the destination's gateway, two runs give it the same messages, 
 QEMU passes the open file of its memory, so a lock of that open file description belongs to QEMU too. It outlasts the gateway, ends with QEMU, and is not migrated.
 The gateway takes it when it sees the guest run. A missing lock only makes a write wait.
 
+A tester (a model) found two guests that had run and still waited. One had moved its ring to another NUMA node's file, so now each file is locked (`evidence_of_a_running_guest_outlasts_a_move_of_its_ring_to_another_file`).
+The other had run under version 0.2.0, whose gateway was then stopped for the upgrade. So before format 7, an own write after the last foreign one counts as evidence. Afterwards it does not, since a clone's copy can make that write.
+
 What remains is a guest that first ran at the destination while that gateway was down, or after its restart. Nothing distinguishes it from run 2 until it sends a request or is paused and resumed. So it waits, and the log says what ends the wait.
 
 ## Who writes in a migration

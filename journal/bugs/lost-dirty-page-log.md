@@ -36,3 +36,11 @@
 | Only the destination's question | A source that stops after a complete migration, and before `cont`, causes a refusal |
 | Kill the refused QEMU | It may hold the only copy of the guest, and the gateway would need that privilege |
 | Delete the marker | Version 0.2.0 sets and checks nothing else during a rolling upgrade, and a snapshot's attachment is in no volume's record |
+
+A tester (a model) then found three faults of the first version:
+
+| fault | fix | test |
+| --- | --- | --- |
+| A guest that was saved to a file had neither an entry nor a marker, and ran with 906 stale pages | The marker stays unless the record lists the guest's only possible destination | `memory_that_was_saved_without_a_destination_is_refused_if_its_log_was_lost` |
+| A source that had only lost etcd caused a refusal after 8 s | The guest waits while that gateway is not registered | `guest_waits_for_a_source_that_has_lost_its_registration_and_then_starts` |
+| A guest that booted at the destination after its source's QEMU had died was refused | Unused queues discard the entry | `guest_boots_at_the_destination_after_the_death_of_its_source` |

@@ -3,12 +3,12 @@
 use std::{future::pending, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
-    attachment::{Attachments, UnreadLog},
+    attachment::{Attachment, Attachments, UnreadLog},
     format::Feature,
-    id::AttachmentId,
+    id::{AttachmentId, Name},
     record::VolumeRecord,
 };
-use mirrorvol_metadata::Error;
+use mirrorvol_metadata::{Error, GatewayRegistration};
 use mirrorvol_vhost::{Device, LogEvidence, LogState, MigrationDecisions, MigrationStatus};
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
@@ -20,8 +20,10 @@ use crate::{attached_exports::AttachedExport, daemon::Gateway};
 
 /// A guest's requests wait this long for etcd at the start of a migration, and then use the marker.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a source gets to answer while etcd works. It exceeds the pause of a reload.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a source gets to answer while its gateway is registered. It exceeds a gateway's lease.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
+/// After this long, a waiting guest is reported.
+const REPORT_DELAY: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -43,6 +45,15 @@ struct Period {
     destination_ids: Vec<AttachmentId>,
     /// The record may have one of its entries.
     has_entries: bool,
+}
+
+/// What a destination has learned of its sources.
+enum Answer {
+    Confirmed,
+    /// Each has a registered gateway, or is detached.
+    Silent,
+    /// This gateway is not registered.
+    Absent(Name),
 }
 
 impl DirtyLogs {
@@ -133,7 +144,13 @@ impl DirtyLogs {
             let addition = self.update_attachments(|attachments| {
                 ids.iter().for_each(|&id| attachments.add_unread_log(id, log.clone()));
             });
-            if ids.is_empty() || matches!(timeout(PERMIT_TIMEOUT, addition).await, Ok(Ok(()))) {
+            let is_stored =
+                ids.is_empty() || matches!(timeout(PERMIT_TIMEOUT, addition).await, Ok(Ok(())));
+            // Any other guest may be moving to a file, or to a socket that has no entry.
+            let has_known_destination = !period.destination_ids.is_empty()
+                && source.is_writer()
+                && !record.attachments.is_shared();
+            if is_stored && has_known_destination {
                 evidence = LogEvidence::Record;
             }
         }
@@ -192,20 +209,32 @@ impl DirtyLogs {
         self.decisions.send_modify(|it| it.is_memory_current = Some(verdict));
     }
 
-    /// Returns whether each source has confirmed that QEMU has read its log.
+    /// Returns whether each source has confirmed that QEMU has read its log. A source's gateway that is
+    /// not registered may only be cut off from etcd, and answer later. So the guest waits for it.
     async fn wait_for_sources(&self, has_used_queues: bool) -> bool {
-        let (id, mut delay) = (self.attached.attachment.id, MIN_POLL_INTERVAL);
-        let mut deadline = None;
+        let (mut delay, mut deadline) = (MIN_POLL_INTERVAL, None);
+        let mut report_time = Some(Instant::now() + REPORT_DELAY);
         while !self.decisions.is_closed() {
-            let (mut is_waiting, start_time) = (false, Instant::now());
-            let query =
-                |it: &mut Attachments| is_waiting = it.query_unread_logs(id, has_used_queues);
-            match self.update_attachments(query).await {
-                Ok(()) if !is_waiting => return true,
-                Ok(()) if *deadline.get_or_insert(Instant::now() + ANSWER_TIMEOUT) < start_time => {
-                    break;
+            let start_time = Instant::now();
+            match self.query_sources(has_used_queues).await {
+                Ok(Answer::Confirmed) => return true,
+                Ok(Answer::Silent) => {
+                    if *deadline.get_or_insert(Instant::now() + ANSWER_TIMEOUT) < start_time {
+                        break;
+                    }
                 }
-                Ok(()) => {}
+                Ok(Answer::Absent(gateway)) => {
+                    deadline = None;
+                    if report_time.take_if(|time| *time < start_time).is_some() {
+                        self.decisions.send_modify(|it| it.is_overdue = true);
+                        tracing::error!(
+                            volume = %self.attached.volume,
+                            "a migrated guest's memory may be stale, so it waits for the source's \
+                             gateway {gateway}. If that gateway runs, reconnect it to etcd. \
+                             Otherwise kill this QEMU, and continue the guest at the source"
+                        );
+                    }
+                }
                 // The sources may not have reached etcd either.
                 Err(_) => deadline = None,
             }
@@ -213,6 +242,21 @@ impl DirtyLogs {
             delay = (delay * 2).min(RETRY_DELAY);
         }
         false
+    }
+
+    async fn query_sources(&self, has_used_queues: bool) -> Result<Answer, Error> {
+        let mut sources = Vec::new();
+        self.update_attachments(|attachments| {
+            let ids = attachments.query_unread_logs(self.attached.attachment.id, has_used_queues);
+            sources = Vec::from_iter(ids.into_iter().map(|id| attachments.find_by_id(id).cloned()));
+        })
+        .await?;
+        for Attachment { gateway, .. } in sources.iter().flatten() {
+            if self.gateway.metadata.get_entry::<GatewayRegistration>(gateway).await?.is_none() {
+                return Ok(Answer::Absent(gateway.clone()));
+            }
+        }
+        Ok(if sources.is_empty() { Answer::Confirmed } else { Answer::Silent })
     }
 
     /// Ends the attachment of a guest that was refused, so that it never reaches the volume.

@@ -8,6 +8,7 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{ClientConnection, ClientRequest},
+    format::{ActiveFormat, Feature},
     id::Name,
     record::{IoLimits, VolumeRecord},
 };
@@ -76,6 +77,7 @@ pub struct VolumeExport {
     /// The size that the client was told, unless its protocol announces growth.
     fixed_size_bytes: Option<u64>,
     suspender: Suspender,
+    active_format: ActiveFormat,
 }
 
 impl VolumeExport {
@@ -84,8 +86,16 @@ impl VolumeExport {
         opened: Arc<VolumeConnection>,
         fixed_size_bytes: Option<u64>,
         suspender: Suspender,
+        active_format: ActiveFormat,
     ) -> Self {
-        Self { name, record: opened.volume.record.subscribe(), opened, fixed_size_bytes, suspender }
+        Self {
+            name,
+            record: opened.volume.record.subscribe(),
+            opened,
+            fixed_size_bytes,
+            suspender,
+            active_format,
+        }
     }
 
     /// Returns the runtime of the volume's shard.
@@ -119,7 +129,10 @@ impl VolumeExport {
         };
         if batch[..count].iter().any(|it| it.first_attempt == Some(FirstAttempt::Unconfirmed)) {
             let record = self.record.borrow().clone();
-            volume.clients.set_migrating(record.is_none_or(|it| it.attachments.is_migrating()));
+            let is_migrating = record.is_none_or(|it| it.attachments.is_migrating());
+            // Until the finalization, the last process of this gateway may have been version 0.2.0.
+            let trusts_own_writes = !self.active_format.is_enabled(Feature::UnreadLogs);
+            volume.clients.set_migration_state(is_migrating, trusts_own_writes);
         }
         let requests =
             batch.drain(..count).map(|Submission { tag, request, first_attempt, .. }| {

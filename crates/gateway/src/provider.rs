@@ -378,8 +378,13 @@ impl VolumeProvider {
         self.participant.iter().for_each(|it| it.set_description(format!("volume {name}")));
         let (name, opened) = self.opened.get_or_init(|| (name, opened.into())).clone();
         let fixed_size_bytes = (self.transport != Transport::VhostUser).then_some(size_bytes);
-        let export =
-            VolumeExport::new(name, opened, fixed_size_bytes, self.gateway.suspender.clone());
+        let export = VolumeExport::new(
+            name,
+            opened,
+            fixed_size_bytes,
+            self.gateway.suspender.clone(),
+            self.gateway.metadata.get_active_format().clone(),
+        );
         GatewayExport::Volume { export, _charge: charge }
     }
 

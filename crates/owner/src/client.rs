@@ -45,8 +45,8 @@ impl VolumeClients {
         self.edit_requests(|requests, sink, _| requests.withdraw_requests(id, sink));
     }
 
-    pub fn set_migrating(&self, is_migrating: bool) {
-        self.edit_requests(|requests, _, _| requests.set_migrating(is_migrating));
+    pub fn set_migration_state(&self, is_migrating: bool, trusts_own_writes: bool) {
+        self.edit_requests(|it, _, _| it.set_migration_state(is_migrating, trusts_own_writes));
     }
 
     /// Submits tagged requests in order. Returns false if they wait for an ownership.

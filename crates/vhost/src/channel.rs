@@ -7,14 +7,14 @@ use std::{
     fs::File,
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
-    os::fd::AsFd,
+    os::fd::{AsFd, BorrowedFd},
     sync::Arc,
     time::Duration,
 };
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, send, sendmsg,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
@@ -128,19 +128,14 @@ pub async fn send_reply(
 }
 
 /// Asks the front end to read the configuration again. The caller repeats that until it has.
-pub fn send_config_change(backend_channel: &File) {
+///
+/// `descriptors` stay open until the front end reads this message, and then discards them.
+pub fn send_config_change(backend_channel: &File, descriptors: &[BorrowedFd]) {
     let request = BackendReq::CONFIG_CHANGE_MSG.into();
     let header = Header { request, flags: PROTOCOL_VERSION, size: 0 };
-    send(backend_channel, header.as_bytes(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
-}
-
-/// Queues both descriptors at the front end, behind a message that never ends. So they stay open for
-/// as long as the front end does.
-pub fn lend_sockets(backend_channel: &File, socket: &UnixStream) {
-    let descriptors = [backend_channel.as_fd(), socket.as_fd()];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    control.push(SendAncillaryMessage::ScmRights(descriptors));
     let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-    sendmsg(backend_channel, &[IoSlice::new(&[0])], &mut control, flags).ok();
+    sendmsg(backend_channel, &[IoSlice::new(header.as_bytes())], &mut control, flags).ok();
 }

@@ -1,5 +1,5 @@
-//! The evidence of an unread dirty page log where the volume's record cannot hold it: before format 7,
-//! for a snapshot, and while etcd takes no write. Version 0.2.0 sets and checks only this.
+//! The evidence of an unread dirty page log wherever the volume's record does not list the destination,
+//! or cannot hold the evidence. Version 0.2.0 sets and checks only this.
 //!
 //! QEMU always sends the used rings after their device has stopped. **While a queue stores under this
 //! evidence, its used ring's flags name the memory that it is in.** Only a stop that the device answers,

@@ -10,11 +10,11 @@
 //!
 //! See `journal/bugs/lost-dirty-page-log.md`.
 
-use std::time::Duration;
+use std::{os::fd::AsFd, time::Duration};
 
 use tokio::{sync::watch, time::sleep};
 
-use crate::{channel::lend_sockets, device::Device, error::DeviceError, queue::Queue};
+use crate::{channel::send_config_change, device::Device, error::DeviceError, queue::Queue};
 
 /// Neither QEMU's read of the log nor a request behind untaken ones causes a notification.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -58,6 +58,8 @@ pub struct MigrationDecisions {
     /// Applies to the `LogState::Storing` with this number.
     pub permit: Option<(u64, LogEvidence)>,
     pub is_memory_current: Option<bool>,
+    /// A source has not answered in time, so the memory is probably stale.
+    pub is_overdue: bool,
 }
 
 pub(crate) struct Migration {
@@ -65,6 +67,7 @@ pub(crate) struct Migration {
     /// The permit for `log`.
     pub evidence: Option<LogEvidence>,
     pub is_memory_current: Option<bool>,
+    is_blocked: bool,
     period_count: u64,
     status: watch::Sender<MigrationStatus>,
     decisions: (watch::Sender<MigrationDecisions>, watch::Receiver<MigrationDecisions>),
@@ -72,9 +75,10 @@ pub(crate) struct Migration {
 
 impl Default for Migration {
     fn default() -> Self {
-        let (log, evidence, is_memory_current, period_count, status) = Default::default();
+        let (log, evidence, is_memory_current, is_blocked, period_count, status) =
+            Default::default();
         let decisions = watch::channel(MigrationDecisions::default());
-        Self { log, evidence, is_memory_current, period_count, status, decisions }
+        Self { log, evidence, is_memory_current, is_blocked, period_count, status, decisions }
     }
 }
 
@@ -113,12 +117,15 @@ impl Device {
 
     /// Precedes each reply, and follows the end of the rings that its message has stopped.
     pub fn update_migration(&mut self) -> Result<(), DeviceError> {
-        let MigrationDecisions { permit, is_memory_current } =
+        let MigrationDecisions { permit, is_memory_current, is_overdue } =
             *self.migration.decisions.1.borrow_and_update();
         let verdict = &mut self.migration.is_memory_current;
         *verdict = verdict.or(is_memory_current).or(self.has_run.then_some(true));
         if *verdict == Some(false) {
             return Err(DeviceError::StaleMemory);
+        }
+        if is_overdue && self.is_awaiting_verdict() {
+            self.block_front_end();
         }
         self.update_presence();
         let log = self.find_log_state();
@@ -164,11 +171,13 @@ impl Device {
         }
     }
 
-    /// Keeps the guest paused until its front end exits, even after the end of this process. QEMU
-    /// would run it once the connection has closed.
-    pub fn block_front_end(&self) {
-        if let Some(backend_channel) = &self.backend_channel {
-            lend_sockets(backend_channel, &self.socket);
+    /// Keeps the guest paused even after the end of this process. QEMU would run it once the connection
+    /// has closed, and reads no announcement while it waits for a reply.
+    pub fn block_front_end(&mut self) {
+        if let Some(channel) = &self.backend_channel
+            && !std::mem::replace(&mut self.migration.is_blocked, true)
+        {
+            send_config_change(channel, &[channel.as_fd(), self.socket.as_fd()]);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! reconnection QEMU starts the queues even of a paused copy, and never stops them. Any other start
 //! comes from a running guest, and so does a change of the driver's indexes.
 //!
-//! A later process of the gateway needs that evidence too. It is a lock on the open file of the
+//! A later process of the gateway needs that evidence too. It is a lock on each open file of the
 //! guest's memory, which the front end shares. So it lasts as long as the front end, and no copy has it.
 
 use std::{fs::File, os::fd::AsRawFd};
@@ -25,11 +25,6 @@ fn control_lock(file: &File, attachment_id: u64, command: i32, lock_type: i32) -
 }
 
 impl Device {
-    fn find_ring_file(&self) -> Option<&File> {
-        let mut layouts = self.queues.iter().filter_map(Queue::get_layout);
-        layouts.find_map(|layout| self.memory.find_file(layout.used))
-    }
-
     /// Examines the queues, and records that the guest runs.
     pub(crate) fn update_presence(&mut self) {
         if self.may_be_paused {
@@ -44,17 +39,19 @@ impl Device {
         if is_running && !self.has_run && self.has_active_queue() {
             self.has_run = true;
             // Without the lock a later process only waits for other evidence.
-            self.find_ring_file().and_then(|it| {
-                control_lock(it, self.attachment_id, libc::F_OFD_SETLK, libc::F_RDLCK)
-            });
+            for (_, file) in self.memory.iter_regions() {
+                control_lock(file, self.attachment_id, libc::F_OFD_SETLK, libc::F_RDLCK);
+            }
         }
     }
 
     /// Adopts the evidence of an earlier connection.
     pub(crate) fn read_presence_lock(&mut self) {
         // `F_OFD_GETLK` would ignore the locks of this open file description.
-        let query = |file| control_lock(file, self.attachment_id, libc::F_GETLK, libc::F_WRLCK);
-        self.has_run |= self.find_ring_file().and_then(query) == Some(libc::F_RDLCK);
+        self.has_run |= self.memory.iter_regions().any(|(_, file)| {
+            control_lock(file, self.attachment_id, libc::F_GETLK, libc::F_WRLCK)
+                == Some(libc::F_RDLCK)
+        });
     }
 
     /// Describes a request that the guest had before this connection.

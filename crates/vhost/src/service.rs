@@ -158,12 +158,9 @@ impl Device {
                 Interruption::Growth => {}
                 Interruption::Migration => continue,
                 Interruption::Announcement => {
-                    service
-                        .device
-                        .backend_channel
-                        .as_deref()
-                        .into_iter()
-                        .for_each(send_config_change);
+                    if let Some(backend_channel) = &service.device.backend_channel {
+                        send_config_change(backend_channel, &[]);
+                    }
                 }
             }
             silence_time = Instant::now();

@@ -49,9 +49,11 @@ pub enum ForeignWrites {
     /// The owner has not proven a replica current.
     Unknown,
     None,
-    /// There are some, but none lies between this gateway's last write and its present ownership.
+    /// There are some, and this gateway has made none.
+    Only,
+    /// They precede this gateway's last write.
     Earlier,
-    /// Some lie there, and the last of them has this epoch.
+    /// Some follow that write, and the last of them has this epoch.
     Until(Epoch),
 }
 
@@ -82,7 +84,7 @@ pub fn find_foreign_writes(
             _ => {}
         }
     }
-    foreign_epoch.map_or(ForeignWrites::None, |_| ForeignWrites::Earlier)
+    foreign_epoch.map_or(ForeignWrites::None, |_| ForeignWrites::Only)
 }
 
 /// A write that an owner may have had before.
@@ -112,9 +114,12 @@ pub(super) struct RepetitionGuard {
     unchecked_until: Option<Duration>,
     /// The epoch of the last foreign write, and when an owner last got a write before that.
     superseded_until: Option<(Epoch, Duration)>,
-    has_foreign_writes: bool,
+    foreign_writes: Option<ForeignWrites>,
     /// Another gateway has an attachment.
     pub is_migrating: bool,
+    /// The guest may have run under a release that records no evidence of that. An own write after the
+    /// foreign ones then counts as such, although a clone's copy or a snapshot may have made it.
+    pub trusts_own_writes: bool,
 }
 
 impl RepetitionGuard {
@@ -130,7 +135,7 @@ impl RepetitionGuard {
         let Some(time) = self.unchecked_until.take_if(|_| writes != ForeignWrites::Unknown) else {
             return;
         };
-        self.has_foreign_writes = writes != ForeignWrites::None;
+        self.foreign_writes = Some(writes);
         if let ForeignWrites::Until(epoch) = writes
             && self.superseded_until.is_none_or(|(known_epoch, _)| known_epoch != epoch)
         {
@@ -154,6 +159,14 @@ impl RepetitionGuard {
         self.unchecked_until.is_some_and(|time| repetition.time <= time)
     }
 
+    fn may_have_other_guest(&self) -> bool {
+        match self.foreign_writes {
+            Some(ForeignWrites::None) => false,
+            Some(ForeignWrites::Earlier) => !self.trusts_own_writes,
+            _ => true,
+        }
+    }
+
     /// The write goes to the owner unless this fails. After a `Timeout` it may be repeated again.
     pub fn admit_write(
         &mut self,
@@ -165,7 +178,7 @@ impl RepetitionGuard {
                 return Err(IoError::Superseded);
             } else if self.is_unchecked(repetition)
                 || self.awaits_migration(repetition)
-                || (repetition.is_unconfirmed && self.has_foreign_writes)
+                || (repetition.is_unconfirmed && self.may_have_other_guest())
             {
                 return Err(IoError::Timeout);
             }

@@ -177,9 +177,10 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         }
     }
 
-    /// Tells whether another gateway has an attachment. It precedes each `FirstAttempt::Unconfirmed`.
-    pub fn set_migrating(&mut self, is_migrating: bool) {
+    /// Sets the fields of `RepetitionGuard` with these names. It precedes each `FirstAttempt::Unconfirmed`.
+    pub fn set_migration_state(&mut self, is_migrating: bool, trusts_own_writes: bool) {
         self.repetition_guard.is_migrating = is_migrating;
+        self.repetition_guard.trusts_own_writes = trusts_own_writes;
     }
 
     /// Takes tagged requests in order. It discards them if the connection is closed.

@@ -51,17 +51,17 @@ impl Attachments {
         self.entries.iter_mut().for_each(|entry| entry.retain_unread_logs(|log| !is_selected(log)));
     }
 
-    /// Returns whether the guest that starts under `id` has to wait for a source.
-    ///
-    /// Without `has_used_queues` the guest boots, or it has migrated while no driver ran. Only a source
-    /// that is still the other writer of a migration makes the second likely.
-    pub fn query_unread_logs(&mut self, id: AttachmentId, has_used_queues: bool) -> bool {
-        let writers = self.iter_writers().filter(|_| !self.is_shared);
-        let writer_ids = Vec::from_iter(writers.map(|entry| entry.id));
-        let Some(entry) = self.edit_entry(id) else { return false };
-        entry.retain_unread_logs(|log| has_used_queues || writer_ids.contains(&log.source_id));
+    /// Returns the sources that the guest which starts under `id` has to wait for. Without
+    /// `has_used_queues` it boots, and so has no source.
+    pub fn query_unread_logs(
+        &mut self,
+        id: AttachmentId,
+        has_used_queues: bool,
+    ) -> Vec<AttachmentId> {
+        let Some(entry) = self.edit_entry(id) else { return Vec::new() };
+        entry.retain_unread_logs(|_| has_used_queues);
         entry.unread_logs.iter_mut().for_each(|log| log.is_queried = true);
-        !entry.unread_logs.is_empty()
+        entry.unread_logs.iter().map(|log| log.source_id).collect()
     }
 
     /// Ends the attachment of a refused guest. A detach of it still succeeds.

@@ -147,3 +147,21 @@ async fn outage_of_a_clones_parent_delays_a_request_and_its_loss_fails_it() {
         tokio::time::advance(Duration::from_secs(1)).await;
     }
 }
+
+#[tokio::test]
+async fn evidence_of_a_running_guest_outlasts_a_move_of_its_ring_to_another_file() {
+    let files = [create_memory_file(), create_memory_file()];
+    let connect_device = |files: [&Arc<File>; 2]| {
+        let mut device = create_device(files[0], true);
+        let region = VhostUserMemoryRegion::new(MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, 0);
+        device.memory.add_region(region, files[1].clone()).unwrap();
+        device.read_presence_lock();
+        device
+    };
+    let mut device = connect_device([&files[0], &files[1]]);
+    assert_eq!(device.describe_inherited_request(), FirstAttempt::Unconfirmed);
+    device.may_be_paused = false;
+    device.update_presence();
+    let successor = connect_device([&files[1], &files[0]]);
+    assert_eq!(successor.describe_inherited_request(), FirstAttempt::Inherited);
+}

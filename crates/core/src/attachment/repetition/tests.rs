@@ -40,7 +40,7 @@ fn search_history(
 #[test]
 fn only_writes_of_another_gateway_after_those_of_the_present_writer_count() {
     let (none, until) = (ForeignWrites::None, |epoch| ForeignWrites::Until(Epoch(epoch)));
-    let earlier = ForeignWrites::Earlier;
+    let (earlier, only) = (ForeignWrites::Earlier, ForeignWrites::Only);
     for (generations, listed_epoch, owner_epoch, expected) in [
         (&[("local", 1), ("other", 1)][..], 1, 3, until(2)),
         (&[("local", 1), ("other", 1), ("other", 1), ("", 1), ("local", 0)], 1, 6, until(3)),
@@ -51,8 +51,8 @@ fn only_writes_of_another_gateway_after_those_of_the_present_writer_count() {
         (&[("local", 1), ("other", 0)], 1, 3, none),
         (&[("local", 1), ("", 1)], 1, 3, none),
         // This is the destination, also if it has been the owner, or the guest has been here before.
-        (&[("other", 1), ("local", 0), ("other", 1)], 1, 4, earlier),
-        (&[("local", 1), ("other", 1), ("other", 1)], 3, 4, earlier),
+        (&[("other", 1), ("local", 0), ("other", 1)], 1, 4, only),
+        (&[("local", 1), ("other", 1), ("other", 1)], 3, 4, only),
         (&[("local", 1), ("other", 1), ("local", 1)], 3, 4, none),
     ] {
         let actual = search_history(generations, listed_epoch, owner_epoch);
@@ -180,13 +180,16 @@ fn frontend_repeats_only_the_writes_that_began_after_the_foreign_one() {
 
 #[test]
 fn unconfirmed_write_waits_during_a_migration_and_after_any_foreign_write() {
-    for (is_migrating, foreign_writes, expected) in [
-        (false, ForeignWrites::None, (vec![1, 2, 3], vec![])),
-        (true, ForeignWrites::None, (vec![1, 3], vec![(2, IoError::Timeout)])),
-        (false, ForeignWrites::Earlier, (vec![1, 3], vec![(2, IoError::Timeout)])),
+    let (runs, waits) = ((vec![1, 2, 3], vec![]), (vec![1, 3], vec![(2, IoError::Timeout)]));
+    for (is_migrating, trusts_own_writes, foreign_writes, expected) in [
+        (false, false, ForeignWrites::None, runs.clone()),
+        (true, true, ForeignWrites::None, waits.clone()),
+        (false, true, ForeignWrites::Only, waits.clone()),
+        (false, false, ForeignWrites::Earlier, waits),
+        (false, true, ForeignWrites::Earlier, runs),
     ] {
         let mut fixture = Fixture::create_with_write();
-        fixture.table.set_migrating(is_migrating);
+        fixture.table.set_migration_state(is_migrating, trusts_own_writes);
         fixture.start_ownership(foreign_writes);
         fixture.submit_attempt(2, Some(FirstAttempt::Unconfirmed));
         fixture.submit_attempt(3, Some(FirstAttempt::Inherited));

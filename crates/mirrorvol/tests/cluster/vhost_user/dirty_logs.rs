@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::Read,
     os::{fd::AsRawFd, unix::fs::FileExt},
+    thread,
 };
 
 use futures_util::poll;
@@ -148,7 +149,7 @@ fn death_after_the_last_reply_is_refused_and_the_next_migration_is_not() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
     migration.read_under_logging();
     migration.source.stop_queues();
-    migration.cluster.kill(&["gateway-0"]);
+    migration.crash_source_gateway();
     migration.assert_destination_is_refused();
     migration.destination_uri = attach_guest(&migration.cluster, "vm", "gateway-1", &["--migrate"]);
     migration.assert_destination_starts();
@@ -196,4 +197,40 @@ fn destination_announces_its_size_to_a_migrated_guest() {
     let mut announcements = destination.open_backend_channel();
     destination.start_queues();
     announcements.read_exact(&mut [0; 12]).unwrap();
+}
+
+#[test]
+fn guest_waits_for_a_source_that_has_lost_its_registration_and_then_starts() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    migration.source.stop_queues();
+    migration.cluster.pause(&["gateway-0"]);
+    migration.read_log();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            migration.cluster.wait_for_log("gateway-1", "memory may be stale");
+            migration.cluster.resume(&["gateway-0"]);
+        });
+        migration.assert_destination_starts();
+    });
+}
+
+#[test]
+fn guest_boots_at_the_destination_after_the_death_of_its_source() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    drop(migration.source);
+    ScriptedGuest::start(&migration.destination_uri).verify_block(0, 1);
+}
+
+#[test]
+fn memory_that_was_saved_without_a_destination_is_refused_if_its_log_was_lost() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    let id = &migration.cluster.get_status("vm").attachments[1].id;
+    migration.cluster.run(&["volume", "detach", "vm", "--attachment", id]);
+    migration.source.verify_block(0, 1);
+    migration.read_under_logging();
+    migration.cluster.kill(&["gateway-0"]);
+    migration.destination_uri = attach_guest(&migration.cluster, "vm", "gateway-1", &["--migrate"]);
+    migration.assert_destination_is_refused();
 }

@@ -133,6 +133,10 @@ fn dirty_log_has_the_changed_pages_after_a_restart_and_all_pages_after_a_crash()
     guest.write_block(0, 1);
     let log = create_shared_file(LOG_BYTES).unwrap();
     start_logging(&guest, &log);
+    // The first answer follows the change of every used ring's marker.
+    guest.verify_block(0, 1);
+    guest.call_backend(|frontend| frontend.get_features().map(drop));
+    log.write_all_at(&[0; LOG_BYTES as usize], 0).unwrap();
     let list_dirty_addresses = |log: &File| {
         let mut bits = [0; LOG_BYTES as usize];
         log.read_exact_at(&mut bits, 0).unwrap();

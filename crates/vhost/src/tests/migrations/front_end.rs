@@ -76,8 +76,11 @@ impl FrontEnd {
                     LogState::Storing(number) => Some((number, LogEvidence::Record)),
                     _ => None,
                 };
-                decisions
-                    .send_replace(MigrationDecisions { permit, is_memory_current: Some(true) });
+                decisions.send_replace(MigrationDecisions {
+                    permit,
+                    is_memory_current: Some(true),
+                    is_overdue: false,
+                });
             }
         });
         let service = tokio::spawn(async move {

@@ -198,7 +198,7 @@ impl Export for VolumeExport {
             let first_attempt = first_attempt.map(|attempt| attempt.map_time(convert_time));
             ClientRequest { tag, request, first_attempt }
         });
-        table.set_migrating(record.attachments.is_migrating());
+        table.set_migration_state(record.attachments.is_migrating(), false);
         table.submit_batch(CONNECTION, requests, owner, start_time.elapsed());
     }
 
