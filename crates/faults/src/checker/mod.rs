@@ -10,7 +10,8 @@
 //! Once read, it must stay.
 //!
 //! A data write of up to `MAX_ATOMIC_SECTOR_COUNT` sectors has taken effect in all of them by the end
-//! of the first read that returns any of them.
+//! of the first read that returns any of them. So has a failed write of zeros, if only it explains a
+//! read of zeros.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -93,7 +94,7 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
     requests.sort_unstable_by_key(|request| request.start);
     let mut summary =
         HistorySummary { required_refusal_count: refusals.len(), ..HistorySummary::default() };
-    let first_reads = find_first_reads(&requests);
+    let mut first_reads = find_first_reads(&requests);
     let mut buckets: BTreeMap<(u64, u64), Vec<&Request>> = BTreeMap::new();
     for request in requests {
         let Range { start, end } = request.sectors;
@@ -128,30 +129,56 @@ pub fn check_history(events: &[Event]) -> Result<HistorySummary, Violation> {
             buckets.entry((request.volume_index, bucket)).or_default().push(request);
         }
     }
-    for ((_, bucket), requests) in buckets {
-        for index in bucket * BUCKET_SECTOR_COUNT..(bucket + 1) * BUCKET_SECTOR_COUNT {
-            let requests = requests.iter().filter(|request| request.sectors.contains(&index));
-            let (reads, writes): (Vec<_>, Vec<_>) =
-                requests.partition(|request| request.operation == Operation::Read);
-            if let Err(violation) = check_sector(index, &writes, &reads, &first_reads) {
+    let mut zero_reads = FirstReads::new();
+    for (&(_, bucket), requests) in &buckets {
+        check_bucket(bucket, requests, &first_reads, &mut zero_reads)?;
+    }
+    buckets.retain(|_, requests| requests.iter().any(|it| zero_reads.contains_key(&it.start)));
+    first_reads.append(&mut zero_reads);
+    for (&(_, bucket), requests) in &buckets {
+        check_bucket(bucket, requests, &first_reads, &mut zero_reads)?;
+    }
+    Ok(summary)
+}
+
+/// Adds the reads that show a failed write of zeros to `zero_reads`.
+fn check_bucket<'a>(
+    bucket: u64,
+    requests: &[&'a Request],
+    first_reads: &FirstReads<'a>,
+    zero_reads: &mut FirstReads<'a>,
+) -> Result<(), Violation> {
+    for index in bucket * BUCKET_SECTOR_COUNT..(bucket + 1) * BUCKET_SECTOR_COUNT {
+        let requests = requests.iter().filter(|request| request.sectors.contains(&index));
+        let (reads, writes): (Vec<_>, Vec<_>) =
+            requests.partition(|request| request.operation == Operation::Read);
+        match check_sector(index, &writes, &reads, first_reads) {
+            Ok(pairs) => {
+                pairs.into_iter().for_each(|(id, read)| store_first_read(zero_reads, id, read))
+            }
+            Err(violation) => {
                 check_sector(index, &writes, &reads, &FirstReads::new())?;
                 return Err(Violation { kind: ViolationKind::TornWrite, ..violation });
             }
         }
     }
-    Ok(summary)
+    Ok(())
 }
 
 /// By the start of a write, the read that ended first among those that returned any of its sectors.
 type FirstReads<'a> = BTreeMap<Time, &'a Request>;
+
+fn store_first_read<'a>(first_reads: &mut FirstReads<'a>, write_start: Time, read: &'a Request) {
+    let first = first_reads.entry(write_start).or_insert(read);
+    *first = std::cmp::min_by_key(*first, read, |it| it.end);
+}
 
 fn find_first_reads<'a>(requests: &[&'a Request]) -> FirstReads<'a> {
     let mut first_reads = FirstReads::new();
     for &read in requests {
         for (content, _) in &read.contents {
             if let Content::Write(id) = content {
-                let first = first_reads.entry(*id).or_insert(read);
-                *first = std::cmp::min_by_key(*first, read, |it| it.end);
+                store_first_read(&mut first_reads, *id, read);
             }
         }
     }
@@ -240,13 +267,14 @@ impl<'a> GroupIndex<'a> {
     }
 }
 
-/// `writes` and `reads` are ordered by start.
+/// `writes` and `reads` are ordered by start. Returns each read of zeros that only a failed write
+/// explains, with the start of that write.
 fn check_sector<'a>(
     index: u64,
     writes: &[&'a Request],
     reads: &[&'a Request],
     first_reads: &FirstReads<'a>,
-) -> Result<(), Violation> {
+) -> Result<Vec<(Time, &'a Request)>, Violation> {
     let fail = |kind, requests: &[&Request]| Err(build_violation(kind, index, requests));
     let mut groups: Vec<_> =
         writes.iter().map(|write| Group::new(write, writes).add_first_read(first_reads)).collect();
@@ -287,19 +315,24 @@ fn check_sector<'a>(
             data_groups.add_group(group);
         }
     }
+    let mut identified_reads = Vec::new();
     for read in zero_reads {
         // Without a predecessor, the read fits the initial content.
         let Some(predecessor) = data_groups.find_predecessor(read.start) else { continue };
         let started_count = zero_groups.partition_point(|group| group.write.start < read.end);
-        let mut candidates = zero_groups[..started_count].iter().rev().map(|it| it.add_read(read));
-        if !candidates.any(|group| {
-            group.find_late_successor().is_none() && data_groups.find_conflict(&group).is_none()
-        }) {
+        let groups = zero_groups[..started_count].iter().rev().map(|it| it.add_read(read));
+        let mut candidates = groups.filter(|group| {
+            group.find_late_successor().is_none() && data_groups.find_conflict(group).is_none()
+        });
+        let Some(Group { write, .. }) = candidates.next() else {
             let requests = [predecessor.write, predecessor.first_ended, read];
             return fail(ViolationKind::LostWrite, &requests);
+        };
+        if write.error.is_some() && candidates.next().is_none() {
+            identified_reads.push((write.start, read));
         }
     }
-    Ok(())
+    Ok(identified_reads)
 }
 
 #[cfg(test)]

@@ -183,3 +183,22 @@ fn verdict_matches_exhaustive_search() {
     }
     assert!(verdict_counts.iter().all(|count| *count > 5000), "verdict_counts={verdict_counts:?}");
 }
+
+#[test]
+fn failed_trim_that_alone_explains_zeros_in_one_sector_is_in_all() {
+    let read_sector = |interval, index, content| Request {
+        sectors: index..index + 1,
+        ..build_read(interval, content)
+    };
+    let build_failed_trim =
+        |interval| Request { error: Some("errno 5".into()), ..build_trim(interval) };
+    let mut requests = vec![
+        build_write(1..2),
+        build_failed_trim(3..4),
+        read_sector(7..8, 7, Zeros),
+        read_sector(9..10, 8, Write(1)),
+    ];
+    assert_eq!(find_violation(&requests), Some(TornWrite));
+    requests.push(Request { sectors: 7..8, ..build_failed_trim(5..6) });
+    assert_eq!(find_violation(&requests), None);
+}
