@@ -30,6 +30,8 @@ pub enum CopyMode {
     Stopped,
     /// The copy would take the space that a node has left for guests.
     LowSpace,
+    /// An operator waits for the copy, but any write could fail those of another gateway's guest.
+    Migrating,
     Paced,
     Urgent,
 }
@@ -118,7 +120,12 @@ impl Flattener {
         if mode == CopyMode::Stopped {
             return;
         }
-        if io.host.poll_deadline(self.retry_time)
+        if mode == CopyMode::Migrating {
+            // Progress without a cursor would make the next owner restart the copy.
+            if io.map.poll_header(io.host) != Ok(true) {
+                return;
+            }
+        } else if io.host.poll_deadline(self.retry_time)
             && let Err(error) = self.advance_sweep(io, mode).and_then(|()| self.advance_cursor(io))
         {
             self.fail_sweep(io, error.to_string());
@@ -147,6 +154,9 @@ impl Flattener {
         let error = match io.host.find_replicated_sequence() {
             Err(node) if next_cursor == block_count => {
                 Some(format!("the replica on {node} may need the parent until it is in sync"))
+            }
+            _ if mode == CopyMode::Migrating => {
+                Some("it waits for the guest's next write, or for the end of its migration".into())
             }
             _ if mode == CopyMode::LowSpace => Some("a node of the clone is low on space".into()),
             _ => self.error.clone(),

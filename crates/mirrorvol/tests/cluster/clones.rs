@@ -235,6 +235,25 @@ fn copy_passes_a_lost_block_of_the_parent_and_finishes_once_it_is_overwritten() 
 }
 
 #[test]
+fn flattening_waits_on_a_gateway_to_which_the_guest_has_not_migrated() {
+    let options = ["gateway", "controller"].map(|role| format!("--set={role}.{RATE_KEY}=1"));
+    let topology = Topology { gateways: 2, ..Topology::default() };
+    let cluster = TestCluster::start_with_options(topology, &[&options[0], &options[1]]);
+    create_parent(&cluster);
+    cluster.run(&["volume", "create", "vm", "--from", "base@image"]);
+    cluster.create_attachment("vm", "gateway-0", &[]);
+    let (_, uri) = cluster.create_attachment("vm", "gateway-1", &["--migrate"]);
+    let destination = cluster.try_attach_uri(&uri, "vm").unwrap();
+    destination.read_range(0..BLOCK_BYTES);
+    cluster.run(&["volume", "flatten", "vm"]);
+    cluster.wait_for_status("vm", "waits for the migration", |status| {
+        status.clone.iter().flat_map(|it| &it.error).any(|error| error.contains("migration"))
+    });
+    destination.fill_range(0..BLOCK_BYTES, 1);
+    cluster.run(&["volume", "flatten", "vm", "--wait"]);
+}
+
+#[test]
 fn creation_and_deletion_that_race_never_both_succeed() {
     let cluster = start_without_copies(&["--controllers=2"]);
     create_parent(&cluster);

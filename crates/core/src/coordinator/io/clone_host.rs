@@ -114,6 +114,12 @@ fn is_gateway(volume: &mut VolumeAccess) -> bool {
     volume.get_context().owner.kind == OwnerKind::Gateway
 }
 
+/// Returns whether this owner is a gateway, and no other has an attachment.
+fn is_only_gateway(volume: &mut VolumeAccess) -> bool {
+    let Some(name) = volume.get_context().owner.get_gateway().cloned() else { return false };
+    volume.get_record().attachments.list_gateways().iter().all(|it| **it == name)
+}
+
 impl Io {
     /// Runs `operation` if the volume has a layer.
     fn access_layer(
@@ -216,9 +222,11 @@ impl Io {
         }
         let is_urgent = volume.get_record().clone_state.as_ref().is_some_and(|it| it.is_urgent);
         let can_write = self.state.is_writable() && volume.is_record_current();
-        let is_enabled = self.is_copy_enabled || (is_urgent && is_gateway(volume));
-        let mode = if !is_enabled || !can_write || volume.is_draining() {
+        self.is_copy_enabled = self.is_copy_enabled || is_only_gateway(volume);
+        let mode = if !can_write || volume.is_draining() {
             CopyMode::Stopped
+        } else if !self.is_copy_enabled {
+            if is_urgent && is_gateway(volume) { CopyMode::Migrating } else { CopyMode::Stopped }
         } else if volume.list_replicas().any(|replica| replica.is_space_low()) {
             CopyMode::LowSpace
         } else if is_urgent {
