@@ -47,6 +47,7 @@ struct MemoryHost {
     held_errors: Vec<(Handle, IoError)>,
     absent_node: Option<Name>,
     may_have_snapshot: bool,
+    is_parent_lost: bool,
     results: BTreeMap<Handle, Result<IoReply, IoError>>,
     client_result: Option<Result<IoReply, IoError>>,
     queries: VecDeque<(u64, ParentQuery)>,
@@ -81,6 +82,7 @@ impl MemoryHost {
 
     fn answer_query(&mut self, query: ParentQuery) -> Result<ParentReply, ParentError> {
         Ok(match query {
+            _ if self.is_parent_lost => return Err(ParentError::Lost("parent".into())),
             ParentQuery::Read(extent, _)
                 if self.lost_parent_block.is_some_and(|it| extent.to_range().contains(&it)) =>
             {
@@ -576,4 +578,14 @@ fn write_stops_needing_a_lost_block_once_no_snapshot_can() {
     fixture.host.may_have_snapshot = false;
     fixture.run_passes(CopyMode::Stopped);
     assert_eq!(fixture.host.client_result, Some(Ok(IoReply::Written)));
+}
+
+#[test]
+fn whole_blocks_of_data_and_zeros_replace_those_of_a_lost_parent() {
+    let mut fixture = Fixture::new();
+    fixture.host.is_parent_lost = true;
+    let data = [[1; BLOCK_BYTES], [0; BLOCK_BYTES]].concat();
+    fixture.execute_request(host::build_write(FIRST_BLOCK, data.into()));
+    fixture.trim_blocks(FIRST_BLOCK + 2..FIRST_BLOCK + 4);
+    assert_eq!(fixture.read_blocks(FIRST_BLOCK..FIRST_BLOCK + 4), [1, 0, 0, 0]);
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::{
-    Handle, ParentPriority, WritePolicy,
+    Handle, ParentError, ParentPriority, WritePolicy,
     layer_io::{LayerIo, Poll},
     range_fill::{FillEvent, RangeFill},
 };
@@ -113,7 +113,15 @@ impl ClientWrite {
         }
         loop {
             if let Some(fill) = &mut self.fill {
-                for event in fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT)? {
+                let result = fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT);
+                if self.required_by.is_none()
+                    && matches!(result, Err(IoError::Parent(ParentError::Lost(_))))
+                {
+                    fill.cancel_fills(io);
+                    (self.fill, self.preserved_blocks) = Default::default();
+                    continue;
+                }
+                for event in result? {
                     match event {
                         FillEvent::Filled(_) => io.host.note_progress(client),
                         FillEvent::Skipped(block, _) if self.required_by.is_none() => {
