@@ -45,7 +45,7 @@ use crate::{
 
 /// One scan covers 4 GiB. QEMU uses one run of each reply, so its next requests reuse the scan.
 const CHANGE_SCAN_BLOCKS: u64 = 1 << 20;
-const RETRY_DURATION: Duration = Duration::from_secs(30);
+const LEASE_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 const DELETION_CHECK_RETRY_DELAY: Duration = Duration::from_secs(1);
 const DETACHED: &str = "the client's attachment has ended";
 
@@ -134,7 +134,8 @@ impl SnapshotExport {
         let lease = attached.map(|it| {
             AttachmentLease::new(gateway.metadata.clone(), shard.state.clone(), it, &record)
         });
-        let reader = SnapshotReader::new(shard.state.clone(), record, RETRY_DURATION);
+        let reader =
+            SnapshotReader::new(shard.state.clone(), record, gateway.owners.config.io_timeout);
         let source = Arc::new(Source {
             snapshot,
             reader,
@@ -275,7 +276,7 @@ impl Source {
     /// Returns false if the attachment may have ended.
     async fn wait_for_lease(&self) -> bool {
         let Some(lease) = &self.lease else { return true };
-        let is_valid = timeout(RETRY_DURATION, lease.wait_until_valid()).await.is_ok();
+        let is_valid = timeout(LEASE_WAIT_TIMEOUT, lease.wait_until_valid()).await.is_ok();
         if !is_valid {
             let reason = "neither etcd nor the volume's members confirm the client's attachment";
             tracing::warn!(snapshot = %self.snapshot.name, "{reason}");

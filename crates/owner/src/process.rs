@@ -37,7 +37,7 @@ pub struct OwnerIdentity {
 
 pub struct OwnerProcess {
     pub(crate) identity: OwnerIdentity,
-    pub(crate) config: CoordinatorConfig,
+    pub config: CoordinatorConfig,
     /// One entry for each pool.
     pub(crate) drivers: Mutex<Vec<Weak<Drivers>>>,
     pub(crate) ended_owners: Mutex<EndedOwners>,
