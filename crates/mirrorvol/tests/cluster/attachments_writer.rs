@@ -329,6 +329,22 @@ fn guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name() {
     assert!(!is_written, "the former guest has written");
 }
 
+/// Known issue: such a worker looks exactly like that of the former guest's next connection.
+#[test]
+#[should_panic(expected = "the new guest is refused")]
+fn worker_of_a_new_guest_opens_a_plain_name_after_the_detach_of_its_sibling() {
+    let cluster = TestCluster::start_for_guests();
+    let (former, _forwarder) =
+        replace_forwarded_guest(&cluster, &cluster.get_uri("gateway-0", "vm"));
+    cluster.wait_for_logged_refusal(&former, "this client is fenced", "process");
+    drop(former);
+    let uri = NbdUri::from_socket(cluster.get_scratch_path("forwarder.sock"), "vm");
+    assert!(
+        Disk::block_on(Client::connect(&uri, Duration::ZERO)).is_ok(),
+        "the new guest is refused"
+    );
+}
+
 /// Each worker keeps running after its connection has ended, as those of a process pool do.
 #[test]
 fn running_sibling_of_an_interrupted_writer_only_reads() {
