@@ -22,7 +22,8 @@ const RETURNING_NODE_INTERVAL: Duration = Duration::from_secs(3);
 /// Consecutive outages of one replica, without a recovery between them.
 #[derive(Clone, Copy)]
 struct OutageSeries {
-    first_start: Duration,
+    /// Counts only the start of a long outage, which has its own delay if its rack is down.
+    duration: Duration,
     /// `None` while the replica is usable.
     current_start: Option<Duration>,
     last_unusable_time: Duration,
@@ -49,13 +50,14 @@ impl ReplicaOutages {
         });
         for key in unusable {
             let series = self.series.entry(key).or_insert(OutageSeries {
-                first_start: now,
+                duration: Duration::ZERO,
                 current_start: None,
                 last_unusable_time: now,
                 outage_count: 0,
             });
             series.outage_count += usize::from(series.current_start.is_none());
-            series.current_start.get_or_insert(now);
+            let counted_end = *series.current_start.get_or_insert(now) + recovery_gap;
+            series.duration += now.min(counted_end).saturating_sub(series.last_unusable_time);
             series.last_unusable_time = now;
         }
     }
@@ -68,8 +70,7 @@ impl ReplicaOutages {
     /// Returns whether the replica has kept failing for the replacement delay.
     pub fn is_flapping(&self, key: &(VolumeId, Name)) -> bool {
         self.series.get(key).is_some_and(|series| {
-            series.outage_count >= MIN_FLAP_COUNT
-                && series.last_unusable_time >= series.first_start + self.replacement_delay
+            series.outage_count >= MIN_FLAP_COUNT && series.duration >= self.replacement_delay
         })
     }
 }

@@ -123,3 +123,15 @@ fn read_only_volume_gets_a_replacement_beside_a_resync_without_progress() {
     let change_counts = [SECOND, 10 * SECOND, 10 * SECOND].map(|it| scenario.advance_time(it));
     assert_eq!(change_counts, [0, 0, 1]);
 }
+
+#[test]
+fn short_outages_around_a_long_one_do_not_shorten_the_rack_delay() {
+    let mut scenario = Scenario::new(4, 1, 1);
+    let node = scenario.nodes[0].clone();
+    for outage_time in [SECOND, SECOND, 2 * HOUR, SECOND, SECOND] {
+        scenario.stop_first_node();
+        assert_eq!(scenario.advance_time(outage_time), 0, "outage_time={outage_time:?}");
+        scenario.fleet.start_node(&node);
+        assert_eq!(scenario.converge_fleet(), 0);
+    }
+}
