@@ -21,6 +21,7 @@ use mirrorvol_wire::{
     Authority, Role,
     credentials::{CredentialsTree, Serial},
 };
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     access::{exchange_bytes, load_tls_config},
@@ -514,10 +515,15 @@ fn change_leaves_an_event_although_its_controller_stops() {
 
 #[test]
 fn change_leaves_an_event_although_its_controller_crashes() {
-    check_event_of_interrupted_change(|cluster, _| {
+    check_event_of_interrupted_change(|cluster, process| {
+        // The command's repetition has a provisional event of its own while it runs.
+        let pid = Pid::from_child(process);
+        kill_process(pid, Signal::STOP).unwrap();
         cluster.kill(&["controller"]);
         cluster.start_processes(&["controller"]);
-        assert_eq!(list_operator_events(cluster).len(), 2, "the change has no event");
+        let event_count = list_operator_events(cluster).len();
+        kill_process(pid, Signal::CONT).unwrap();
+        assert_eq!(event_count, 2, "the change has no event");
     });
 }
 
