@@ -5,17 +5,18 @@ use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent},
     clones::CloneState,
     format::{ActiveFormat, Format},
-    message::Request,
+    message::{OwnerRequest, PeerRequest, Request},
+    replica::Content,
     snapshot::{SnapshotArea, SnapshotReadError},
 };
 use mirrorvol_sim::{
     cluster::{Message, convert_to_clone, create_record},
-    content::{Layout, Stamp},
+    content::{BLOCK_SECTORS, Layout, Stamp},
     oracle::{Operation, OperationKind},
     simulation::{Fault, ParentBehavior, Query},
 };
 
-use crate::script::{A, B, C, SECOND, Script};
+use crate::script::{A, B, C, SECOND, Script, get_owner_request};
 
 const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
 
@@ -52,12 +53,15 @@ pub fn finish_copy_without_c(script: &mut Script) {
     script.assign_node(C);
 }
 
-fn hold_resyncs(script: &mut Script) {
-    script.hold_messages(|_, message| matches!(message, Message::Request(Request::Peer { .. })));
+fn hold_pulls(script: &mut Script) {
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { .. }, .. }))
+    });
 }
 
 /// Promotes C after the loss of A and B, and checks a block that only the parent has data for.
 fn assert_promoted_c_reads_parent(script: &mut Script) {
+    assert_eq!(script.get_stored_stamp(C, 1), Stamp::ZERO, "the resync has copied the block");
     script.cut_power(&[A, B]);
     script.crash_writer();
     script.release_messages();
@@ -69,12 +73,12 @@ fn assert_promoted_c_reads_parent(script: &mut Script) {
 #[test]
 fn replica_that_is_promoted_during_its_resync_has_no_cursor_past_its_blocks() {
     let mut script = start_clone_in_format(Format(6));
-    script.write_block(0);
     script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
     script.simulation.parent.behavior =
-        ParentBehavior { corrupt_block: Some(3), ..Default::default() };
+        ParentBehavior { corrupt_block: Some(0), ..Default::default() };
     script.wait_until("block 1 is copied", |it| it.get_stored_stamp(A, 1) == Stamp::PARENT);
-    hold_resyncs(&mut script);
+    hold_pulls(&mut script);
     script.start_nodes(&[C]);
     script.wait_until("the resync of C begins", |it| !it.get_summary(C).is_intact());
     script.simulation.parent.behavior = ParentBehavior::default();
@@ -96,6 +100,26 @@ fn read_only_clone_serves_a_block_whose_fill_is_unacknowledged() {
     script.release_messages();
     script.run_for(5 * SECOND);
     assert_eq!(script.read_block(1), Some(Stamp::PARENT));
+}
+
+#[test]
+fn crash_between_the_marks_and_a_write_of_zeros_tears_nothing() {
+    let mut script = start_clone_in_format(Format::NEWEST);
+    let stamp = script.write_block(0);
+    script.simulation.parent.behavior =
+        ParentBehavior { max_copy_delay: 3600 * SECOND, ..Default::default() };
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]),
+            Some(OwnerRequest::Write { write, .. }) if matches!(write.content, Content::Zeros { .. }))
+    });
+    let kind = OperationKind::WriteZeros { keep_allocated: false };
+    script.submit_operation(script.host, Operation { kind, sectors: 0..2 * BLOCK_SECTORS });
+    script.run_for(SECOND / 50);
+    script.crash_writer();
+    script.attach_writer();
+    // The oracle reports a `TornWrite` if the first read returns zeros, and the second does not.
+    let stamps = [1, 0].map(|block| script.read_block(block));
+    assert_eq!(stamps, [Some(Stamp::PARENT), Some(stamp)]);
 }
 
 #[test]

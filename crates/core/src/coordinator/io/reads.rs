@@ -113,7 +113,8 @@ pub struct Reads {
 /// Returns the last unacknowledged write that a read of `extent` must not expose, or 0.
 ///
 /// A clone has the same content with or without a write of its cursor or of its copy. A controller
-/// writes no other blocks of a client, except in a revert, during which no client reads.
+/// writes no other blocks of a client, except in a revert or an import, and an owner that finds one of
+/// those active admits no client.
 fn find_barrier(volume: &VolumeAccess, extent: Extent) -> Sequence {
     let (record, sequence) = (volume.get_record(), volume.get_window().find_last_change(extent));
     let Some(state) = &record.clone_state else { return sequence };
