@@ -129,8 +129,9 @@ impl Client {
     }
 
     pub async fn read_etcd_health(&self) -> EtcdHealth {
-        let mut answers =
-            survey_members(&self.transport, SURVEY_GRACE_PERIOD).await.unwrap_or_default();
+        let mut answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD, |_| true)
+            .await
+            .unwrap_or_default();
         answers.sort_by_key(|answer| answer.member_index);
         let is_silent =
             |&(index, _): &(usize, _)| answers.iter().all(|it| it.member_index != index);

@@ -21,8 +21,8 @@ use crate::{
 
 /// How long a survey waits for further members. A takeover may be waiting for it.
 const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(100);
-/// How long a survey is repeated for a member that has outlasted an election, but does not answer in
-/// the new term yet. Without it, the election would count as an etcd restart until a later survey.
+/// How long a survey is repeated for a member that has outlasted an election, but refuses until
+/// it knows the new leader. Without it, the election would count as an etcd restart until a later survey.
 const SURVIVOR_TIMEOUT: Duration = Duration::from_secs(1);
 const SURVIVOR_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Applies while a member that has not answered may show that the last etcd restart was none.
@@ -83,10 +83,13 @@ impl ClusterMonitor {
         let is_retry_due = self.state.lock().retry_time.is_some_and(|it| it <= Instant::now());
         if is_retry_due || self.state.lock().surveyed_count != Some(change_count) {
             let deadline = Instant::now() + SURVIVOR_TIMEOUT;
-            let mut answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+            let are_sufficient = |answers: &[MemberAnswer]| !self.lacks_survivor(answers);
+            let run_survey =
+                || survey_members(&self.transport, SURVEY_GRACE_PERIOD, are_sufficient);
+            let mut answers = run_survey().await?;
             while self.lacks_survivor(&answers) && Instant::now() < deadline {
                 sleep(SURVIVOR_RETRY_DELAY).await;
-                answers = survey_members(&self.transport, SURVEY_GRACE_PERIOD).await?;
+                answers = run_survey().await?;
             }
             self.extend_connections(&answers, change_count);
             let mut state = self.state.lock();

@@ -18,11 +18,12 @@ pub struct MemberAnswer {
     pub terms: RangeInclusive<u64>,
 }
 
-/// Returns the first answer, and those that arrive within `grace_period` of it. The other calls
+/// Returns the answers that arrive until `grace_period` after they were sufficient. The other calls
 /// finish in the background, so that their connections have a term for the next survey.
 pub async fn survey_members(
     transport: &Arc<Transport>,
     grace_period: Duration,
+    are_sufficient: impl Fn(&[MemberAnswer]) -> bool,
 ) -> Result<Vec<MemberAnswer>, Error> {
     let start_call = |index| {
         let transport = transport.clone();
@@ -34,7 +35,9 @@ pub async fn survey_members(
     while let Ok(Some(result)) = timeout_at(deadline, calls.next()).await {
         if let Ok((member_index, Some((status, terms)))) = result {
             answers.push(MemberAnswer { member_index, status, terms });
-            deadline = deadline.min(Instant::now() + grace_period);
+            if are_sufficient(&answers) {
+                deadline = deadline.min(Instant::now() + grace_period);
+            }
         }
     }
     if answers.is_empty() {

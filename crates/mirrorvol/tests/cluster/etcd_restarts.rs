@@ -1,5 +1,7 @@
 //! A restart of a majority of etcd's members is an etcd restart, although another member keeps running.
 
+use std::{thread, time::Duration};
+
 use crate::harness::{Disk, TestCluster, Topology, wait_until};
 
 #[test]
@@ -49,4 +51,29 @@ fn restart_of_one_member_while_another_is_down_is_an_etcd_restart() {
         (terms.last > term).then_some(terms).ok_or(terms)
     });
     assert!(terms.first > term, "one surviving member hides the etcd restart");
+}
+
+#[test]
+fn loss_of_the_leader_is_no_etcd_restart_although_one_survivor_answers_slowly() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    cluster.stop(&["gateway", "controller", "node"]);
+    let delays = [("etcd-0", 0), ("etcd-1", 0), ("etcd-2", 200)];
+    let client = cluster.connect_endpoints(&delays.map(|(member, delay_millis)| {
+        cluster.start_member_proxy(member, move || {
+            thread::sleep(Duration::from_millis(delay_millis));
+            true
+        })
+    }));
+    cluster.move_etcd_leader("etcd-0");
+    wait_until("every member answers", || {
+        let members = Disk::block_on(client.read_etcd_health()).unreachable_members;
+        members.is_empty().then_some(()).ok_or(members)
+    });
+    let read_terms = || wait_until("etcd answers", || Disk::block_on(client.check_cluster())).terms;
+    let term = read_terms().last;
+    cluster.kill(&["etcd-0"]);
+    wait_until("the election is no etcd restart", || {
+        let terms = read_terms();
+        (terms.first <= term && term < terms.last).then_some(()).ok_or(terms)
+    });
 }
