@@ -139,6 +139,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(certificates::follow_expiries(context.clone()));
     tasks.spawn(reconciler::reconcile_volumes(context.clone()));
     tasks.spawn(daemon_records::record_daemons(context.clone()));
+    tasks.spawn(http::convert_former_limits(context.clone()));
     tasks.spawn(witness_rounds::run_rounds(context.clone()));
     tasks.spawn(allocation::release_unused_locks(context.clone()));
     tasks.spawn(member_lag::recheck_unconfirmed_members(context.clone()));

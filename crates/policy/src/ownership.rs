@@ -258,6 +258,8 @@ fn hash_inputs(view: &View, record: &VolumeRecord) -> u64 {
         // Each owner that starts a resync changes `stream_origin`.
         Assignment { stream_origin: None, ..assignment.clone() }.hash(&mut hasher);
         view.find_live_process(&assignment.node).hash(&mut hasher);
+        // The end of a link's fault changes no registration.
+        view.is_node_silent(&assignment.node).hash(&mut hasher);
     }
     hasher.finish()
 }
@@ -345,6 +347,19 @@ mod tests {
         let mut scheduler = OwnershipScheduler::new(Incarnation(1));
         // At 0, 1, 3, 7, ..., 511 s, and then every 300 s.
         assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1200), 12);
+    }
+
+    #[test]
+    fn return_of_a_silent_node_ends_the_backoff() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.start_node("node-0-0");
+        let node = "node-0-0".parse().unwrap();
+        let incarnation = fleet.view.find_live_process(&node).map(|process| process.incarnation);
+        fleet.view.silent_nodes.insert(node, incarnation);
+        let mut scheduler = OwnershipScheduler::new(Incarnation(1));
+        count_attempts(&mut fleet, &mut scheduler, 280);
+        fleet.view.silent_nodes.clear();
+        assert_eq!(count_attempts(&mut fleet, &mut scheduler, 1), 1);
     }
 
     #[test]

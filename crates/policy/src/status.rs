@@ -2,7 +2,8 @@
 
 use mirrorvol_api::{
     AttachmentStatus, BurstLimit, DiscardedWrites, Protocol, ReplicaState, ReplicaStatus,
-    ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery, VolumeState, VolumeStatus,
+    ResyncProgress, ScrubStatus, VolumeLimits, VolumeQuery, VolumeReference, VolumeState,
+    VolumeStatus,
 };
 use mirrorvol_core::{
     attachment::{Attachment, Principal, SocketState},
@@ -153,7 +154,8 @@ fn explain_import(record: &VolumeRecord, status: &mut VolumeStatus) {
         ));
     }
     status.options.push(format!(
-        "If it was interrupted, run `mirrorvol volume delete {name} --force`, and repeat it."
+        "If it was interrupted, run `mirrorvol volume delete {} --force`, and repeat it.",
+        VolumeReference::Id(record.volume.id)
     ));
 }
 

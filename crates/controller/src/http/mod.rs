@@ -70,7 +70,7 @@ use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 
-pub use self::access::RunningChanges;
+pub use self::{access::RunningChanges, replica_settings::convert_former_limits};
 use self::{
     description::{ApiDescription, complete_description},
     failure_response::convert_rejection,

@@ -18,7 +18,7 @@ use mirrorvol_core::{
     format::Feature,
     id::Name,
     message::ReplicaDetails,
-    record::{Availability, IoLimits, VolumeRecord},
+    record::{Availability, IoLimits, StoredRecord, VolumeRecord},
 };
 use mirrorvol_policy::assessment::is_marked_outdated;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -29,21 +29,46 @@ use crate::{
 };
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+const CONVERSION_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A running finalization goes first, since it waits only for the records that it has converted itself.
+const CONVERSION_DELAY: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+fn has_former_limits(record: &VolumeRecord) -> bool {
+    record.specification.properties.is_none()
+        && record.specification.limits != IoLimits::default()
+        && !is_marked_outdated(record)
+}
+
+fn list_unconverted_volumes(context: &Context) -> Vec<Arc<StoredRecord>> {
+    if !context.metadata.get_active_format().is_enabled(Feature::VolumeSettings) {
+        return Vec::new();
+    }
+    let volumes = &context.watcher.read_state().view.volumes;
+    volumes.values().filter(|stored| has_former_limits(&stored.record)).cloned().collect()
+}
+
+/// Completes a finalization that was interrupted, or that skipped a refused record. It never returns.
+pub async fn convert_former_limits(context: Arc<Context>) {
+    loop {
+        context.leadership.wait_for_leadership(true).await;
+        if list_unconverted_volumes(&context).is_empty() {
+            sleep(CONVERSION_POLL_INTERVAL).await;
+            continue;
+        }
+        sleep(CONVERSION_DELAY).await;
+        if let Err(failure) = store_former_limits(&context).await {
+            tracing::debug!(%failure, "cannot convert the I/O limits of format 5");
+        }
+    }
+}
 
 /// Gives the replicas the I/O limits that were set in format 5. A volume whose replicas do not answer
 /// gets them from its next owner.
 pub async fn store_former_limits(context: &Arc<Context>) -> Result<(), Failure> {
-    let active_format = context.metadata.get_active_format();
-    let has_former_limits = |record: &VolumeRecord| {
-        record.specification.properties.is_none()
-            && record.specification.limits != IoLimits::default()
-            && !is_marked_outdated(record)
-    };
-    let mut volumes = Vec::from_iter(context.watcher.read_state().view.volumes.values().cloned());
-    volumes.retain(|it| {
-        active_format.is_enabled(Feature::VolumeSettings) && has_former_limits(&it.record)
-    });
+    context.metadata.check_cluster().await?;
+    let (active_format, volumes) =
+        (context.metadata.get_active_format(), list_unconverted_volumes(context));
     let updates = stream::iter(volumes).map(|stored| async move {
         let change = |record: &mut VolumeRecord| {
             if has_former_limits(record) {

@@ -95,7 +95,8 @@ struct Download {
     output: Output,
     header: Option<BackupHeader>,
     stream_bytes: u64,
-    progress_time: Instant,
+    /// Of the first error since the last frame.
+    failure_time: Option<Instant>,
     bar: ProgressBar,
 }
 
@@ -114,7 +115,7 @@ impl Download {
             while let Some((frame, bytes)) = self.decoder.decode_frame()? {
                 self.stream_bytes += bytes.len() as u64;
                 self.output.append_data(bytes).await?;
-                self.progress_time = Instant::now();
+                self.failure_time = None;
                 match frame {
                     BackupFrame::Header(header) => {
                         self.bar.set_length(header.block_count * BLOCK_LENGTH);
@@ -151,7 +152,8 @@ impl Download {
                 Err(error) => error,
             };
             let is_retryable = error.downcast_ref::<ApiError>().is_none_or(|it| it.is_retryable);
-            if !is_retryable || self.progress_time.elapsed() >= RESUME_TIMEOUT {
+            let failure_time = self.failure_time.get_or_insert_with(Instant::now);
+            if !is_retryable || failure_time.elapsed() >= RESUME_TIMEOUT {
                 return Err(error.context("the backup is incomplete"));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -171,7 +173,7 @@ async fn export_backup(
         output: Output::create(output)?,
         header: None,
         stream_bytes: 0,
-        progress_time: Instant::now(),
+        failure_time: None,
         bar: start_transfer_bar(0),
     };
     let transfer = async move {

@@ -5,6 +5,8 @@ use std::{
     io::{Read, Write},
     path::Path,
     process::{Child, Command, Output, Stdio},
+    thread,
+    time::Duration,
 };
 
 use mirrorvol_api::{RevertState, SnapshotStatus};
@@ -363,4 +365,23 @@ fn export_continues_after_a_restart_of_its_controller_but_not_on_another_snapsho
             assert_contains(&String::from_utf8_lossy(&stderr), "was replaced during the export");
         }
     }
+}
+
+#[test]
+fn export_continues_after_a_controller_has_hung_for_longer_than_the_resume_timeout() {
+    let cluster = TestCluster::start(Topology::default());
+    let shell = Shell(&cluster);
+    shell.run_script("mirrorvol volume create vm --size 64M; write vm 'write -P 1 0 64M'; mirrorvol snapshot create vm@monday");
+    let script = "exec mirrorvol backup export vm@monday --output -";
+    let expected = shell.run_script(script);
+    let mut export = shell.build_command(script).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut stdout, mut actual) = (export.stdout.take().unwrap(), vec![0; 4096]);
+    stdout.read_exact(&mut actual).unwrap();
+    cluster.pause(&["controller"]);
+    let reader = thread::spawn(move || stdout.read_to_end(&mut actual).map(|_| actual));
+    thread::sleep(Duration::from_secs(65));
+    cluster.kill(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    assert!(export.wait().unwrap().success(), "the export did not resume");
+    assert_same_content(&reader.join().unwrap().unwrap(), &expected);
 }

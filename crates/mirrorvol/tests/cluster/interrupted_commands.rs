@@ -101,9 +101,7 @@ fn incremental_import_whose_controller_crashes_leaves_the_size_unchanged() {
     assert_eq!(status.size_bytes, 2 * MIB, "the undone import has left its growth");
 }
 
-/// Known issue: only the request's handler gives the limits of format 5 to the replicas.
 #[test]
-#[should_panic(expected = "the rebuild has lost the limit")]
 fn limit_survives_a_loss_of_etcd_after_an_interrupted_finalization() {
     let cluster = TestCluster::start_with_options(Topology::default(), &["--cluster-format=5"]);
     cluster.create_volume(VOLUME, VOLUME_BYTES);
@@ -117,6 +115,11 @@ fn limit_survives_a_loss_of_etcd_after_an_interrupted_finalization() {
     cluster.wait_for_cluster("has the new format on every daemon", |status| {
         status.upgrade.active_format == Format::NEWEST.0
             && status.upgrade.pending_daemons.is_empty()
+    });
+    let (etcd, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    wait_until("the elected controller has converted the record", || {
+        let stored = Disk::block_on(etcd.read_record(&name)).ok().flatten();
+        stored.and_then(|stored| stored.record.get_settings_version()).ok_or(())
     });
     cluster.write_detached(0..MIB);
 

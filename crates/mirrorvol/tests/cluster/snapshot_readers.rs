@@ -382,8 +382,10 @@ fn snapshot_that_is_taken_after_its_controller_died_is_unconfirmed() {
     let cluster = TestCluster::start_with_volume(&[]);
     let _disk = cluster.attach(VOLUME);
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
-    let _creation = start_creation(&cluster);
+    let creation = start_creation(&cluster);
     cluster.kill(&["controller"]);
+    // A running command would repeat its request, and so confirm the snapshot.
+    drop(creation);
     cluster.resume(&["gateway-0"]);
     cluster.start_processes(&["controller"]);
     wait_until("the snapshot is unconfirmed", || match &list_snapshots(&cluster)[..] {
