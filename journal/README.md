@@ -50,6 +50,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Conflicts are marks on the replicas](conflict-marks.md)
 - [The interface between I/O and the replicas](io-interface.md)
 - [Two leads that showed no bug](protocol-leads.md)
+- [Which returning replicas are quarantined](recorded-forks.md)
 
 ### etcd, its restores and its load
 
@@ -114,6 +115,8 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Requests of a lost NBD connection](nbd-reconnect.md)
 - [vhost-user-blk](vhost-user-blk.md)
 - [A real guest: migration and growth](guest-test.md)
+- [Ending a snapshot's reader without its gateway](snapshot-attachment-lease.md)
+- [Whether a write may be repeated](repeated-writes.md)
 
 ### Snapshots, clones and backups
 
@@ -125,6 +128,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Clones](clones.md)
 - [Reverts and backups](reverts-and-backups.md)
 - [Clones, reverts, groups and rebuilds in combination](combined-features.md)
+- [A clone's cursor as a hint](clone-cursor.md)
 
 ### Controller and API
 
@@ -135,6 +139,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Idempotency keys](idempotency-keys.md)
 - [Labels and renames](labels-and-renames.md)
 - [Getting each volume's load to the operator](volume-load.md)
+- [Evidence that a node works](node-evidence.md)
 
 ### Access
 

@@ -6,17 +6,21 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Access and credentials
 
 - [A controller did not enforce revocations](revocations-not-enforced.md)
+- [A daemon without etcd missed revocations](daemon-without-etcd-missed-revocations.md)
 - [A delayed `credentials revoke` removed a later revocation from `revoked.crl`](concurrent-revocations-reverted-file.md)
 - [A long revocation list refused every further revocation](revocation-list-limit.md)
 - [A loopback listener gave every local user every volume](loopback-listener-unauthenticated.md)
 - [A loss of etcd undid every revocation](revocations-lost-with-etcd.md)
 - [A restore of etcd brought back revoked permits and a detached socket](restore-reverted-revocations.md)
+- [A revoked operator finished a backup import](revoked-operator-finished-import.md)
 - [A rotation locked out a disconnected TLS guest](rotation-locks-out-disconnected-guest.md)
 - [A rotation revoked the certificates of running etcd members](rotation-revoked-running-etcd.md)
 - [`cluster status` called a revoked etcd member silent](revoked-etcd-member-reported-silent.md)
 - [Daemons accepted a revoked etcd member](revoked-etcd-member-accepted.md)
+- [Daemons overwrote each other's revocation list after a forced rotation](forced-rotation-overwrote-revocations.md)
 - [The command accepted a revoked controller](revoked-server-accepted.md)
 - [The documented rotation stopped a running TLS guest](rotation-stopped-tls-guest.md)
+- [TLS 1.2 resumption admitted an expired client](tls-resumption-skipped-expiry.md)
 
 ## Attachments and clients
 
@@ -26,30 +30,38 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A cancelled migration fenced the name of the guest that kept running](cancelled-migration-fenced-guest-name.md)
 - [A client that changed its gateway after `NBD_CMD_DISC` was suspended](gateway-change-suspended-clean-client.md)
 - [A client that never received an export fenced the suspended guest](unserved-client-fences-guest.md)
+- [A destination that reached no node starved the source's guest](isolated-destination-starved-source.md)
 - [A detach succeeded while an isolated read-only owner served](seal-confirmed-detach.md)
+- [A detached volume stayed degraded for minutes after a link fault](detached-volume-waited-after-link-fault.md)
 - [A displaced client in a backup survived the rebuild](backup-attachment-survived-rebuild.md)
 - [A displaced client resumed after a takeover](takeover-lost-reservation.md)
 - [A displaced guest overwrote its successor after a loss of etcd](fence-lost-with-etcd.md)
+- [A failed attach prolonged a guest's outage](failed-attach-prolonged-outage.md)
 - [A failed detach left the client of an isolated gateway served](failed-detach-leaves-client-served.md)
+- [A forwarder overwrote a second guest on an attachment's socket](forwarder-overwrote-second-writer.md)
 - [A full `state_dir` refused the writer that `share --revoke` had kept](full-state-directory-refused-kept-writer.md)
 - [A gateway that returned after `--lost-gateway` fenced a restarted guest's name](returning-lost-gateway-fences-name.md)
 - [A gateway that started beside a restored etcd erased its saved fences](restored-etcd-erased-saved-fences.md)
 - [A gateway with incomplete state admitted a fenced writer from an etcd backup](incomplete-state-confirms-backup-writer.md)
+- [A guest behind `socat` wrote after its detach](forked-worker-was-new-client.md)
 - [A guest behind a forking forwarder overwrites its successor](forking-forwarder-not-fenced.md)
 - [A guest behind a forwarder to the Unix socket overwrites its successor](forwarder-loses-first-write.md)
 - [A hung `state_dir` could occupy every blocking thread](hung-state-directory-exhausted-threads.md)
 - [A loss of etcd let an interrupted reader reach a later volume](interrupted-reader-lost-with-etcd.md)
 - [A loss of etcd reverted a detach that reached no replica](offline-detach-reverted.md)
+- [A migration lost a growth of the disk](migration-lost-growth.md)
 - [A migration that outlasted its source gateway gave the guest stale memory](lost-dirty-page-log.md)
 - [A named reader whose reconnect is refused reads a later volume](refused-reader-reaches-later-volume.md)
 - [A named TCP reader stayed suspended after a gateway's restart](named-reader-stayed-suspended.md)
 - [A named TCP writer was fenced by its own former entry](returning-writer-fenced-itself.md)
 - [A new address evaded a fence](new-address-evaded-fence.md)
+- [A pause waited for the I/O timeout once for each queue](pause-waited-for-each-queue.md)
 - [A process that moved to a third gateway kept reading beside its own fence](moving-process-fenced-itself.md)
 - [A process with only read-only exports preempted a suspended one](reader-preempts-suspended-process.md)
 - [A read-only owner's handover kept its connections](release-kept-uncertain-connections.md)
 - [A reader caused the only writer to be fenced](reader-fenced-writer.md)
 - [A reader ended the attachment of an earlier release's anonymous writer](reader-ended-anonymous-writer.md)
+- [A reader kept a finished migration going](reader-outlasted-migration.md)
 - [A reader of a crashed gateway made every `volume migration` fail](dead-reader-blocked-migration.md)
 - [A reader of a third gateway made `migration --revoke` keep the source](reader-hid-departed-destination.md)
 - [A reader that reconnected first fenced the suspended writer](returning-reader-fenced-writer.md)
@@ -59,6 +71,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild reverted the detach of a stopped gateway's guest](rebuild-reverted-idle-detach.md)
 - [A rebuild that refused a restored record stopped its running guest](refused-rebuild-stops-guest.md)
 - [A reinstalled gateway took a restored etcd's clients for complete](restored-etcd-completed-blank-state.md)
+- [A reload failed beside a stalled NBD request, and then blocked that client](reload-failed-beside-stalled-request.md)
+- [A reload near `max_connections` closed connections](reload-closed-admitted-connections.md)
 - [A repeated write replaced a later write of a migration's other gateway](repeated-write-in-a-migration.md)
 - [A reset anonymous TCP reader reached a later volume](anonymous-reader-reached-later-volume.md)
 - [A reset TCP reader reached a later volume, or fenced the guest](reset-reader-lost-its-entry.md)
@@ -68,8 +82,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restored import mark ended a guest's attachment without a fence](import-mark-erased-attachment.md)
 - [A restored registration stalled guests](restored-registration-stalled-guest.md)
 - [A running process that closed without `NBD_CMD_DISC` got no fence](unix-hangup-left-no-fence.md)
-- [A second connection's `NBD_CMD_DISC` ended an interrupted guest's attachment](sibling-disconnect-ended-attachment.md)
 - [A second `NBD_OPT_GO` aborted the gateway](second-go-aborted-gateway.md)
+- [A second connection's `NBD_CMD_DISC` ended an interrupted guest's attachment](sibling-disconnect-ended-attachment.md)
 - [A second reader's `NBD_CMD_DISC` let an interrupted one read a later volume](sibling-reader-erased-interruption.md)
 - [A short delay of etcd failed attachments and backups](attachment-unknown-outcome.md)
 - [A source that failed over to the destination's gateway lost its entry](failover-erased-source-entry.md)
@@ -78,22 +92,27 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A test read through a process that a rebuild may fence](test-read-through-fenced-process.md)
 - [A throttled reader starved the guest](limit-starved-guest.md)
 - [A Unix guest that `state_dir` lacked overwrote its successor](unsaved-unix-guest-lost-fence.md)
+- [A write that followed a successful detach took effect](write-after-detach-adopted.md)
 - [A writer that an unavailable volume refused made a suspended process read-only](refused-writer-preempted-process.md)
 - [A wrong `has_later_writer` makes `--revoke` fence the last writer, or fail](wrong-later-writer-flag.md)
 - [After `--revoke`, the exit of a read job unfenced the source](revoke-kept-revertible-fence.md)
+- [After `migration --revoke`, a suspended source overwrote the destination](revoke-left-suspended-source.md)
 - [After a loss of etcd, a damaged file of clients counted as restored](damaged-client-file-counted-as-restored.md)
 - [After a loss of etcd, a fenced TCP client was admitted while its gateway was down](fence-of-absent-gateway-unknown.md)
 - [After a loss of etcd, a fenced Unix process counted as a new client](unix-fence-of-absent-gateway-unknown.md)
 - [After a loss of etcd, a gateway that missed the controller's ownership fenced its guest](controller-epoch-fences-restored-guest.md)
-- [After `migration --revoke`, a suspended source overwrote the destination](revoke-left-suspended-source.md)
+- [An abandoned migration's destination replayed old writes](paused-destination-replayed-writes.md)
 - [An interrupted import or export over TCP left a client](interrupted-transfer-left-client.md)
 - [An interrupted rebuild failed running guests](interrupted-rebuild-failed-guests.md)
 - [An unused reservation is lost with etcd](reservation-lost-with-etcd.md)
 - [`attach --id` kept the options of the ended attachment](reused-id-kept-old-socket.md)
 - [`detach` and `delete` trusted the empty client list of a rebuilt or refused volume](commands-trusted-rebuilt-clients.md)
+- [Each reload buffered more replies of a paused client](reload-buffered-replies-without-bound.md)
+- [Every pause failed a guest's waiting writes, long after a migration](pause-failed-unanswered-writes.md)
 - [Faults of `state_dir` lost a fence, fenced a guest or stalled it](state-directory-faults.md)
 - [Finished TCP read jobs filled the attachment table](suspended-readers-filled-table.md)
 - [fio could not write through an attachment's socket](probing-process-stayed-writer.md)
+- [Guests failed to start after a power cut if one node was late](guest-start-failed-in-outage.md)
 - [Just after a rebuild, a new client displaced a connected guest](rebuild-admits-second-writer.md)
 - [`migration --revoke` did not know which client wrote last](revoke-ignores-last-writer.md)
 - [`migration --revoke` fenced the resumed source of a failed migration](revoke-fenced-resumed-source.md)
@@ -108,6 +127,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The detach of a stopped gateway's reader gave the guest EIO](reader-detach-stopped-writer.md)
 - [The detach of a stopped gateway's reader stops a writer whose gateway cannot reach etcd](reader-detach-stops-writer.md)
 - [The gateway of a takeover admitted the displaced TCP guest](takeover-admitted-displaced-tcp-guest.md)
+- [The other gateway's writes failed a migrating guest's](idle-gateway-failed-migrating-guest.md)
 - [The record of a refused volume made a gateway drop its clients](refused-record-replaced-clients.md)
 - [Two anonymous TCP clients both wrote](anonymous-tcp-writers.md)
 - [Under a migration permit, a TCP guest's old write replaced a newer one](permit-delivered-old-write.md)
@@ -115,13 +135,20 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Under a permit, a read job during a TCP reset fences the guest permanently](read-job-fences-guest-under-permit.md)
 - [`volume attach` after a rebuild ended a connected guest's attachment](attach-preceded-restoration.md)
 - [`volume export` fenced a suspended writer](export-fenced-suspended-writer.md)
+- [`volume flatten` gave a migrating guest EIO](flatten-failed-migrating-guest.md)
 - [`volume unfence` skipped a socket's writers](unfence-skipped-socket-writers.md)
 - [While etcd was full, one reset locked out a guest](full-etcd-locked-out-guest.md)
+- [With `hidepid`, a guest lost its socket in a gateway's restart](hidden-writer-lost-its-socket.md)
 - [With `tcp_multi_conn`, a lost connection delivers an old write](multi-conn-old-write.md)
+- [Without Linux AIO, a front end could block its shard](front-end-blocked-shard-without-aio.md)
 
 ## Controller, maintenance and placement
 
 - [`--skip-existing` accepted a volume that was then deleted](skip-existing-accepted-unfinished-volume.md)
+- [A `Content-Type` disabled the idempotency key, and its absence aborted the controller](content-type-disabled-key.md)
+- [A `NO_HOLE` zero write stopped all writes for 600 ms on a paused node](preallocation-waited-for-paused-node.md)
+- [A change of the list closed a read-only volume's other connections](list-change-closed-connections.md)
+- [A controller that reached no node fenced a working gateway](controller-fenced-gateway-that-nodes-heard.md)
 - [A controller without etcd kept its volumes](isolated-controller-kept-volume.md)
 - [A creation failed for a minute after a deletion](creation-after-deletion.md)
 - [A creation placed replicas on a drained node](drain-overlapped-creation.md)
@@ -131,26 +158,33 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A detached volume's unreachable replica was never replaced](unreachable-replica-never-replaced.md)
 - [A drain failed with a false reason, or waited without one](drain-gave-wrong-reason.md)
 - [A drain waited without a reason](drain-waited-silently.md)
+- [A flapping replica was never replaced](flapping-replica-never-replaced.md)
 - [A former owner gave a new connection the old size](resize-unconfirmed-by-former-owner.md)
+- [A healthy volume refused a reader as unavailable](fenced-takeover-refused-client.md)
+- [A key without a prefix ran again after an unnoticed restore of etcd](unprefixed-key-ran-again.md)
 - [A new connection had the old size after `volume resize`](resize-unconfirmed.md)
-- [A `NO_HOLE` zero write stopped all writes for 600 ms on a paused node](preallocation-waited-for-paused-node.md)
 - [A node in maintenance got no replica that writes needed](maintenance-blocked-urgent-replica.md)
 - [A node that was named like its rack hid that rack](node-name-hid-rack.md)
 - [A node with the name of another rack was never safe to stop](node-named-like-other-rack.md)
 - [A rack was called safe to stop although a substitute was full](maintenance-counted-full-node.md)
 - [A rack's drain called a new node's drain cancelled](rack-drain-misreported-new-node.md)
 - [A rack's maintenance missed a node that joined it](rack-maintenance-missed-node.md)
+- [A read-only volume's waiting writes blocked a guest's reads](waiting-writes-blocked-reads.md)
 - [A rebuild marked a snapshot as damaged that followed the deletion of all others](creation-in-empty-directory.md)
+- [A resync without a link kept a volume read-only](stalled-resync-blocked-urgent-replacement.md)
 - [A retiring replica was dropped without a check of racks](retiring-replica-ignored-racks.md)
 - [A sparse copy of an image lost its preallocation unnoticed](sparse-image-lost-preallocation.md)
 - [A stop was approved beside a member that lacked writes](stop-approved-beside-lagging-member.md)
 - [A stop was approved while the disk of an etcd follower hung](maintenance-ignored-hung-etcd-disk.md)
+- [A test of repeated bulk deletions crashed the controller too early](bulk-deletion-test-crashed-before-key.md)
+- [A viewer's long request target aborted the controller](long-target-aborted-controller.md)
 - [A write of zeros removed a preallocation](zeros-dropped-preallocation.md)
 - [Concurrent `volume limits` commands reverted each other](concurrent-limits-reverted.md)
 - [Maintenance approved stops that gave guests EIO](unsafe-stop-approved.md)
 - [Maintenance ignored a one-way fault between etcd's followers](maintenance-ignored-one-way-peer-link.md)
 - [One silent node made a resize fail](resize-waited-for-silent-node.md)
 - [Periodic scrubs stopped](periodic-scrubs-stopped.md)
+- [Replicas went to nodes that could not be reached](replicas-went-to-unreachable-nodes.md)
 - [Resizes and creations passed the overcommit limit](overcommit-limit-skipped.md)
 - [The stop of etcd's leader was approved while its followers had no link](maintenance-ignored-etcd-peer-link.md)
 - [Two approved stops ended etcd's quorum](overlapping-maintenance-ended-etcd.md)
@@ -161,10 +195,12 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A blank disk answered for a resync target](unrecorded-target-disk.md)
 - [A deleted snapshot's space was not freed under light writes](trims-under-light-writes.md)
 - [A failed disk with a full log reported its blocks as unreadable](failed-disk-with-full-log.md)
+- [A full `state_dir` let a rollback serve old data](full-state-directory-served-old-data.md)
 - [A full node refuses an overwrite that has zeros over a hole](zeros-over-hole-refused.md)
 - [A full node that has lost its log does not start](full-damaged-node.md)
 - [A late mount hides the only current replicas](late-mount-hides-only-members.md)
 - [A mount over a running node's directory truncated the images](late-mount.md)
+- [A node freed deleted images before it started](start-waited-for-removals.md)
 - [A partial write failed on a block that a member could read](partial-write-after-read-error.md)
 - [A resync from full members dropped the last copy of a write](resync-from-full-sources.md)
 - [A scrub read the page cache](scrub-read-page-cache.md)
@@ -175,24 +211,33 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An unmounted disk ended its replica's quarantine](unmounted-disk-ended-quarantine.md)
 - [Deleting a volume failed its nodes](slow-removal-failed-nodes.md)
 - [EIO while every disk stalled](stall-of-every-disk.md)
+- [Full nodes blocked every move](full-nodes-blocked-witness-round.md)
 - [Many replicas exhausted a node's descriptors](descriptor-limit.md)
 - [One bad sector made a whole read corrupt](bad-sector-failed-whole-read.md)
 - [One read error during a node's start discarded its log](read-error-during-recovery.md)
 - [Read errors during a forced merge destroyed intact checksums](forced-merge-after-read-error.md)
 - [Read errors of failed disks destroyed a map page](read-errors-of-failed-disks.md)
 - [The return of a temporary disk made the record forget the real one](temporary-disk-hid-replaced-one.md)
+- [Without direct I/O, a commit could take another's write-back error](commit-took-write-back-error.md)
 
 ## Faults of etcd
 
 - [A hung disk on etcd's leader deregistered running daemons](etcd-hung-leader-expired-leases.md)
 - [A hung disk on one etcd member stopped commands and repair](etcd-hung-member-stalled-watches.md)
+- [A silent name server prevented every connection](slow-name-server-prevented-connections.md)
 - [Block status failed during an outage of etcd](block-status-waited-for-etcd.md)
 - [Each process polled an etcd member without a leader twice a second](leaderless-member-polled-by-reconnection.md)
+- [`qemu-img info` stopped a shared volume's guest while etcd was full](tool-stopped-guest-on-full-etcd.md)
+- [Quick restarts of single etcd members counted as a restart of all](quick-member-restarts-counted-as-etcd-restart.md)
 - [Under `majority`, a member without flushed writes stayed `in_sync` while etcd was full](majority-in-sync-while-etcd-is-full.md)
 
 ## Imports and exports
 
 - [A delayed import deleted or overwrote a later volume](import-reaches-later-volume.md)
+- [A full import with `If-Match` failed, but left a volume](if-match-import-left-volume.md)
+- [A growth during the undo of an import exposed the cancelled data](growth-exposed-undone-import.md)
+- [A rebuild listed a snapshot as ready that a later owner could drop](rebuild-listed-unacknowledged-import.md)
+- [An export did not resume after a hung controller](export-did-not-resume-after-hang.md)
 - [An export over TCP never ended after a link outage](export-hung-after-link-outage.md)
 - [An export succeeded with an image that the volume never held](export-mixes-writes.md)
 - [An import succeeded although its input was truncated meanwhile](import-of-truncated-input.md)
@@ -208,6 +253,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`--lost-node` still reverted a volume under its guest](lost-node-trusted-equal-heads.md)
 - [A blank replica kept a record from being confirmed](blank-replica-blocked-confirmation.md)
 - [A deletion of a snapshot could succeed on an unconfirmed list](deletion-after-rebuild.md)
+- [A drain ignored a volume without a record](drain-ignored-unrecorded-volume.md)
+- [A former owner confirmed a record that lacked a promotion and its writes](former-owner-reverted-unwitnessed-promotion.md)
 - [A gateway treated a volume that had just been rebuilt as deleted](rebuilt-volume-counted-as-deleted.md)
 - [A loss of etcd reverted a successful resize](resize-lost-with-etcd.md)
 - [A member's pause just after a restart of etcd stops a degraded volume](pause-after-gap-stops-volume.md)
@@ -223,14 +270,17 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild gave a volume's name to its deleted predecessor](rebuild-renamed-live-volume.md)
 - [A rebuild gave up a saved floor](rebuild-dropped-saved-floor.md)
 - [A rebuild lost blocks whose last copies were on an unmounted disk](rebuild-drops-departure.md)
+- [A rebuild renamed a volume under its guest](rebuild-renamed-volume-under-guest.md)
 - [A rebuild reverted `--revoke` and a takeover](rebuild-reverted-revoke.md)
 - [A rebuild reverted a promotion that only one absent node knew](rebuild-ignored-one-absent-node.md)
 - [A rebuild reverted a promotion](rebuild-reverted-promotion.md)
+- [A rebuild reverted confirmed renames](rebuild-reverted-renames.md)
 - [A rebuild selects no history](rebuild-selects-no-history.md)
 - [A rebuild served the parent of a lost generation](rebuild-served-parent.md)
 - [A rebuild took a node's disk id from the restored etcd](rebuild-trusted-restored-disk-id.md)
 - [A rebuild trusted a restored removal](rebuild-trusted-restored-removal.md)
 - [A rebuild verified 15 TiB of holes](rebuild-verified-15-tib.md)
+- [A rebuild without some nodes treated their volume as deleted](partial-rebuild-treated-volume-as-deleted.md)
 - [A record that names an ended owner](ended-owners.md)
 - [A refusal located a history on nodes that lack it](rebuild-named-nodes-without-history.md)
 - [A refused volume blocked the whole cluster](refused-volume-blocked-cluster.md)
@@ -255,12 +305,16 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An ejected member served old data after two restores of etcd](old-data-after-two-restores.md)
 - [An election after a restart of etcd's followers counted as a gap](election-taken-for-gap.md)
 - [An owner that a restore had erased replaced an entry during its commit](erased-owner-replaced-entry.md)
+- [Commands trusted a record that a rebuild had refused or not confirmed](commands-trusted-refused-record.md)
+- [Following a rebuild's review erased another, live volume](rebuild-review-advised-deleting-live-volume.md)
 - [No option selected the later of two promotions](rebuild-could-not-select-promotion.md)
 - [Nodes polled a full etcd in a busy loop after its restart](full-etcd-repeated-gap.md)
 - [Old data after two restores of etcd](two-restores-served-old-data.md)
 - [Old data was served while the only node that knew of a restore was down](restore-hidden-by-absent-node.md)
 - [One failed node stops a volume after a gap during a generation change](gap-during-generation-change.md)
+- [One surviving etcd member hid a restore](one-etcd-member-hid-restore.md)
 - [Status did not name a hung node that volumes waited for](hung-node-not-named-after-gap.md)
+- [The preview of a promotion omitted a missed conflict mark](promotion-hid-missed-conflict.md)
 - [The rebuild advised a deletion that was refused](rebuild-advised-refused-deletion.md)
 - [The runbook's restore split etcd into three clusters](restore-split-etcd.md)
 - [Two cluster tests depended on the controller's own takeover near a rebuild](rebuild-races-in-cluster-tests.md)
@@ -276,12 +330,15 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A floor that a rebuild had given up returned after a second loss of etcd](given-up-floor-returned.md)
 - [A gateway that could not read its saved floors reported that it had none](unread-floor-counted-as-final.md)
 - [A gateway without its `state_dir` reported that it had no floor](missing-floor-file-counted-as-final.md)
+- [A gateway's crash tore paced and unaligned writes](paced-and-unaligned-writes-torn.md)
 - [A generation omitted a member that awaited verification](generation-omitted-unverified-member.md)
 - [A history that was given up was not quarantined](given-up-history-not-quarantined.md)
 - [A majority generation was committed after `volume quorum NAME all`](revoked-majority-proposal-was-committed.md)
 - [A read failed although a lagging or joining member had the block](read-skipped-joining-member.md)
 - [A replica stayed quarantined after `volume resolve`](resolve-during-release.md)
+- [A replica that was only behind was quarantined after 4,096 generations](old-replica-falsely-quarantined.md)
 - [A saved floor protected only its own gateway](saved-floor-unknown-to-other-gateways.md)
+- [A takeover repeated a paced write over a later acknowledged one](paced-write-applied-twice.md)
 - [A working volume under `majority` was reported as unavailable](majority-migration-unavailable.md)
 - [An idle `majority` volume keeps a hung member](idle-majority-keeps-silent-member.md)
 - [An obsolete durable floor replaces a valid one](obsolete-durable-floor.md)
@@ -295,6 +352,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Old data was served while the gateway with the saved floor was down](proof-ignored-absent-gateway.md)
 - [Rolled-back members were served while an intact replica was absent](rolled-back-members-served.md)
 - [Takeovers on a slow link repeated their load without progress](takeover-repeated-slow-load.md)
+- [The only replica with a flushed write was resynced after `cluster recover`](waived-node-lost-its-only-copy.md)
 - [The promotion of a damaged replica erased the intact ones](damaged-promotion-erased-replicas.md)
 - [Unaligned trims exceeded the memory limit](unaligned-requests-undercharged.md)
 - [With one node down and another 800 ms slow, every write failed](slow-required-replica.md)
@@ -334,6 +392,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 ## Snapshots, clones and backups
 
 - [A backup kept a drain from finishing](backup-starved-drain.md)
+- [A clone released a parent that one replica still needed](clone-released-parent-of-absent-replica.md)
+- [A clone's copy made it unreadable while read-only](clone-copy-blocked-reads.md)
+- [A clone's unreadable snapshot was listed as ready](clone-snapshot-hid-lost-parent-block.md)
+- [A clone's zero marks tore an atomic write](clone-write-torn-by-its-marks.md)
+- [A corrupt block of a parent failed its neighbors](lost-parent-block-failed-neighbors.md)
+- [A deep chain of clones overflowed the stack](clone-chain-overflowed-stack.md)
+- [A deep queue on a clone stalled its shard](clone-queue-stalled-shard.md)
 - [A delayed resync named one snapshot at a time](resync-named-snapshots-singly.md)
 - [A deleted snapshot was read from a replica that was behind](deleted-snapshot-readable.md)
 - [A failed first snapshot limited the volume to 4 TiB](failed-snapshot-limited-size.md)
@@ -342,13 +407,16 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A gateway without its file lost the bindings of snapshots with etcd](binding-lost-without-host-file.md)
 - [A late member's lost entry destroyed a resync target's copy](lost-entry-during-resync.md)
 - [A loss of etcd removed snapshots' sockets, and a restore reopened detached ones](snapshot-sockets-after-rebuild.md)
+- [A lost header ended a clone's copy for good](clone-lost-header-ended-copy.md)
 - [A named snapshot reader evaded its binding from another address](snapshot-reader-new-address.md)
+- [A promoted replica of a clone served zeros](clone-cursor-ahead-of-resync.md)
 - [A rebuild listed an unconfirmed snapshot as complete](rebuild-confirmed-snapshot.md)
 - [A rebuild marked an intact snapshot of format 2 as damaged](rebuild-damaged-intact-snapshot.md)
 - [A rebuild reverted `snapshot unfence`](rebuild-reverted-snapshot-unfence.md)
 - [A refused record served a deleted snapshot](refused-record-served-deleted-snapshot.md)
 - [A restoration destroyed an unchanged map page whose checksum the members had lost](restoration-replaced-page-without-checksum.md)
 - [A restoration destroyed the last copy of an unchanged map page](restoration-replaced-unchanged-page.md)
+- [A restored etcd made a parent count as deleted](restored-etcd-hid-parent.md)
 - [A resync destroyed the only intact snapshot directory](only-snapshot-directory.md)
 - [A revert that had changed blocks was reported as cancelled](abandoned-revert-reported-as-cancelled.md)
 - [A saved block without its checksum stopped a volume's writes](saved-block-without-checksum-stopped-writes.md)
@@ -356,10 +424,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A snapshot on full nodes stopped overwrites, or limited the size](snapshots-on-full-nodes.md)
 - [A snapshot that a promotion had damaged was listed as ready](damaged-snapshot-listed-as-ready.md)
 - [A snapshot was taken after its command had exited](snapshot-taken-after-client-exit.md)
+- [A snapshot's reader was served after a successful evacuation](evacuated-snapshot-reader-served.md)
+- [A test of unconfirmed snapshots raced with its own command](unconfirmed-snapshot-test-raced-command.md)
+- [A whole-block write to a clone needed the old block](clone-write-needed-lost-block.md)
 - [A write destroyed a snapshot's readable block when the pool was unreadable](unreadable-pool-lost-readable-block.md)
 - [A write waited 30 s for a former disk, and then failed without a cause](write-waited-for-former-disk.md)
 - [After a snapshot, trims failed and blocked other writes](trims-after-snapshots.md)
 - [An idle snapshot reader got EIO while etcd was down](idle-snapshot-reader-missed-moves.md)
+- [An outage of a clone's parent gave a vhost-user guest EIO](parent-outage-failed-guest.md)
 - [An overwrite gave up a snapshot's block that an unmounted disk held](snapshot-block-on-unmounted-disk.md)
 - [An overwrite gave up a snapshot's block that another replica held](overwrite-of-lost-blocks.md)
 - [Concurrent attachments of snapshots failed](snapshot-attachments-in-one-key.md)
@@ -369,6 +441,9 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [One reader received two snapshots of one name after a loss of etcd](snapshot-binding-lost-with-etcd.md)
 - [Owner changes starve the resync of a volume with a snapshot (open)](owner-changes-starve-dependency-check.md)
 - [Paced and concurrent backups failed with EIO](paced-backups.md)
+- [Queued trims of a volume with a snapshot stalled its shard](held-trims-stalled-shard.md)
+- [Reads of a clone's further ancestors needed etcd](clone-ancestors-needed-etcd.md)
+- [Reads of a snapshot timed out in turn](snapshot-reads-timed-out-in-turn.md)
 - [`resolve` erased the intact copy of an incomplete snapshot without naming it](resolve-erased-intact-snapshot.md)
 - [The detach of a snapshot succeeded while its client kept reading](snapshot-detach-unconfirmed.md)
 - [The replica with the only intact copy of damaged snapshots was deleted](damaged-snapshot-holder-deleted.md)
@@ -387,6 +462,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A refused deletion advised `--force` for a live successor](deletion-advised-force.md)
 - [Advice and previews hid a loss of data](advice-that-lost-data.md)
 - [After a power cut, the status trusted renewed leases](dead-registration-shown-as-up.md)
+- [An idle volume with hung members was reported as degraded](hung-members-counted-as-usable.md)
 - [Changes left no event](operator-events-lost.md)
 - [`cluster status` omitted a stopped gateway that blocked new TCP clients](status-omits-awaited-gateway.md)
 - [`GatewayWithoutEtcd` fired after a short outage had ended](gateway-alert-after-outage.md)
@@ -403,9 +479,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The preview of a removal ignored files of discarded writes](remove-preview-ignored-saved-writes.md)
 - [The review of a rebuild showed a refusal that only `--yes` ended](review-showed-internal-refusal.md)
 - [The volume list repeated a row and accepted an unknown node](volume-list-filters.md)
+- [The web page followed a name to another volume](page-followed-volume-name.md)
 - [Three statements of the summary and the events were false](false-summary-statements.md)
 - [Two addresses for each etcd member were reported as a split cluster](etcd-aliases-reported-as-split.md)
 - [`volume lineage` said that a blank replica held a descendant](lineage-false-descendant.md)
+- [`volume quorum` and `--former-disk` did not name what they risk](risks-not-named.md)
 
 ## Upgrades
 
@@ -414,6 +492,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild served a snapshot that format 2 had marked as damaged](format-2-damage-after-rebuild.md)
 - [A single member served and copied an old block after an upgrade](single-migrated-member.md)
 - [A snapshot returns an old block that format 2 saved](format-2-saved-old-block.md)
+- [An interrupted finalization left I/O limits only in etcd](interrupted-finalize-dropped-limits.md)
 - [An upgrade forgets an unfinished deletion](upgrade-forgets-deletion.md)
 - [`local up` failed on an earlier release's crashed cluster](local-up-after-crashed-release.md)
 - [One member served an old block after an upgrade and a loss of etcd](uncompared-member-after-rebuild.md)
