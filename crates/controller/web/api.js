@@ -52,8 +52,8 @@ export class VolumeClient {
    * @param {RequestInit} options
    */
   async sendRequest(segments, query = {}, options = {}) {
-    this.#id ??= fetchJson(buildVolumePath(this.name)).then(
-      (/** @type {VolumeStatus} */ volume) => volume.id,
+    this.#id ??= sendRequest(buildVolumePath(this.name)).then(
+      (response) => response.headers.get("mirrorvol-volume-id") ?? "",
       (error) => {
         this.#id = undefined;
         throw error;
