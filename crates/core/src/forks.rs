@@ -7,6 +7,8 @@
 //! A replica that a generation omits may keep following that generation's owner, and so activate any
 //! of its later generations. An entry of `Membership::forks` or a `stream_origin` therefore covers
 //! all that one owner has sent, and is removed if a takeover may have dropped a write of that owner.
+//!
+//! A fork of the head itself says where the head ends. See `set_max_takeover_sequence`.
 
 use std::cmp::Reverse;
 
@@ -62,7 +64,26 @@ pub fn record_forks(
 /// Returns whether an earlier owner than that of `head` has committed the child of `parent_id`.
 fn precedes_owner(ancestry: &Lineage, parent_id: GenerationId, head: &Generation) -> bool {
     let child = ancestry.iter().rfind(|entry| entry.parent_id == parent_id);
-    child.or(ancestry.get_first()).is_some_and(|entry| entry.epoch != head.epoch)
+    parent_id != head.id
+        && child.or(ancestry.get_first()).is_some_and(|entry| entry.epoch != head.epoch)
+}
+
+impl VolumeRecord {
+    pub fn get_max_takeover_sequence(&self) -> Option<Sequence> {
+        let mut forks = self.membership.forks.values();
+        forks.find(|fork| fork.generation == self.get_head_id()).map(|fork| fork.sequence)
+    }
+
+    /// States that no write of the head after `sequence` was acknowledged, and that a client may have read
+    /// the volume without those writes. An owner that cannot commit a generation stores this instead.
+    pub fn set_max_takeover_sequence(&mut self, sequence: Option<Sequence>) {
+        let Membership { head: Some(head), forks, .. } = &mut self.membership else { return };
+        forks.retain(|_, fork| fork.generation != head.id);
+        if let Some(sequence) = sequence {
+            let fork = Position { generation: head.id, sequence };
+            forks.extend(head.members.iter().map(|member| (member.node.clone(), fork)));
+        }
+    }
 }
 
 /// Returns a write that the replica on `node` shares with the head, if `record` shows that it holds no

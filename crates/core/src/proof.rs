@@ -55,7 +55,8 @@ pub enum ProofKind {
     /// It has reached the positions of a takeover quorum of members that have not restarted since the
     /// generation began. If all members store each write, that is one, which may be itself.
     NotRestarted,
-    /// The last acknowledged sequence is known exactly, from a clean release or to the owner itself.
+    /// The last acknowledged sequence is known exactly, from a clean release or to the owner itself. Or
+    /// the member is at the record's `get_max_takeover_sequence`.
     ExactAckedPosition,
     /// A second member that holds the head has answered, and none has a higher position.
     HighestOfSeveral,
@@ -65,7 +66,7 @@ pub enum ProofKind {
 
 impl ProofKind {
     /// Returns whether it holds even if every disk may have been rolled back at a restart.
-    fn is_exact(self) -> bool {
+    pub fn is_exact(self) -> bool {
         matches!(self, Self::NotRestarted | Self::ExactAckedPosition)
     }
 }
@@ -101,24 +102,47 @@ impl<'a> Evidence<'a> {
         let Some(head) = &self.record.membership.head else { return Ok(Current::Empty) };
         // Every proof of a member also holds for one with a higher position.
         let members = self.replicas.iter().filter(|it| it.head_state == HeadState::Intact);
-        let candidate = members.max_by_key(|it| it.sequence);
-        let proof =
-            self.find_proof(head, candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?)?;
+        let max_sequence = self.get_max_sequence();
+        let candidate = members.max_by_key(|it| (Some(it.sequence) == max_sequence, it.sequence));
+        let candidate = candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?;
+        let proof = self.find_proof(head, candidate)?;
+        if Some(candidate.sequence) == max_sequence {
+            let source = Source { node: &candidate.node, sequence: candidate.sequence };
+            return Ok(Current::Member { proof, source });
+        }
         let source = self.select_source().ok_or(MissingProof::LaterWriteUnavailable)?;
         if !proof.is_exact() && self.has_seen_write_after(head, source.sequence) {
             return Err(MissingProof::LaterWriteUnavailable);
         }
+        // A later position changes what a client has read, so it is the last resort.
+        let is_awaited = |Member { node, .. }: &Member| {
+            self.find_replica(node).is_none()
+                && !self.is_waived(node)
+                && !self.record.is_member_removed(node)
+        };
+        if max_sequence.is_some_and(|it| source.sequence > it)
+            && head.members.iter().any(is_awaited)
+        {
+            return Err(MissingProof::MissingAnswers);
+        }
         Ok(Current::Member { proof, source })
     }
 
-    /// Returns whether `proof` holds only because an operator has waived or removed a node, which may
+    /// Returns `VolumeRecord::get_max_takeover_sequence`, unless other evidence contradicts it.
+    pub fn get_max_sequence(&self) -> Option<Sequence> {
+        self.record.get_max_takeover_sequence().filter(|&sequence| {
+            sequence >= self.recorded_acked_sequence
+                && Some(sequence) >= self.record.get_min_takeover_sequence()
+        })
+    }
+
+    /// Returns whether an operator has waived or removed a node. Unless the proof is exact, that node may
     /// have a later acknowledged write.
-    pub fn has_skipped_node(&self, proof: ProofKind) -> bool {
+    pub fn has_skipped_node(&self) -> bool {
         let record = self.record;
         let mut members = record.membership.head.iter().flat_map(|head| &head.members);
-        !proof.is_exact()
-            && (record.iterate_evidence_nodes().any(|node| self.is_waived(node))
-                || members.any(|member| record.is_member_removed(&member.node)))
+        record.iterate_evidence_nodes().any(|node| self.is_waived(node))
+            || members.any(|member| record.is_member_removed(&member.node))
     }
 
     /// A waiver or a removal covers the writes of its node, which keeps them if it returns.
@@ -203,7 +227,10 @@ impl<'a> Evidence<'a> {
             Err(MissingProof::UncomparedMember)
         } else if running_count >= head.count_takeover_quorum() {
             Ok(ProofKind::NotRestarted)
-        } else if record.is_clean_release() || self.is_acked_position_known_to_owner {
+        } else if record.is_clean_release()
+            || self.is_acked_position_known_to_owner
+            || self.get_max_sequence() == Some(sequence)
+        {
             Ok(ProofKind::ExactAckedPosition)
         } else if is_later_write_unavailable {
             Err(MissingProof::LaterWriteUnavailable)

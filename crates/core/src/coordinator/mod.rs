@@ -82,6 +82,8 @@ pub struct Coordinator {
     io: Io,
     health_reporter: HealthReporter,
     last_tick: Duration,
+    /// A client has sent a read before this owner's first generation.
+    has_client_read: bool,
 }
 
 impl Coordinator {
@@ -101,6 +103,7 @@ impl Coordinator {
             io: Io::default(),
             health_reporter: HealthReporter::default(),
             last_tick: now,
+            has_client_read: false,
         };
         coordinator.io.create_clone_layer(&mut VolumeAccess::new(&mut coordinator.volume));
         if let Availability::MetadataOutdated { .. } =
@@ -225,6 +228,12 @@ impl Coordinator {
 
     pub fn submit_request(&mut self, id: RequestId, request: IoRequest, now: Duration) {
         self.note_input(now);
+        if matches!(request, IoRequest::Read { .. })
+            && !self.volume.owns_head()
+            && !std::mem::replace(&mut self.has_client_read, true)
+        {
+            self.volume.context.request_control();
+        }
         self.io.submit_request(&mut VolumeAccess::new(&mut self.volume), id, request);
     }
 
@@ -584,6 +593,9 @@ impl Coordinator {
             self.run_takeover();
             if self.volume.record.is_serving() && self.takeover.is_adopted() {
                 self.update_members(removal_delay);
+                if self.needs_final_position() && !self.membership.is_changing() {
+                    self.takeover.finalize_position(&self.volume);
+                }
             }
         }
         self.finish_draining();
@@ -651,9 +663,21 @@ impl Coordinator {
         }
     }
 
+    /// Returns whether a client's read would be answered before this owner has committed a generation. An
+    /// earlier owner's write must not take effect after that read.
+    fn needs_final_position(&self) -> bool {
+        let min_write_replicas = self.get_record().specification.min_write_replicas;
+        self.has_client_read
+            && !self.volume.owns_head()
+            && self.volume.count_writable_followers() < min_write_replicas
+    }
+
     /// Every input that can change the result requests a control pass, which precedes the next I/O.
     fn derive_io_state(&self) -> IoState {
-        if !self.volume.record.is_serving() || !self.takeover.is_adopted() {
+        if !self.volume.record.is_serving()
+            || !self.takeover.is_adopted()
+            || (self.needs_final_position() && !self.takeover.is_position_recorded(&self.volume))
+        {
             IoState::Suspended
         } else if let Some(entry) = self.membership.get_proposed_entry() {
             let is_commit_sent = self.membership.get_unsettled_entry().is_some();

@@ -94,6 +94,9 @@ impl Reporter<'_> {
                 // Keep the record free for the commit, which writes are waiting for.
                 return record;
             }
+            if entry.is_none() {
+                record.set_max_takeover_sequence(self.takeover.compute_max_sequence(self.volume));
+            }
             let open_sessions = self.volume.sessions.iter().filter_map(ReplicaSession::get_open);
             record.expire_waiver(open_sessions.map(|open| &open.member));
             self.record_target_disks(&mut record);
@@ -403,6 +406,10 @@ impl Reporter<'_> {
                 "it lacks the write {sequence} that a gateway acknowledged in an earlier \
                  generation: its disk was rolled back"
             )
+        } else if let Some(sequence) =
+            record.get_max_takeover_sequence().filter(|&it| summary.sequence > it)
+        {
+            format!("a client has read the volume as of write {sequence}, from an absent member")
         } else if summary.is_damaged {
             "its files are damaged".into()
         } else if summary.resync_epoch.is_some() {

@@ -230,11 +230,26 @@ fn is_comparison_interrupted(volume: &OwnedVolume) -> bool {
         && volume.sessions.iter().any(|it| it.get_open().is_none() && volume.is_head_member(it))
 }
 
+/// Returns whether `target` has every acknowledged write, and another member's resync is unfinished. A
+/// second one could leave the source as the only intact member.
+fn awaits_other_resync(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
+    let is_unfinished = |session: &ReplicaSession| match session.get_open() {
+        Some(open) if open.is_idle() => {
+            open.summary.resync_epoch.is_some() && is_resync_possible(volume, session)
+        }
+        open => open.is_some_and(|open| !open.is_following()),
+    };
+    target.verdict == Verdict::HoldsHead
+        && target.summary.sequence > volume.window.get_issued_sequence()
+        && volume.sessions.iter().any(|it| volume.is_head_member(it) && is_unfinished(it))
+}
+
 fn begin_resync(volume: &mut OwnedVolume, index: usize, conflicts: &UnmarkedConflicts) {
     if let Some(fork_sequence) = find_uncommitted_fork(volume, &volume.sessions[index]) {
         request_save(&mut volume.context, &mut volume.sessions[index], fork_sequence);
     }
-    if volume.sessions[index].get_open().is_some_and(|open| has_unique_writes(volume, open)) {
+    let must_wait = |open| has_unique_writes(volume, open) || awaits_other_resync(volume, open);
+    if volume.sessions[index].get_open().is_some_and(must_wait) {
         return volume
             .context
             .schedule_control(volume.context.get_time() + UNIQUE_WRITES_POLL_INTERVAL);

@@ -43,6 +43,18 @@ enum State {
     Adopted,
 }
 
+/// Whether a member that answers late may raise the adopted position.
+#[derive(Clone, Copy, PartialEq, Hash)]
+enum Certainty {
+    /// The proof assumes that not every disk was rolled back, so a later write may be acknowledged.
+    /// `has_skipped_node` is `Evidence::has_skipped_node`.
+    Inexact { has_skipped_node: bool },
+    /// No later write was acknowledged. Adopting one only saves the member's resync.
+    Exact,
+    /// Like `Exact`, but a client may read the volume at this position, so it must not rise.
+    Final,
+}
+
 #[derive(Clone, Hash)]
 pub struct Takeover {
     state: State,
@@ -52,8 +64,8 @@ pub struct Takeover {
     stored_positions: StoredPositions,
     /// `stored_positions` has risen since the last attempt at a proof.
     has_later_write: bool,
-    /// `Evidence::has_skipped_node` for the last proof.
-    has_skipped_node: bool,
+    /// Of the last proof.
+    certainty: Certainty,
     /// What an earlier owner on this host had acknowledged, until it is found obsolete.
     saved_acked_position: Option<SavedAckedPosition>,
     /// For `saved_acked_position` and those of the record, once a replica has supplied the head's
@@ -72,7 +84,7 @@ impl Takeover {
             acked_position: Position::default(),
             stored_positions: StoredPositions::default(),
             has_later_write: false,
-            has_skipped_node: false,
+            certainty: Certainty::Inexact { has_skipped_node: false },
             saved_acked_position: None,
             acked_position_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
@@ -136,7 +148,38 @@ impl Takeover {
     /// Returns whether a node without which an operator has proceeded may have a later acknowledged
     /// write than the adopted position.
     pub fn has_skipped_node(&self) -> bool {
-        self.has_skipped_node
+        self.certainty == Certainty::Inexact { has_skipped_node: true }
+    }
+
+    /// Keeps the adopted position from rising, unless a later write may have been acknowledged. No
+    /// write follows a clean release, so that needs nothing.
+    pub fn finalize_position(&mut self, volume: &OwnedVolume) {
+        if self.is_adopted() && self.may_adopt_unacknowledged_writes(volume) {
+            self.certainty = Certainty::Final;
+        }
+    }
+
+    fn may_adopt_unacknowledged_writes(&self, volume: &OwnedVolume) -> bool {
+        self.certainty == Certainty::Exact && !volume.record.get_stored().is_clean_release()
+    }
+
+    /// Returns the value that `VolumeRecord::get_max_takeover_sequence` should have.
+    pub fn compute_max_sequence(&self, volume: &OwnedVolume) -> Option<Sequence> {
+        let stored_sequence = volume.record.get_stored().get_max_takeover_sequence();
+        let issued_sequence = volume.window.get_issued_sequence();
+        match self.certainty {
+            _ if !self.is_adopted() || volume.owns_head() => stored_sequence,
+            Certainty::Final => Some(issued_sequence),
+            _ => stored_sequence.filter(|&sequence| sequence >= issued_sequence),
+        }
+    }
+
+    /// Returns whether no owner will add a write that is known to be unacknowledged, or return to an
+    /// earlier owner's final position.
+    pub fn is_position_recorded(&self, volume: &OwnedVolume) -> bool {
+        let stored_sequence = volume.record.get_stored().get_max_takeover_sequence();
+        !self.may_adopt_unacknowledged_writes(volume)
+            && stored_sequence == self.compute_max_sequence(volume)
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -211,7 +254,7 @@ impl Takeover {
     }
 
     /// Adopts the highest position once a member is proven. A member that answers late can still
-    /// raise it, until this owner has committed a generation: otherwise it would lose its eligibility.
+    /// raise it, until it is final or this owner has committed a generation. It then needs no resync.
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         volume.request_verification();
         self.raise_acked_position(volume)?;
@@ -223,15 +266,22 @@ impl Takeover {
         self.has_later_write = false;
         let replicas = list_replica_evidence(volume);
         let evidence = self.build_evidence(volume, &replicas, self.can_trust_record(volume));
-        let mut has_skipped_node = self.has_skipped_node;
+        let mut certainty = self.certainty;
         let source = if self.is_adopted() {
             // A late member needs no confirmation, since its resync needs none. That resync clears its
             // retained writes, and its position would then stop every later proof.
-            evidence.select_source().filter(|_| !evidence.has_lost_acked_position)
+            let can_rise = certainty != Certainty::Final && !evidence.has_lost_acked_position;
+            evidence.select_source().filter(|_| can_rise)
         } else {
             match find_current_replica(&evidence) {
                 Ok(Current::Member { proof, source }) => {
-                    has_skipped_node = evidence.has_skipped_node(proof);
+                    certainty = if !proof.is_exact() {
+                        Certainty::Inexact { has_skipped_node: evidence.has_skipped_node() }
+                    } else if evidence.get_max_sequence() >= Some(source.sequence) {
+                        Certainty::Final
+                    } else {
+                        Certainty::Exact
+                    };
                     Some(source)
                 }
                 Ok(Current::Empty) => {
@@ -243,7 +293,7 @@ impl Takeover {
         };
         if let Some(Source { node, sequence }) = source {
             let index = volume.sessions.iter().position(|session| session.node == *node);
-            self.has_skipped_node = has_skipped_node;
+            self.certainty = certainty;
             self.adopt_position(volume, index.expect("a source has a session"), sequence);
         }
         Ok(())

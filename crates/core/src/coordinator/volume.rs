@@ -217,7 +217,13 @@ impl OwnedVolume {
         match open.verdict {
             _ if open.is_following() || self.is_replacing_quarantine(open) => false,
             Verdict::Blank | Verdict::Behind { .. } => true,
-            Verdict::HoldsHead => open.summary.sequence < self.window.get_acked_sequence(),
+            Verdict::HoldsHead => {
+                let issued_sequence = self.window.get_issued_sequence();
+                let is_final =
+                    self.record.get_stored().get_max_takeover_sequence() == Some(issued_sequence);
+                open.summary.sequence < self.window.get_acked_sequence()
+                    || (is_final && open.summary.sequence > issued_sequence)
+            }
             _ => false,
         }
     }

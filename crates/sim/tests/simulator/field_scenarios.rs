@@ -323,7 +323,9 @@ fn f9_write_waits_until_the_exclusion_is_durable() {
         // C may serve the older value only while it is a member.
         assert_eq!(script.read_block(BLOCKS[0]), (!is_commit_applied).then_some(older));
         script.simulation.heal_faults().expect("every node is running");
-        script.assert_converged(&[(BLOCKS[0], Stamp::from_request(id))]);
+        // The unacknowledged write must not replace a value that was read.
+        let expected = if is_commit_applied { Stamp::from_request(id) } else { older };
+        script.assert_converged(&[(BLOCKS[0], expected)]);
     }
 }
 

@@ -39,6 +39,7 @@ mod preallocation_scenarios;
 mod promotion_scenarios;
 mod protocol_scenarios;
 mod rack_failure_scenarios;
+mod read_only_takeover_scenarios;
 mod rebuild_scenarios;
 mod regression_scenarios;
 mod required_replica_scenarios;

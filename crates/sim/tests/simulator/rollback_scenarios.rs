@@ -6,7 +6,7 @@ use mirrorvol_core::{
     counter::Sequence,
     lineage::WriteQuorum,
     message::{OwnerReply, OwnerRequest, Reply},
-    record::ReplicaState,
+    record::{Availability, ReplicaState},
     store::Store,
 };
 use mirrorvol_sim::{
@@ -130,7 +130,10 @@ fn late_damaged_member_supplies_its_writes_before_its_resync_after_an_etcd_resta
     script.abandon_writer();
     script.inject_fault(Fault::RemoveFile(A, FileId::Watermark));
     script.attach_writer();
-    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    // A read would make the position of B final.
+    script.wait_until("the proof", |script| {
+        script.get_record().status.report.availability == Availability::ReadOnly
+    });
     script.simulation.cluster.restart_metadata();
     script.simulation.cluster.resume_watches();
     script.run_for(SECOND / 10);

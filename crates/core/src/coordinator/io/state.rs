@@ -6,7 +6,7 @@ use crate::{lineage::Generation, record::VolumeRecord};
 
 #[derive(Clone, Default, Hash)]
 pub enum IoState {
-    /// No position is adopted, or the owner has stopped serving. All requests wait.
+    /// No position is adopted, the record must first store it, or the owner has stopped serving. All requests wait.
     #[default]
     Suspended,
     /// The head is an earlier owner's, or one of its members cannot store writes. Writes wait.
