@@ -41,7 +41,8 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
             status.waiting_for = list_unwritable_nodes(view, assessment);
             status.options = list_read_only_options(view, assessment, &status.waiting_for);
             let minimum = record.specification.min_write_replicas;
-            format!("fewer than min_write_replicas ({minimum}) replicas can take writes")
+            let racks = if record.membership.has_shared_rack { " in distinct racks" } else { "" };
+            format!("fewer than min_write_replicas ({minimum}) replicas{racks} can take writes")
         }
         VolumeState::Degraded if record.membership.head.is_none() => "it is being created".into(),
         VolumeState::Degraded => {
@@ -318,7 +319,7 @@ fn list_read_only_options(view: &View, assessment: &Assessment, awaited: &[Name]
         let warning = " A replica with writes that the promoted one lacks is quarantined.";
         options.iter_mut().for_each(|option| option.push_str(warning));
     }
-    if !returning.is_empty() && usable.len() >= assessment.record.specification.min_write_replicas {
+    if !returning.is_empty() && assessment.record.has_min_write_racks(usable.iter()) {
         options.insert(0, format!("Wait for the resync of {}.", join_names(&returning)));
     } else if has_spare_node(view, assessment) {
         options.push("Wait for a new replica, which the controller adds in another rack.".into());

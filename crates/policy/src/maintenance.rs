@@ -75,7 +75,7 @@ pub fn check_stop_safety(
             .map(|assignment| &assignment.node)
             .filter(|node| !nodes.contains(node) && !silent_nodes.contains(node))
             .partition(|node| earlier_nodes.contains(node));
-        if earlier.len() + remaining.len() < record.specification.min_write_replicas
+        if !record.has_min_write_racks(earlier.iter().chain(&remaining).copied())
             || record.requires_all_replicas()
             || nodes.iter().any(|node| is_quarantined(record, node) && !is_discarded(record, node))
         {
@@ -88,7 +88,8 @@ pub fn check_stop_safety(
                 && !matches!(state, ReplicaState::Offline | ReplicaState::Quarantined)
         });
         let stopped_count = view.select_distinct_racks(stopped.map(|(entry, _)| entry)).len();
-        let writable_count = remaining.iter().filter(|node| !is_node_full(view, node)).count();
+        let writable_count =
+            record.count_racks(remaining.into_iter().filter(|node| !is_node_full(view, node)));
         let remaining_count = writable_count.min(REPLICA_COUNT.saturating_sub(stopped_count));
         if remaining_count < record.specification.min_write_replicas
             && nodes.iter().any(|node| assessment.is_replica_needed(view, node))

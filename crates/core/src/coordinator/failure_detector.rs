@@ -91,8 +91,7 @@ fn measure_lag(
     let open = session.get_open().filter(|open| open.timers.get_wait_start().is_some())?;
     let is_preparing = membership.is_proposed_to(session) && !membership.is_prepared_on(open);
     let compare_followers = |is_ahead: &dyn Fn(&RemoteReplica) -> bool| {
-        let followers = volume.sessions.iter().filter_map(ReplicaSession::get_follower);
-        let count = followers.filter(|other| is_ahead(other)).count();
+        let count = volume.count_racks(|other| other.get_follower().is_some_and(is_ahead));
         [count > 0, count >= volume.get_min_member_count()]
     };
     let is_commit_behind = compare_followers(&|other| {

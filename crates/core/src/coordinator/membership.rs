@@ -247,7 +247,8 @@ impl Membership {
             return;
         }
         self.finish_resyncs(volume);
-        if indexes.len() < volume.record.get_stored().specification.min_write_replicas
+        let nodes = indexes.iter().map(|&index| &volume.sessions[index].node);
+        if !volume.record.get_stored().has_min_write_racks(nodes)
             || self.await_finished_resyncs(volume, &indexes)
         {
             return;

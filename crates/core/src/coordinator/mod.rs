@@ -666,10 +666,7 @@ impl Coordinator {
     /// Returns whether a client's read would be answered before this owner has committed a generation. An
     /// earlier owner's write must not take effect after that read.
     fn needs_final_position(&self) -> bool {
-        let min_write_replicas = self.get_record().specification.min_write_replicas;
-        self.has_client_read
-            && !self.volume.owns_head()
-            && self.volume.count_writable_followers() < min_write_replicas
+        self.has_client_read && !self.volume.owns_head() && !self.volume.has_enough_followers()
     }
 
     /// Every input that can change the result requests a control pass, which precedes the next I/O.

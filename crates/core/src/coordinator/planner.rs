@@ -33,7 +33,7 @@ pub struct Change {
     pub reason: ChangeReason,
 }
 
-/// Returns the fewest members that slowness may leave. It never leaves a single copy.
+/// Returns the fewest members in distinct racks that slowness may leave. It never leaves a single copy.
 pub fn get_min_member_count(record: &VolumeRecord) -> usize {
     record.specification.min_write_replicas.max(2)
 }
@@ -44,10 +44,12 @@ pub fn select_members<'a>(
     candidates: &[Candidate<'a>],
 ) -> Vec<Candidate<'a>> {
     let mut selected = candidates.to_vec();
+    let min_count = get_min_member_count(record);
+    let count_racks = |set: &[Candidate]| record.count_racks(set.iter().map(|it| &it.member.node));
     let is_majority = record.select_quorum(selected.len()) == WriteQuorum::Majority;
     // If several nodes stop together, all stay members, so that any of them can return first.
     let lasting = selected.iter().filter(|it| it.latency_state < LatencyState::Stopping);
-    if is_majority || lasting.count() < get_min_member_count(record) {
+    if is_majority || record.count_racks(lasting.map(|it| &it.member.node)) < min_count {
         let stopping = selected.iter_mut().filter(|it| it.latency_state == LatencyState::Stopping);
         stopping.for_each(|it| it.latency_state = LatencyState::Normal);
     }
@@ -60,10 +62,17 @@ pub fn select_members<'a>(
         (it.latency_state, is_new_node(record.membership.head.as_ref(), it.member))
     });
     let normal_count = selected.partition_point(|it| it.latency_state == LatencyState::Normal);
-    let member_count = normal_count.max(get_min_member_count(record));
+    let mut needed = selected[..normal_count].to_vec();
+    for &candidate in &selected[normal_count..] {
+        let rack_count = count_racks(&needed);
+        if rack_count < min_count && candidate.latency_state != LatencyState::Stalled {
+            needed.push(candidate);
+            needed.truncate(needed.len() - usize::from(count_racks(&needed) == rack_count));
+        }
+    }
     // While writes wait for one stalled replica, ejecting another would gain nothing.
-    if selected.get(member_count - 1).is_some_and(|it| it.latency_state != LatencyState::Stalled) {
-        selected.truncate(member_count);
+    if count_racks(&needed) >= min_count {
+        selected = needed;
     }
     selected.sort_unstable_by_key(|it| it.index);
     selected

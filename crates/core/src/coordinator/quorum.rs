@@ -6,6 +6,7 @@
 use crate::{
     counter::{Epoch, Sequence},
     lineage::{Generation, Member},
+    record::VolumeRecord,
 };
 
 /// Returns the highest value that `quorum_count` members of `entry` have reached.
@@ -59,11 +60,12 @@ pub fn includes_quorum<'a>(
 /// Returns whether the members of `entry` for which `can_store` holds can acknowledge a write.
 pub fn has_write_quorum(
     entry: &Generation,
-    min_write_replicas: usize,
+    record: &VolumeRecord,
     can_store: impl Fn(&Member) -> bool,
 ) -> bool {
-    entry.members.iter().filter(|member| can_store(member)).count()
-        >= entry.count_write_quorum().max(min_write_replicas)
+    let members = entry.members.iter().filter(|member| can_store(member));
+    members.clone().count() >= entry.count_write_quorum()
+        && record.has_min_write_racks(members.map(|member| &member.node))
 }
 
 /// Returns how many members of `entry` must keep the fence of `owner_epoch` to exclude a successor.

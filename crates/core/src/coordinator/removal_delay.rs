@@ -56,7 +56,7 @@ fn is_removal_planned(volume: &OwnedVolume) -> bool {
         && matches!(plan_change(record, &candidates), Plan::Change(change)
             if change.reason == ChangeReason::MemberRemoved
                 && change.indexes.len() == candidates.len()
-                && change.indexes.len() >= volume.get_min_member_count())
+                && record.count_racks(candidates.iter().map(|it| &it.member.node)) >= volume.get_min_member_count())
 }
 
 fn compute_end_time(volume: &OwnedVolume) -> Duration {

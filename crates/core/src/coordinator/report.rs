@@ -186,15 +186,12 @@ impl Reporter<'_> {
     }
 
     pub fn get_availability(&self) -> Availability {
-        let record = self.volume.record.get_stored();
         if self.takeover.is_undecided(self.volume) || self.volume.sessions.is_empty() {
             return Availability::Starting;
         }
         let is_readable = |session: &ReplicaSession| self.volume.get_reader(session).is_some();
         let can_serve = !self.takeover.is_blocked_by_etcd_restart(self.volume);
-        if can_serve
-            && self.volume.count_writable_followers() >= record.specification.min_write_replicas
-        {
+        if can_serve && self.volume.has_enough_followers() {
             if self.volume.owns_head() { Availability::Writable } else { Availability::Starting }
         } else if self.is_awaiting_first_answers() {
             Availability::Starting
@@ -480,8 +477,8 @@ impl Reporter<'_> {
         let followers =
             self.volume.sessions.iter().filter(|it| it.get_writable_follower().is_some());
         followers.clone().all(|it| !it.is_space_exhausted)
-            || followers.filter(|it| !it.is_space_low).count()
-                >= self.volume.record.get_stored().specification.min_write_replicas
+            || (self.volume.record.get_stored())
+                .has_min_write_racks(followers.filter(|it| !it.is_space_low).map(|it| &it.node))
     }
 
     fn record_stream_origins(&self, record: &mut VolumeRecord) {

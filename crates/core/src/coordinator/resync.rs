@@ -143,11 +143,11 @@ fn is_missing_source(volume: &OwnedVolume, stream: &Stream) -> bool {
 }
 
 fn is_resync_urgent(volume: &OwnedVolume) -> bool {
-    volume.count_writable_followers() < volume.record.get_stored().specification.min_write_replicas
+    !volume.has_enough_followers()
 }
 
 pub fn choose_priority(volume: &OwnedVolume) -> Priority {
-    match volume.count_writable_followers() {
+    match volume.count_writable_racks() {
         _ if is_resync_urgent(volume) => Priority::Urgent,
         ..2 => Priority::Urgent,
         2..REPLICA_COUNT => Priority::Normal,

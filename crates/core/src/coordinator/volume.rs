@@ -116,19 +116,16 @@ impl OwnedVolume {
     /// Returns whether a write quorum of a head that this owner committed can store writes.
     pub fn can_acknowledge(&self) -> bool {
         self.get_owned_head().is_some_and(|head| {
-            quorum::has_write_quorum(
-                head,
-                self.record.get_stored().specification.min_write_replicas,
-                |member| self.find_voter(member).is_some_and(|open| !open.is_full),
-            )
+            quorum::has_write_quorum(head, self.record.get_stored(), |member| {
+                self.find_voter(member).is_some_and(|open| !open.is_full)
+            })
         })
     }
 
     /// Returns whether a write quorum of `proposal` can store the writes that follow its entry.
     pub fn can_write_during(&self, proposal: &Generation) -> bool {
-        let min_write_replicas = self.record.get_stored().specification.min_write_replicas;
         self.owns_head()
-            && quorum::has_write_quorum(proposal, min_write_replicas, |member| {
+            && quorum::has_write_quorum(proposal, self.record.get_stored(), |member| {
                 self.find_follower(member).is_some_and(|open| !open.is_full)
             })
     }
@@ -154,6 +151,21 @@ impl OwnedVolume {
 
     pub fn count_writable_followers(&self) -> usize {
         self.sessions.iter().filter_map(ReplicaSession::get_writable_follower).count()
+    }
+
+    /// Returns the number of racks that have a session for which `is_counted` holds.
+    pub fn count_racks(&self, is_counted: impl Fn(&ReplicaSession) -> bool) -> usize {
+        let sessions = self.sessions.iter().filter(|session| is_counted(session));
+        self.record.get_stored().count_racks(sessions.map(|session| &session.node))
+    }
+
+    pub fn count_writable_racks(&self) -> usize {
+        self.count_racks(|session| session.get_writable_follower().is_some())
+    }
+
+    /// Returns whether followers in `min_write_replicas` racks can store writes, as members or not.
+    pub fn has_enough_followers(&self) -> bool {
+        self.count_writable_racks() >= self.record.get_stored().specification.min_write_replicas
     }
 
     /// Returns whether the replica is retiring, and others in enough racks can be members without it.
@@ -241,7 +253,7 @@ impl OwnedVolume {
     /// Returns whether the followers can take writes without any other replica.
     fn can_spare_replica(&self) -> bool {
         self.owns_head()
-            && self.count_writable_followers() >= self.get_min_member_count()
+            && self.count_writable_racks() >= self.get_min_member_count()
             && (self.can_acknowledge() || !self.record.is_failing())
     }
 
@@ -291,8 +303,8 @@ impl OwnedVolume {
 
     /// Returns whether no generation can be formed without the follower or resync target in `session`.
     pub fn is_required(&self, session: &ReplicaSession) -> bool {
-        let other_count = self.count_writable_followers()
-            - usize::from(session.get_writable_follower().is_some());
+        let other_count =
+            self.count_racks(|it| it.node != session.node && it.get_writable_follower().is_some());
         session.get_open().is_some_and(|open| !open.is_idle() && !open.is_full)
             && other_count < self.record.get_stored().specification.min_write_replicas
     }

@@ -118,9 +118,13 @@ impl VolumeAccess<'_> {
         self.volume.can_acknowledge()
     }
 
-    /// Returns whether `min_write_replicas` followers can store writes, as members or not.
     pub fn has_enough_followers(&self) -> bool {
-        self.volume.count_writable_followers() >= self.get_record().specification.min_write_replicas
+        self.volume.has_enough_followers()
+    }
+
+    pub fn count_racks(&self, is_counted: impl Fn(&ReplicaView) -> bool) -> usize {
+        let indexes = (0..self.count_replicas()).filter(|&it| is_counted(&self.get_replica(it)));
+        self.get_record().count_racks(indexes.map(|index| &self.volume.sessions[index].node))
     }
 
     /// Returns the fewest members that slowness may leave.

@@ -19,7 +19,7 @@ use crate::{
 pub struct Membership {
     /// Two of the assigned nodes are in one rack.
     pub has_shared_rack: bool,
-    /// The rack of each assigned node, while one of them is retiring.
+    /// The rack of each assigned node, while one of them is retiring or two share a rack.
     pub racks: BTreeMap<Name, Name>,
     /// A member of the head that is missing here was declared lost by an operator.
     pub assignments: Vec<Assignment>,

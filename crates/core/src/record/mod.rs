@@ -143,9 +143,17 @@ impl VolumeRecord {
         !self.membership.are_members_compared && !self.membership.is_origin_unknown
     }
 
-    /// A node that `racks` lacks counts as its own rack.
+    /// A node that `racks` lacks counts as its own rack. `nodes` are distinct.
     pub fn count_racks<'a>(&'a self, nodes: impl Iterator<Item = &'a Name>) -> usize {
+        if self.membership.racks.is_empty() {
+            return nodes.count();
+        }
         BTreeSet::from_iter(nodes.map(|node| self.membership.racks.get(node).ok_or(node))).len()
+    }
+
+    /// Returns whether `nodes` are in enough racks to acknowledge a write.
+    pub fn has_min_write_racks<'a>(&'a self, nodes: impl Iterator<Item = &'a Name>) -> bool {
+        self.count_racks(nodes) >= self.specification.min_write_replicas
     }
 
     pub fn has_unknown_lost_blocks(&self) -> bool {

@@ -7,6 +7,7 @@ use crate::{format::Gated, id::Name, lineage::WriteQuorum, settings::VolumePrope
 /// The controller writes it. An owner changes only the requests for scrubs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Specification {
+    /// The replicas of one rack count as one.
     pub min_write_replicas: usize,
     /// The operator's choice. `select_quorum` decides what a generation gets.
     pub write_quorum: WriteQuorum,

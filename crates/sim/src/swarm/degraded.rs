@@ -157,8 +157,7 @@ impl Run {
         let usable = usable.filter(|it| has_quorum || it.unwitnessed_version.is_none());
         let is_quarantined =
             |node: &Name| record.membership.quarantined.iter().any(|it| it.node == *node);
-        let assigned =
-            usable.filter(|it| !is_quarantined(&it.node)).map(|it| get_node_index(&it.node));
+        let assigned = usable.map(|it| &it.node).filter(|node| !is_quarantined(node));
         let running_count = members.filter(|member| has_not_restarted(member)).count();
         let has_proof = if record.has_majority_head() {
             running_count >= 2
@@ -186,7 +185,7 @@ impl Run {
         has_proof
             && has_takeover_position
             && !self.has_gateway_shown_exempt_loss(volume)
-            && assigned.filter(is_working).count() >= record.specification.min_write_replicas
+            && record.has_min_write_racks(assigned.filter(|it| is_working(&get_node_index(it))))
             && !oracle.is_affected_by_restore(record.membership.epoch)
             && cluster.continuity.covers_record(record)
             && !cluster.is_marked_outdated

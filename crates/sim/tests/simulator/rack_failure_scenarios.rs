@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use mirrorvol_core::message::{OwnerReply, OwnerRequest, Reply};
+use mirrorvol_core::{
+    message::{OwnerReply, OwnerRequest, Reply},
+    record::Availability,
+};
 use mirrorvol_sim::{
-    cluster::Message,
+    cluster::{Message, Process},
     naming::{NodeIndex, get_node_name},
+    simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -85,4 +89,41 @@ fn suspended_session_is_reopened_when_writes_need_it() {
     script.start_nodes(&[C]);
     script.cut_power(&[B]);
     script.write_block(BLOCKS[0]);
+}
+
+/// D has replaced the absent B, and shares the rack of A.
+fn start_with_shared_rack() -> Script {
+    let mut script = Script::start_with(1, 2, 4);
+    script.cut_power(&[B]);
+    script.update_record(|record| {
+        let racks = [(A, "first"), (B, "second"), (C, "third"), (D, "first")];
+        let racks = racks.map(|(node, rack)| (get_node_name(node), rack.parse().unwrap()));
+        (record.membership.has_shared_rack, record.membership.racks) = (true, racks.into());
+    });
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, C, D]);
+    script
+}
+
+#[test]
+fn two_replicas_of_one_rack_acknowledge_no_write() {
+    for fault in [Fault::SetPaused(Process::Node(C), true), Fault::CutPower(C)] {
+        let mut script = start_with_shared_rack();
+        let stamp = script.write_block(BLOCKS[1]);
+        script.inject_fault(fault);
+        let id = script.submit_write(BLOCKS[0]);
+        assert!(!script.wait_for_acknowledgement(id));
+        assert_eq!(script.get_record().status.report.availability, Availability::ReadOnly);
+        assert_eq!(script.read_block(BLOCKS[1]), Some(stamp));
+        script.start_nodes(&[B]);
+        assert!(script.wait_for_acknowledgement(id));
+    }
+}
+
+#[test]
+fn stalled_replica_of_a_shared_rack_is_ejected() {
+    let mut script = start_with_shared_rack();
+    script.inject_fault(Fault::SetPaused(Process::Node(A), true));
+    script.write_block(BLOCKS[0]);
+    assert_eq!(script.count_members(), 2);
 }

@@ -98,7 +98,7 @@ impl Batch {
                 && matches!(self.find_answer(replica), Some(Answer::Grants(it)) if !it.contains(&false))
         };
         let can_eject = !volume.is_metadata_failing()
-            && volume.list_replicas().filter(has_granted).count() >= volume.get_min_member_count();
+            && volume.count_racks(has_granted) >= volume.get_min_member_count();
         let is_optional = |replica: &ReplicaView| {
             let timeout = OPTIONAL_TIMEOUT_MULTIPLE * replica.get_read_timeout();
             can_eject
@@ -121,8 +121,9 @@ impl Batch {
             part_indexes.clone().any(|index| self.has_refused(replica, index))
         };
         let followers = || volume.list_replicas().filter(ReplicaView::is_writable_follower);
-        let spare_count =
-            followers().filter(|it| !it.is_space_low() && !has_refused_any(it)).count();
+        let spare_count = volume.count_racks(|it| {
+            it.is_writable_follower() && !it.is_space_low() && !has_refused_any(it)
+        });
         let can_eject = spare_count >= volume.get_record().specification.min_write_replicas
             && !volume.is_metadata_failing();
         let is_refused = |&index: &usize| followers().any(|it| self.has_refused(&it, index));
@@ -290,7 +291,7 @@ impl Reservations {
     pub fn poll_exhaustion(&mut self, volume: &VolumeAccess) -> bool {
         let min_count = volume.get_record().specification.min_write_replicas;
         let is_full = !volume.has_enough_followers()
-            && volume.list_replicas().filter(ReplicaView::is_follower).count() >= min_count;
+            && volume.count_racks(|it| it.is_follower()) >= min_count;
         let now = volume.get_time();
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
         let timeout = FULL_MEMBER_TIMEOUT.min(volume.get_io_timeout() / 2);

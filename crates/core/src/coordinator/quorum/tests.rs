@@ -1,10 +1,12 @@
 use super::*;
 use crate::{
-    id::{DiskId, Incarnation, InstanceId},
+    block::ChecksumKey,
+    id::{DiskId, Incarnation, InstanceId, VolumeId},
     lineage::{
         ChangeReason,
         WriteQuorum::{self, All, Majority},
     },
+    replica::VolumeDescriptor,
 };
 
 pub const OWNER_EPOCH: Epoch = Epoch(2);
@@ -90,7 +92,9 @@ fn write_quorum_is_at_least_min_write_replicas() {
         (Majority, 1, [true, false, false], false),
     ] {
         let head = create_generation(&[0, 1, 2], quorum);
-        let actual = has_write_quorum(&head, min_write_replicas, |it| get_value(&can_store, it));
+        let volume = VolumeDescriptor::new(VolumeId(1), 4096, ChecksumKey(1));
+        let record = VolumeRecord::new("volume".parse().unwrap(), volume, min_write_replicas, []);
+        let actual = has_write_quorum(&head, &record, |it| get_value(&can_store, it));
         assert_eq!(actual, expected, "{quorum}, {min_write_replicas}, {can_store:?}");
     }
 }
