@@ -112,6 +112,8 @@ pub fn settle_prepared(
             .as_ref()
             .is_some_and(|head| [head.id, head.parent_id].contains(&entry.id))
             || ancestry.is_some_and(|chain| chain.contains(entry))
+            // A fork names a former head, which may be older than `ancestry`.
+            || record.membership.forks.values().any(|fork| fork.generation == entry.id)
     });
     if is_committed {
         summary.activate_prepared();

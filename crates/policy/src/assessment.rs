@@ -148,8 +148,12 @@ impl<'a> Assessment<'a> {
     /// volume does not appear unavailable during an ordinary takeover.
     fn derive_volume_state(&self, view: &View) -> VolumeState {
         let record = self.record;
-        let in_sync_count = self.count_replicas(ReplicaState::InSync);
-        if in_sync_count >= REPLICA_COUNT {
+        let iter_nodes = |expected| {
+            self.iter_replicas().filter(move |it| it.1 == expected).map(|(entry, _)| &entry.node)
+        };
+        if self.count_replicas(ReplicaState::InSync) >= REPLICA_COUNT
+            && record.has_min_write_racks(iter_nodes(ReplicaState::InSync))
+        {
             let with_space = self.iter_replicas().filter(|(entry, state)| {
                 *state == ReplicaState::InSync && !is_node_full(view, &entry.node)
             });
@@ -162,7 +166,9 @@ impl<'a> Assessment<'a> {
                     view.find_live_process(&assignment.node).is_none()
                         || find_current_report(view, record, &assignment.node).is_some()
                 });
-        let mut usable_count = in_sync_count + self.count_replicas(ReplicaState::Unproven);
+        let mut usable = Vec::from_iter(
+            iter_nodes(ReplicaState::InSync).chain(iter_nodes(ReplicaState::Unproven)),
+        );
         let has_proof = match &record.status.report.availability {
             Availability::Unavailable { .. } if is_report_current => false,
             Availability::ReadOnly if is_report_current && self.has_live_member(view) => {
@@ -176,13 +182,14 @@ impl<'a> Assessment<'a> {
                         && is_head_member(record, &entry.node)
                         && find_current_report(view, record, &entry.node).is_some()
                 };
-                usable_count += self.iter_replicas().filter(is_lagging).count();
-                usable_count += count_unregistered_members(view, record);
+                usable
+                    .extend(self.iter_replicas().filter(is_lagging).map(|(entry, _)| &entry.node));
+                usable.extend(iter_unregistered_members(view, record));
                 true
             }
             _ => predict_proof(view, record).is_ok(),
         };
-        match usable_count {
+        match record.count_racks(usable.into_iter()) {
             count if count == 0 || !has_proof => VolumeState::Unavailable,
             count if count < record.specification.min_write_replicas => VolumeState::ReadOnly,
             _ => VolumeState::Degraded,
@@ -190,9 +197,12 @@ impl<'a> Assessment<'a> {
     }
 }
 
-/// Counts the members that the owner reports in sync, although their nodes have no registration.
+/// Yields the members that the owner reports in sync, although their nodes have no registration.
 /// Unless they are silent, they have lost only etcd. During an alarm of etcd, the owner cannot report their failure.
-fn count_unregistered_members(view: &View, record: &VolumeRecord) -> usize {
+fn iter_unregistered_members<'a>(
+    view: &'a View,
+    record: &'a VolumeRecord,
+) -> impl Iterator<Item = &'a Name> {
     let is_counted = |report: &&ReplicaReport| {
         report.state == record::ReplicaState::InSync
             && view.find_live_process(&report.node).is_none()
@@ -200,7 +210,7 @@ fn count_unregistered_members(view: &View, record: &VolumeRecord) -> usize {
             && record.find_assignment(&report.node).is_some()
             && !view.has_metadata_alarm
     };
-    record.status.report.replicas.iter().filter(is_counted).count()
+    record.status.report.replicas.iter().filter(is_counted).map(|report| &report.node)
 }
 
 /// Returns whether a majority may be acknowledging writes while its owner cannot report who lacks them.

@@ -110,7 +110,11 @@ fn list_quarantine_options(assessment: &Assessment) -> Vec<String> {
             "Choose between the volume's history and the quarantined one on {}. `mirrorvol volume \
              lineage {volume}` shows the writes of each since the fork.{}",
             join_names(&undecided),
-            describe_client_precondition(record)
+            if record.attachments.is_empty() {
+                ""
+            } else {
+                " To keep the quarantined one, stop the guest first, and detach it."
+            }
         ));
         for node in undecided.iter().filter(|node| lacks_quarantined_replica(record, node)) {
             options.push(format!(

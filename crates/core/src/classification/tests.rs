@@ -175,6 +175,14 @@ fn replica_older_than_the_history_diverges_unless_the_record_has_its_fork() {
     assert_eq!(classify_lineage(&record, &first), behind);
     assert_eq!(classify_lineage(&record, &sibling), diverged);
 
+    let prepared = extend(&first, Sequence(8), ChangeReason::OwnerChanged, 0);
+    let mut summary = build_summary(&first, Sequence(9), Sequence(7));
+    summary.prepared = prepared.get_last().cloned();
+    let fork = Position { generation: prepared.get_last_id(), ..fork };
+    record.membership.forks.insert(build_member().node, fork);
+    settle_prepared(&record, Some(&ancestry), &mut summary);
+    assert_eq!(classify_replica(&record, Some(&ancestry), &build_member(), &summary), behind);
+
     let partial_copy = ReplicaSummary {
         resync_epoch: Some(Epoch(1)),
         stream_generation: Some(sibling.get_last_id()),

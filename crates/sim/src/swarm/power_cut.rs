@@ -6,7 +6,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mirrorvol_api::RecoveryOutcome;
-use mirrorvol_core::{record::Availability, replica::ReplicaSummary};
+use mirrorvol_core::{
+    block::{BLOCK_LENGTH, Extent, iterate_blocks},
+    record::Availability,
+    replica::ReplicaSummary,
+};
 use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
 
 use super::{Run, disruptions::Disruption};
@@ -63,7 +67,7 @@ impl Run {
             Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
         let lacks_histories = self.lacks_histories_after_etcd_restart(volume);
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
-        while !self.try_read(volume)? {
+        while !self.try_read(volume, dead_node)? {
             let plan = self.proceed_without(volume, &machines, |_| !lacks_histories)?;
             let is_refused =
                 plan.is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
@@ -132,20 +136,42 @@ impl Run {
         })
     }
 
-    fn try_read(&mut self, volume: VolumeIndex) -> CheckResult<bool> {
+    fn try_read(&mut self, volume: VolumeIndex, dead_node: NodeIndex) -> CheckResult<bool> {
         self.connect_clients(volume)?;
         let gateway = self.find_live_gateway(volume);
         let Some(host) = gateway.filter(|&host| !self.simulation.cluster.is_releasing(host)) else {
             return Ok(false);
         };
-        let block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
-        let operation = Operation::from_block(OperationKind::Read, block);
+        let block = self.find_block_without_retained_write(volume);
+        let first_block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
+        let operation = Operation::from_block(OperationKind::Read, block.unwrap_or(first_block));
         let result = self.simulation.execute_operation(host, operation)?;
         self.handle_notifications();
-        // Below `min_write_replicas`, a read waits for an overlapping write that a client has resent.
+        // Below `min_write_replicas`, a read waits for the retained writes that it depends on.
         let record = self.simulation.cluster.get_record(volume);
-        let is_read_only = record.status.report.availability == Availability::ReadOnly
-            && record.membership.assignments.len() <= record.specification.min_write_replicas;
-        Ok(matches!(result, Some(Ok(_))) || is_read_only)
+        let assigned = record.membership.assignments.iter().map(|it| &it.node);
+        let dead_name = get_node_name(dead_node);
+        let must_wait = block.is_none()
+            && record.status.report.availability == Availability::ReadOnly
+            && !record.has_min_write_racks(assigned.filter(|&node| *node != dead_name));
+        Ok(matches!(result, Some(Ok(_))) || must_wait)
+    }
+
+    /// Returns a tracked block whose read depends on no write that a running replica retains. A clone's
+    /// blocks also depend on its map, and a revert's on the directory, which follow the client's blocks.
+    fn find_block_without_retained_write(&self, volume: VolumeIndex) -> Option<u64> {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        let replicas = (record.membership.assignments.iter())
+            .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
+        let retained =
+            Vec::from_iter(replicas.flat_map(|it| &it.retained_writes).map(|it| it.extent));
+        let whole_block_count = record.volume.size_bytes / BLOCK_LENGTH;
+        let extents = cluster.get_oracle(volume).get_layout().list_extents(whole_block_count);
+        let is_affected = |block: u64, extent: &Extent| {
+            extent.to_range().contains(&block)
+                || extent.get_end() > record.volume.get_client_block_count()
+        };
+        iterate_blocks(&extents).find(|&block| !retained.iter().any(|it| is_affected(block, it)))
     }
 }
