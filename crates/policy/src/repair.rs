@@ -110,8 +110,9 @@ pub fn plan_repair(
     }
     // Without a source, a new replica would stay blank. Generation 1 needs no source, and would
     // never be committed if removed nodes were not replaced.
-    let lacks_first_members =
-        record.membership.head.is_none() && record.membership.assignments.len() < REPLICA_COUNT;
+    let lacks_first_members = record.membership.head.is_none()
+        && record.count_racks(record.membership.assignments.iter().map(|it| &it.node))
+            < REPLICA_COUNT;
     // In a restored record, a surplus replica may be a member of the lost head. And a blank
     // replacement would look like a member that has lost that head, and so prevent the confirmation.
     let awaits_confirmation = !view.continuity.covers_record(record);

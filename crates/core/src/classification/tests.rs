@@ -150,7 +150,7 @@ fn resyncing_member_does_not_hold_the_head() {
 fn replica_older_than_the_history_diverges_unless_the_record_has_its_fork() {
     let first = create_lineage();
     let mut ancestry = first.clone();
-    for _ in 0..=RETAINED_GENERATION_COUNT {
+    for _ in 0..RETAINED_GENERATION_COUNT + 2 {
         let (parent, reason) = (ancestry.get_last(), ChangeReason::OwnerChanged);
         ancestry.append_generation(Generation::new(
             parent,

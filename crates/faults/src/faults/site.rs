@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::atomic::Ordering,
     thread,
     time::{Duration, Instant},
@@ -66,6 +67,7 @@ impl<'a> Fault<'a> {
         let (absent, returning): (Vec<_>, Vec<_>) =
             cluster.get_processes().iter().partition(|it| dependents.contains_key(&*it.name));
 
+        let cut_start = run.recorder.read_clock();
         self.cut_power_to_all_processes()?;
         // Their clients try both gateways, so that neither may serve them.
         waiting.iter().for_each(|slot| set_pinned(slot, false));
@@ -95,7 +97,9 @@ impl<'a> Fault<'a> {
         cluster.start_processes(&absent)?;
         for (name, slots) in dependents.iter().filter(|it| cluster.get_process(it.0).role == "node")
         {
-            slots.iter().try_for_each(|slot| self.discard_later_writes(slot, name))?;
+            slots.iter().try_for_each(|slot| {
+                self.discard_later_writes(slot, name, cut_start..refusal_start)
+            })?;
         }
         let (resync_bytes, absent_replica_bytes) = self.check_resyncs(&dependents, load_start)?;
         let recovery = SiteRecovery {
@@ -209,7 +213,7 @@ impl<'a> Fault<'a> {
 
     /// Ends the quarantine of the returned `node`, if it has one, while the clients keep running. Only a
     /// write that was in flight at the power loss, and that reached no other replica, may cause it.
-    fn discard_later_writes(&self, slot: &VolumeSlot, node: &str) -> Result<()> {
+    fn discard_later_writes(&self, slot: &VolumeSlot, node: &str, cut: Range<Time>) -> Result<()> {
         let run = self.run;
         let kept_node = wait_until(&format!("{node} is classified"), RECOVERY_TIMEOUT, || {
             let replicas = run.get_status(&slot.name)?.replicas;
@@ -225,6 +229,19 @@ impl<'a> Fault<'a> {
         let is_explained = lineage.replicas.iter().any(|replica| {
             replica.node.as_str() == node && replica.reason.contains("writes past the fork")
         });
+        run.recorder.flush_file()?;
+        let was_interrupted = |event: &Event| {
+            matches!(event, Event::Request(request) if request.volume_index == slot.get_volume().index
+                && request.operation != Operation::Read
+                && request.error.is_some()
+                && request.start < cut.end
+                && cut.start < request.end)
+        };
+        ensure!(
+            read_history(&run.options.get_history_path())?.iter().any(was_interrupted),
+            "{node} is quarantined, but the power loss interrupted no write to {}",
+            slot.name
+        );
         ensure!(is_explained, "{node} is quarantined without a later write: {lineage:?}");
         run.cluster.run_command(&[
             "volume",

@@ -364,6 +364,7 @@ fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&st
     cluster.run(&["volume", "resize", VOLUME, "--size", &RESYNC_BYTES.to_string()]);
     let disk = cluster.attach(VOLUME);
     disk.write(2 * BLOCK_BYTES..RESYNC_BYTES);
+    let content = disk.read_range(0..VOLUME_BYTES);
     cluster.edit_config(survivor, |config| drop(config.insert(RATE_KEY.into(), "1MiB".into())));
     cluster.start_processes(&[survivor]);
     cluster.wait_for_replica_state(VOLUME, survivor, ReplicaState::Resyncing);
@@ -378,13 +379,13 @@ fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&st
     cluster.edit_config(survivor, |config| drop(config.remove(RATE_KEY)));
     cluster.start_processes(&[first, second]);
     cluster.wait_for_replica_state(VOLUME, survivor, ReplicaState::Offline);
-    // After the restart of etcd, the volume also waits for a stopped spare node.
-    let mut command = vec!["cluster", "recover", "--yes"];
-    let nodes = cluster.select_processes("node").into_iter().map(|process| process.name.as_str());
-    let stopped_nodes = nodes.filter(|node| ![first, second].contains(node));
-    command.extend(stopped_nodes.flat_map(|node| ["--without", node]));
-    cluster.run(&command);
-    cluster.wait_for_state(VOLUME, VolumeState::Degraded);
+    // After the restart of etcd, the volume would also wait for the stopped spare node.
+    for node in cluster.select_processes("node").iter().map(|process| process.name.as_str()) {
+        if ![first, second, survivor].contains(&node) {
+            cluster.run(&["cluster", "recover", "--yes", "--without", node]);
+        }
+    }
+    continue_without_disk(cluster, survivor, &content);
     block
 }
 

@@ -134,8 +134,8 @@ pub struct Oracle {
     abandoned_generations: BTreeSet<GenerationId>,
     /// Each node that an operator has waived or removed, with the epoch of the head at that time.
     skipped_nodes: BTreeSet<(Epoch, NodeIndex)>,
-    /// The epochs in `skipped_nodes` whose takeover had no member that had kept running.
-    unproven_epochs: BTreeSet<Epoch>,
+    /// Those of them, and the unassigned nodes, if the next takeover had no member that had kept running.
+    unproven_nodes: BTreeSet<(Epoch, NodeIndex)>,
 }
 
 impl Oracle {
@@ -179,7 +179,7 @@ impl Oracle {
             replaced_records: BTreeMap::new(),
             abandoned_generations: BTreeSet::new(),
             skipped_nodes: BTreeSet::new(),
-            unproven_epochs: BTreeSet::new(),
+            unproven_nodes: BTreeSet::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
     }
@@ -351,11 +351,14 @@ impl Oracle {
             }
         }
         self.check_revert_stage(&previous)?;
-        let mut states = record.status.report.replicas.iter().map(|report| report.state);
-        let has_quarantine = !record.membership.quarantined.is_empty()
-            || states.any(|state| state == ReplicaState::Quarantined);
+        let reports = record.status.report.replicas.iter();
+        let reported =
+            reports.filter(|it| it.state == ReplicaState::Quarantined).map(|it| &it.node);
+        let mut quarantined =
+            record.membership.quarantined.iter().map(|it| &it.node).chain(reported);
         ensure!(
-            !has_quarantine || self.may_diverge() || !self.unproven_epochs.is_empty(),
+            self.may_diverge()
+                || quarantined.all(|it| self.has_missed_takeover(get_node_index(it))),
             FalseQuarantine,
             "{}",
             describe_record(record)

@@ -288,7 +288,7 @@ impl Oracle {
                         || self.has_diverged(summary.get_position())
                         || (self.committed_generations.iter())
                             .any(|&head| self.precedes_incomplete_promotion(&before, head)));
-                let is_unproven = self.precedes_unproven_takeover(summary)
+                let is_unproven = self.precedes_unproven_takeover(node, summary)
                     && self.has_diverged(summary.get_position());
                 ensure!(is_explained || is_unproven, FalseQuarantine, "on node {node}");
             }

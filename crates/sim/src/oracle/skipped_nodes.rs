@@ -3,10 +3,12 @@
 //! No process can then tell whether that node's later writes were acknowledged, so its replica must be
 //! quarantined, even if the oracle knows that they were not.
 
-use mirrorvol_core::{lineage::Generation, record::VolumeRecord, replica::ReplicaSummary};
+use mirrorvol_core::{
+    counter::Epoch, lineage::Generation, record::VolumeRecord, replica::ReplicaSummary,
+};
 
 use super::Oracle;
-use crate::naming::{NodeIndex, get_node_index};
+use crate::naming::{NodeIndex, get_node_index, get_node_name};
 
 impl Oracle {
     pub(super) fn record_skipped_nodes(&mut self, record: &VolumeRecord) {
@@ -27,14 +29,27 @@ impl Oracle {
         if running_count < parent.count_takeover_quorum()
             && self.skipped_nodes.iter().any(|&(epoch, _)| epoch == parent.epoch)
         {
-            self.unproven_epochs.insert(parent.epoch);
+            let is_absent = |&(epoch, node): &(Epoch, NodeIndex)| {
+                self.skipped_nodes.contains(&(epoch, node))
+                    || previous.find_assignment(&get_node_name(node)).is_none()
+            };
+            let nodes = (0..self.nodes.len()).map(|node| (parent.epoch, node));
+            self.unproven_nodes.extend(Vec::from_iter(nodes.filter(is_absent)));
         }
     }
 
-    /// Returns whether such a takeover has followed the last generation of `summary`.
-    pub(super) fn precedes_unproven_takeover(&self, summary: &ReplicaSummary) -> bool {
+    pub(super) fn has_missed_takeover(&self, node: NodeIndex) -> bool {
+        self.unproven_nodes.iter().any(|&(_, other)| other == node)
+    }
+
+    /// Returns whether such a takeover without `node` has followed the last generation of `summary`.
+    pub(super) fn precedes_unproven_takeover(
+        &self,
+        node: NodeIndex,
+        summary: &ReplicaSummary,
+    ) -> bool {
         let mut entries = summary.lineage.get_last().into_iter().chain(&summary.prepared);
-        entries.any(|entry| self.unproven_epochs.contains(&entry.epoch))
+        entries.any(|entry| self.unproven_nodes.contains(&(entry.epoch, node)))
     }
 
     /// Returns whether the later writes of `node` must stay on its replica, and not only in a file. The
