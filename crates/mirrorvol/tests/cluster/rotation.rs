@@ -107,10 +107,12 @@ pub fn add_certificates(uri: &NbdUri, directory: &Path) -> NbdUri {
 
 /// Also returns the volume's URI for the client `nbd-client/backup`.
 pub fn start_with_nbd_tls() -> (TestCluster, NbdUri) {
-    let cluster = TestCluster::start_with_volume(&[
-        "--set=gateway.nbd_address=127.0.0.1:0",
-        "--set=gateway.nbd_tls=required",
-    ]);
+    start_with_nbd_tls_and_options(&[])
+}
+
+fn start_with_nbd_tls_and_options(options: &[&str]) -> (TestCluster, NbdUri) {
+    let settings = ["--set=gateway.nbd_address=127.0.0.1:0", "--set=gateway.nbd_tls=required"];
+    let cluster = TestCluster::start_with_volume(&[&settings, options].concat());
     cluster.run_credentials_command(&["issue", "--nbd-client", "backup"]).unwrap();
     let uri = attach_tls_reader(&cluster, "backup");
     (cluster, uri)
@@ -205,7 +207,16 @@ fn revocation_closes_the_connections_of_a_client_and_a_node() {
 
 #[test]
 fn gateway_without_etcd_learns_of_a_revocation_from_a_node() {
-    let (cluster, uri) = start_with_nbd_tls();
+    check_revocation_without_etcd(7);
+}
+
+#[test]
+fn gateway_of_format_6_learns_of_a_revocation_when_it_reconnects_to_etcd() {
+    check_revocation_without_etcd(6);
+}
+
+fn check_revocation_without_etcd(format: u8) {
+    let (cluster, uri) = start_with_nbd_tls_and_options(&[&format!("--cluster-format={format}")]);
     let is_forwarding = Arc::new(AtomicBool::new(true));
     let proxy_flag = is_forwarding.clone();
     let endpoint = cluster.start_etcd_proxy(move || proxy_flag.load(Ordering::SeqCst));
@@ -224,6 +235,7 @@ fn gateway_without_etcd_learns_of_a_revocation_from_a_node() {
     wait_until("a daemon with etcd has the list", || fs::metadata(&saved_list));
     let failed_call_count = cluster.read_metric("gateway-0", FAILED_CALLS);
     cluster.wait_for_metric("gateway-0", FAILED_CALLS, failed_call_count + 1);
+    is_forwarding.store(format < 7, Ordering::SeqCst);
     wait_until("the client is disconnected", || {
         Disk::block_on(client.read(0, 4096)).err().ok_or(())
     });
