@@ -44,3 +44,6 @@ A tester (a model) then found three faults of the first version:
 | A guest that was saved to a file had neither an entry nor a marker, and ran with 906 stale pages | The marker stays unless the record lists the guest's only possible destination | `memory_that_was_saved_without_a_destination_is_refused_if_its_log_was_lost` |
 | A source that had only lost etcd caused a refusal after 8 s | The guest waits while that gateway is not registered | `guest_waits_for_a_source_that_has_lost_its_registration_and_then_starts` |
 | A guest that booted at the destination after its source's QEMU had died was refused | Unused queues discard the entry | `guest_boots_at_the_destination_after_the_death_of_its_source` |
+
+**What remains** has expected failures. The marker alone still misses a death after the last reply, since it must be cleared before QEMU's read.
+A save to a file beside an unused destination has no marker: the source cannot see where QEMU sends the memory, and a marker there would again refuse every later migration from a dead gateway.

@@ -18,7 +18,7 @@ use super::{
     attach_guest,
     scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel},
 };
-use crate::harness::{Disk, MIB, TestCluster, Topology};
+use crate::harness::{Disk, MIB, TestCluster, Topology, wait_until};
 
 /// Those of a front end that logs dirty pages.
 const MIGRATION_FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
@@ -233,4 +233,40 @@ fn memory_that_was_saved_without_a_destination_is_refused_if_its_log_was_lost() 
     migration.cluster.kill(&["gateway-0"]);
     migration.destination_uri = attach_guest(&migration.cluster, "vm", "gateway-1", &["--migrate"]);
     migration.assert_destination_is_refused();
+}
+
+fn assert_stale_copy_does_not_start(migration: &Migration, uri: &NbdUri) {
+    let guest = migration.source.copy_guest(uri);
+    let mut start = Box::pin(guest.driver.start_queues(&guest.channel, DRIVER_FEATURES));
+    wait_until("the guest is reported", || {
+        let is_started = Disk::block_on(async { poll!(&mut start) }).is_ready();
+        assert!(!is_started, "the guest runs with stale memory");
+        migration
+            .cluster
+            .read_logs()
+            .contains("memory may be stale")
+            .then_some(())
+            .ok_or("it is not")
+    });
+}
+
+/// The marker is cleared before QEMU reads the log. See `journal/bugs/lost-dirty-page-log.md`.
+#[test]
+#[should_panic(expected = "the guest runs with stale memory")]
+fn marker_alone_shows_a_death_after_the_last_reply() {
+    let mut migration = Migration::attach_gateways(FORMATS[0]);
+    migration.read_under_logging();
+    migration.source.stop_queues();
+    migration.crash_source_gateway();
+    assert_stale_copy_does_not_start(&migration, &migration.destination_uri);
+}
+
+/// A marker would also refuse the next migration from that dead gateway, which is correct.
+#[test]
+#[should_panic(expected = "the guest runs with stale memory")]
+fn memory_that_was_saved_beside_an_unused_destination_is_refused_if_its_log_was_lost() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    migration.crash_source_gateway();
+    assert_stale_copy_does_not_start(&migration, &migration.source_uri);
 }
