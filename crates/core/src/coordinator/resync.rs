@@ -231,13 +231,15 @@ fn is_comparison_interrupted(volume: &OwnedVolume) -> bool {
 }
 
 /// Returns whether `target` has every acknowledged write, and another member's resync is unfinished. A
-/// second one could leave the source as the only intact member.
+/// second one could leave the source as the only intact member. An absent one counts for `STALL_TIMEOUT`.
 fn awaits_other_resync(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
     let is_unfinished = |session: &ReplicaSession| match session.get_open() {
         Some(open) if open.is_idle() => {
             open.summary.resync_epoch.is_some() && is_resync_possible(volume, session)
         }
-        open => open.is_some_and(|open| !open.is_following()),
+        Some(open) => !open.is_following(),
+        None => (session.resync_interruption_time)
+            .is_some_and(|time| volume.context.get_time() < time + STALL_TIMEOUT),
     };
     target.verdict == Verdict::HoldsHead
         && target.summary.sequence > volume.window.get_issued_sequence()

@@ -28,6 +28,8 @@ pub struct ReplicaSession {
     pub is_suspended: bool,
     /// When a `SessionBatch` last timed out on this node.
     pub batch_timeout_time: Option<Duration>,
+    /// When a session last ended during the replica's resync.
+    pub resync_interruption_time: Option<Duration>,
     /// Twice the last timeout that ended a session which writes needed, until a commit is fast again.
     pub min_required_timeout: Duration,
 
@@ -99,6 +101,7 @@ impl ReplicaSession {
             failure_count: 0,
             is_suspended: false,
             batch_timeout_time: None,
+            resync_interruption_time: None,
             min_required_timeout: Duration::ZERO,
 
             rejoin: RejoinBackoff::default(),

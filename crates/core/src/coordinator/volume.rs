@@ -413,6 +413,9 @@ impl OwnedVolume {
         }
         let session = &mut self.sessions[index];
         let was_following = session.get_follower().is_some();
+        if matches!(session.get_role(), Some(Role::Resyncing(_))) {
+            session.resync_interruption_time = Some(self.context.get_time());
+        }
         session.failure = failure;
         session.state = SessionState::Closed { reopen_time: self.context.get_time() + delay };
         let id = session.id;

@@ -157,11 +157,12 @@ impl Run {
         Ok(matches!(result, Some(Ok(_))) || must_wait)
     }
 
-    /// Returns a tracked block whose read depends on no write that a running replica retains. A clone's
-    /// blocks also depend on its map, and a revert's on the directory, which follow the client's blocks.
+    /// Returns a tracked block whose read depends on no write that a running replica retains. Any block
+    /// can depend on the snapshot directory, which follows the client's blocks. A clone has no such
+    /// block, since its layer also holds reads behind the writes that wait.
     fn find_block_without_retained_write(&self, volume: VolumeIndex) -> Option<u64> {
         let cluster = &self.simulation.cluster;
-        let record = cluster.get_record(volume);
+        let record = Some(cluster.get_record(volume)).filter(|it| it.clone_state.is_none())?;
         let replicas = (record.membership.assignments.iter())
             .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
         let retained =

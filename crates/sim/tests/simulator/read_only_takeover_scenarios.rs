@@ -81,6 +81,11 @@ fn members_with_later_writes_are_resynced_one_at_a_time() {
     script.start_nodes(&[B, C]);
     script.run_for(SECOND);
     assert_eq!(script.get_count("resync: started"), 1);
+    let target = if script.get_summary(B).resync_epoch.is_some() { B } else { C };
+    script.cut_power(&[target]);
+    script.run_for(SECOND);
+    assert_eq!(script.get_count("resync: started"), 1);
+    script.start_nodes(&[target]);
     script.release_messages();
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
