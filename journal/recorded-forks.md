@@ -24,3 +24,9 @@ An inexact proof for which every assigned node answered stores forks. Otherwise 
 ## Consequence
 
 A quarantine after `cluster recover` is now ordinary, since a busy volume often has a write in flight. So `volume resolve` no longer takes the volume over if it keeps the served history. It records the discards, and the gateway erases them.
+
+## Open
+
+`trace 810000730 --profile power-cut --snapshots --clones` at ba8efe57 ends in `FalseQuarantine`. A replica that is behind has an unacknowledged write past a fork of restarted members, which the record covers.
+A later takeover without another node removes that fork, although this replica has answered, and it is then quarantined. Nothing is lost, and `volume resolve` ends it.
+Keeping the forks of the nodes that answered for the proof should fix it. That was not built.
