@@ -325,6 +325,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [A block reverted between two reads](read-only-read-reverted.md)
 - [A clean stop did not copy the last floors to `state_dir`](clean-stop-dropped-floor.md)
+- [A dead client's write took effect after its successor had read the block](late-write-after-a-read.md)
 - [A diverged replica older than the retained history was not quarantined](old-divergence-not-quarantined.md)
 - [A failed promotion caused a needless quarantine](failed-promotion-quarantine.md)
 - [A floor that a rebuild had given up returned after a second loss of etcd](given-up-floor-returned.md)
@@ -354,6 +355,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Takeovers on a slow link repeated their load without progress](takeover-repeated-slow-load.md)
 - [The only replica with a flushed write was resynced after `cluster recover`](waived-node-lost-its-only-copy.md)
 - [The promotion of a damaged replica erased the intact ones](damaged-promotion-erased-replicas.md)
+- [Two replicas of one rack acknowledged writes alone](writes-acknowledged-in-one-rack.md)
 - [Unaligned trims exceeded the memory limit](unaligned-requests-undercharged.md)
 - [With one node down and another 800 ms slow, every write failed](slow-required-replica.md)
 

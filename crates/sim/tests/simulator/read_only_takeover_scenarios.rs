@@ -89,3 +89,18 @@ fn members_with_later_writes_are_resynced_one_at_a_time() {
     script.release_messages();
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
+
+/// Known issue: the replicas have not learned that the write was acknowledged.
+#[test]
+#[should_panic(expected = "the acknowledged block is unreadable")]
+fn read_only_volume_serves_a_block_that_was_acknowledged_just_before_a_crash() {
+    let mut script = Script::start_with(1, 3, 3);
+    let earlier_stamp = script.write_block(BLOCKS[1]);
+    script.run_for(10 * SECOND);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[1]), Some(earlier_stamp));
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the acknowledged block is unreadable");
+}
