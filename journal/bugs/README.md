@@ -86,6 +86,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A second connection's `NBD_CMD_DISC` ended an interrupted guest's attachment](sibling-disconnect-ended-attachment.md)
 - [A second reader's `NBD_CMD_DISC` let an interrupted one read a later volume](sibling-reader-erased-interruption.md)
 - [A short delay of etcd failed attachments and backups](attachment-unknown-outcome.md)
+- [A socket that was lent to QEMU blocked its shard](lent-socket-blocked-shard.md)
 - [A source that failed over to the destination's gateway lost its entry](failover-erased-source-entry.md)
 - [A TCP reader that timed out reached a later volume](timed-out-reader-not-fenced.md)
 - [A TCP reset left no fence](tcp-reset-left-no-fence.md)
@@ -179,6 +180,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A test of repeated bulk deletions crashed the controller too early](bulk-deletion-test-crashed-before-key.md)
 - [A viewer's long request target aborted the controller](long-target-aborted-controller.md)
 - [A write of zeros removed a preallocation](zeros-dropped-preallocation.md)
+- [An owner kept a final position that no member had](final-position-outlasted-its-member.md)
 - [Concurrent `volume limits` commands reverted each other](concurrent-limits-reverted.md)
 - [Maintenance approved stops that gave guests EIO](unsafe-stop-approved.md)
 - [Maintenance ignored a one-way fault between etcd's followers](maintenance-ignored-one-way-peer-link.md)

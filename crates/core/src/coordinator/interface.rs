@@ -215,7 +215,7 @@ pub enum CloseReason {
     MetadataOutdated,
     #[error("all of etcd has restarted, so the volume must be acquired again")]
     MetadataRestarted,
-    #[error("the replica on {node} holds acknowledged writes that the other members have lost")]
+    #[error("the replica on {node} holds writes that the other members lack")]
     NewerReplicaFound { node: Name },
     #[error("a gateway has acknowledged write {sequence}, which the members have lost")]
     SavedAckedPositionMissing { sequence: Sequence },

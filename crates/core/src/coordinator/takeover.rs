@@ -268,6 +268,14 @@ impl Takeover {
         let evidence = self.build_evidence(volume, &replicas, self.can_trust_record(volume));
         let mut certainty = self.certainty;
         let source = if self.is_adopted() {
+            // No member that is still awaited has the final position, so a new takeover adopts a later one.
+            if let Some(max_sequence) = evidence.get_max_sequence()
+                && certainty == Certainty::Final
+                && let Ok(Current::Member { source, .. }) = find_current_replica(&evidence)
+                && source.sequence > max_sequence
+            {
+                return Err(CloseReason::NewerReplicaFound { node: source.node.clone() });
+            }
             // A late member needs no confirmation, since its resync needs none. That resync clears its
             // retained writes, and its position would then stop every later proof.
             let can_rise = certainty != Certainty::Final && !evidence.has_lost_acked_position;

@@ -68,6 +68,17 @@ fn later_write_is_adopted_only_once_no_member_can_have_the_position_that_was_rea
 }
 
 #[test]
+fn running_owner_gives_up_the_position_that_was_read_once_its_holders_are_removed() {
+    let (mut script, _) = start_with_late_write(2);
+    script.cut_power(&[A]);
+    script.start_nodes(&[C]);
+    script.run_for(5 * SECOND);
+    assert!(script.get_record().membership.owner.is_some());
+    [A, B].into_iter().for_each(|node| script.remove_node(node));
+    script.wait_until("the release", |script| script.get_record().membership.owner.is_none());
+}
+
+#[test]
 fn members_with_later_writes_are_resynced_one_at_a_time() {
     let mut script = Script::start_with(1, 3, 3);
     script.hold_writes([(A, Sequence::ZERO)]);
