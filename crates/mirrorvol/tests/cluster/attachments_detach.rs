@@ -106,8 +106,9 @@ fn detach_of_a_stopped_gateways_reader_does_not_stop_a_writer_whose_gateway_cann
     let guest = Guest::start(&cluster.create_attachment("vm", "gateway-0", &["--migrate"]).1);
     cluster.stop(&["gateway-1"]);
     let count_owned_volumes = || cluster.read_metric("gateway-0", "mirrorvol_owned_volumes");
-    wait_until("gateway-0 is the owner", || (count_owned_volumes() == 1).then_some(()).ok_or(()));
+    // A migration's idle gateway acquires the volume only for a request.
     guest.write_block(1);
+    wait_until("gateway-0 is the owner", || (count_owned_volumes() == 1).then_some(()).ok_or(()));
 
     is_reachable.store(false, Ordering::SeqCst);
     // The writer must continue whether the detach succeeds or fails.

@@ -293,6 +293,11 @@ fn replace_forwarded_guest(cluster: &TestCluster, uri: &NbdUri) -> (Guest, Forki
     let listen_path = cluster.get_scratch_path("forwarder.sock");
     let forwarder = ForkingForwarder::start(&listen_path, uri);
     let former = Guest::start(&NbdUri::from_socket(listen_path, &uri.export));
+    replace_interrupted_guest(cluster, &former);
+    (former, forwarder)
+}
+
+fn replace_interrupted_guest(cluster: &TestCluster, former: &Guest) {
     former.write_block(1);
     cluster.stop(&["gateway-0"]);
     former.start_write(2);
@@ -302,7 +307,26 @@ fn replace_forwarded_guest(cluster: &TestCluster, uri: &NbdUri) -> (Guest, Forki
     successor.disconnect();
     cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
     cluster.start_processes(&["gateway-0"]);
-    (former, forwarder)
+}
+
+/// Known issue: a worker with a connected sibling is a client of its own, whose binding ends with it.
+#[test]
+#[should_panic(expected = "the former guest has written")]
+fn guest_that_started_beside_another_client_of_its_forwarder_is_fenced_on_a_plain_name() {
+    let cluster = TestCluster::start_for_guests();
+    let listen_path = cluster.get_scratch_path("forwarder.sock");
+    let _forwarder = ForkingForwarder::start(&listen_path, &cluster.get_uri("gateway-0", "vm"));
+    let uri = NbdUri::from_socket(listen_path, "vm");
+    // The reader gets no writable export while another client writes.
+    let earlier_writer = Guest::start(&cluster.get_uri("gateway-0", "vm"));
+    earlier_writer.write_block(1);
+    let reader = Guest::start_reader(&uri);
+    earlier_writer.disconnect();
+    let former = wait_until("the guest can write", || Guest::try_start(&uri, |command| command));
+    reader.disconnect();
+    replace_interrupted_guest(&cluster, &former);
+    let is_written = wait_until("the write has a result", || former.poll_request().ok_or(()));
+    assert!(!is_written, "the former guest has written");
 }
 
 #[test]

@@ -440,9 +440,12 @@ fn check_ejection_without_a_quorum(has_crashed: bool) {
     disk.write(get_region(0));
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     cluster.wait_for_identification("controller-0", 2);
-    match has_crashed {
-        true => cluster.kill(&["etcd-0", "etcd-1"]),
-        false => cluster.pause(&["etcd-0", "etcd-1"]),
+    if has_crashed {
+        // A surviving leader would keep the ejection in its log, and commit it with the next quorum.
+        cluster.move_etcd_leader("etcd-0");
+        cluster.kill(&["etcd-0", "etcd-1"]);
+    } else {
+        cluster.pause(&["etcd-0", "etcd-1"]);
     }
     cluster.kill(&[NODE_C]);
     let write = disk.spawn_write(get_region(0));
@@ -450,7 +453,10 @@ fn check_ejection_without_a_quorum(has_crashed: bool) {
     assert!(!write.is_finished());
     if has_crashed {
         cluster.start_processes(&["etcd-0"]);
-        cluster.wait_for_status_text(&format!("--without {NODE_C}"));
+        wait_until("the volume waits for the node", || {
+            let text = cluster.run_command(&["volume", "status", VOLUME]).unwrap_or_default();
+            text.contains(&format!("--without {NODE_C}")).then_some(()).ok_or(text)
+        });
         assert!(!write.is_finished());
         cluster.start_processes(&[NODE_C]);
     } else {
