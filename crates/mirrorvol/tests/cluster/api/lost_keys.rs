@@ -22,6 +22,13 @@ fn repetitions_after_a_rebuild_are_refused_and_new_requests_are_not() {
     cluster.create_volumes(&["plain", "prefixed"], MIB).unwrap();
     let images =
         ["plain", "prefixed"].map(|it| NODES.map(|node| cluster.get_image_path(it, node))).concat();
+    // Only a written replica has an image, whose removal then shows the replica's deletion.
+    for volume in ["plain", "prefixed"] {
+        let disk = cluster.attach(volume);
+        disk.write(0..MIB);
+        cluster.detach(volume, disk);
+    }
+    wait_until("the images exist", || images.iter().find(|it| !it.exists()).map_or(Ok(()), Err));
     let mut requests = vec![
         api.add_prefixed_key(build_deletion("plain")),
         api.add_prefixed_key(build_deletion("prefixed")),
