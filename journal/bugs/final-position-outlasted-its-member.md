@@ -5,4 +5,4 @@
 - **Cause:** Only a new owner adopted a later position as the last resort.
 - **Fix:** The running owner releases the volume once its evidence proves only a later position.
 - **Test:** `running_owner_gives_up_the_position_that_was_read_once_its_holders_are_removed`.
-- **Cost:** None.
+- **Cost:** The release closes the client's connection, and status offers a promotion until a client connects.

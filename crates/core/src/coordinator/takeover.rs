@@ -269,10 +269,12 @@ impl Takeover {
         let mut certainty = self.certainty;
         let source = if self.is_adopted() {
             // No member that is still awaited has the final position, so a new takeover adopts a later one.
-            if let Some(max_sequence) = evidence.get_max_sequence()
-                && certainty == Certainty::Final
+            // That takeover passes here too, while the record still has the former position.
+            let issued_sequence = volume.window.get_issued_sequence();
+            if certainty == Certainty::Final
+                && evidence.get_max_sequence() == Some(issued_sequence)
                 && let Ok(Current::Member { source, .. }) = find_current_replica(&evidence)
-                && source.sequence > max_sequence
+                && source.sequence > issued_sequence
             {
                 return Err(CloseReason::NewerReplicaFound { node: source.node.clone() });
             }

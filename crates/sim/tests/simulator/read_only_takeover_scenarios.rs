@@ -76,6 +76,10 @@ fn running_owner_gives_up_the_position_that_was_read_once_its_holders_are_remove
     assert!(script.get_record().membership.owner.is_some());
     [A, B].into_iter().for_each(|node| script.remove_node(node));
     script.wait_until("the release", |script| script.get_record().membership.owner.is_none());
+    script.attach_writer();
+    assert!(script.read_block(BLOCKS[1]).is_some());
+    script.run_for(5 * SECOND);
+    assert!(script.get_record().membership.owner.is_some());
 }
 
 #[test]
