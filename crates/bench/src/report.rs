@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,8 @@ use crate::histogram::Histogram;
 pub const FORMAT_VERSION: u32 = 1;
 /// Fine enough to separate the phases of a resync that takes about a second.
 pub const INTERVAL_MS: u64 = 100;
+/// Requests up to this size are also reported by themselves.
+const MAX_SMALL_REQUEST_BYTES: u32 = 16 << 10;
 const MAX_MESSAGE_COUNT: usize = 10;
 
 pub fn get_unix_ms() -> u64 {
@@ -28,19 +30,36 @@ pub fn get_unix_ms() -> u64 {
 pub enum Operation {
     Write,
     Read,
+    Trim,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statistics {
     pub latency: Histogram,
+    /// Of the requests of at most 16 KiB.
+    #[serde(default)]
+    pub small_latency: Histogram,
     pub completed_bytes: u64,
     /// The longest time for which one volume had such requests outstanding and completed none.
     pub longest_stall_us: u64,
 }
 
 impl Statistics {
+    /// `latency` is `None` for a request that failed.
+    pub fn record_request(&mut self, length_bytes: u32, latency: Option<Duration>) {
+        let small = (length_bytes <= MAX_SMALL_REQUEST_BYTES).then_some(&mut self.small_latency);
+        for histogram in small.into_iter().chain([&mut self.latency]) {
+            match latency {
+                Some(latency) => histogram.record_latency(latency),
+                None => histogram.record_failure(),
+            }
+        }
+        self.completed_bytes += latency.map_or(0, |_| length_bytes.into());
+    }
+
     fn merge(&mut self, other: &Self) {
         self.latency.merge(&other.latency);
+        self.small_latency.merge(&other.small_latency);
         self.completed_bytes = self.completed_bytes.saturating_add(other.completed_bytes);
         self.longest_stall_us = self.longest_stall_us.max(other.longest_stall_us);
     }
@@ -106,6 +125,8 @@ pub struct Summary {
     pub bytes_per_second: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    /// Of the requests of at most 16 KiB.
+    pub small_p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
     pub worst_second_p99_ms: f64,
@@ -216,6 +237,7 @@ impl Report {
             bytes_per_second: total.completed_bytes as f64 / duration_seconds,
             p50_ms: total.latency.get_quantile_ms(0.5),
             p99_ms: total.latency.get_quantile_ms(0.99),
+            small_p99_ms: total.small_latency.get_quantile_ms(0.99),
             p999_ms: total.latency.get_quantile_ms(0.999),
             max_ms: total.latency.get_quantile_ms(1.0),
             worst_second_p99_ms: seconds
@@ -244,8 +266,6 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

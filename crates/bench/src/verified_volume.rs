@@ -54,6 +54,14 @@ impl VerifiedVolume {
         Ok(())
     }
 
+    /// Expects zeros afterwards, which mirrorvol promises and NBD does not.
+    pub async fn trim(&self, offset_bytes: u64, length_bytes: u32) -> Result<(), ClientError> {
+        let trim = self.verifier.lock().begin_trim(offset_bytes, length_bytes);
+        self.client.trim(offset_bytes, length_bytes).await?;
+        self.verifier.lock().acknowledge_write(trim);
+        Ok(())
+    }
+
     pub async fn read(&self, offset_bytes: u64, length_bytes: u32) -> Result<(), VerifiedIoError> {
         let read = self.verifier.lock().begin_read(offset_bytes, length_bytes);
         let data = self.client.read(offset_bytes, length_bytes).await?;

@@ -13,12 +13,22 @@ use crate::{
 
 /// A prime above every block count, so multiplying by it permutes the blocks.
 const SCATTER_PRIME: u128 = 11_400_714_819_323_198_549;
+/// The log of [`Pattern::log_share`] is a ring at the start of the working set.
+const LOG_BYTES: u64 = 4 << 20;
+const LOG_APPEND_BYTES: [u32; 2] = [4 << 10, 8 << 10];
+const TRIM_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Pattern {
     /// Request sizes in bytes, each with its weight.
     pub sizes: Vec<(u32, f64)>,
     pub read_share: f64,
+    /// The share of requests that append 4 or 8 KiB to a log and flush it.
+    pub log_share: f64,
+    /// The share of requests that trim 32 MiB, or an extent if that is smaller.
+    pub trim_share: f64,
+    /// In an open loop, the other writes arrive in batches of 1 to this many.
+    pub max_batch_count: u32,
     /// The share of requests that start 512 to 3,584 bytes into a block.
     pub misaligned_share: f64,
     /// The Zipf exponent within a volume. 0 is uniform.
@@ -35,6 +45,9 @@ impl Default for Pattern {
         Self {
             sizes: vec![(4096, 1.0)],
             read_share: 0.0,
+            log_share: 0.0,
+            trim_share: 0.0,
+            max_batch_count: 1,
             misaligned_share: 0.0,
             block_skew: 0.0,
             is_sequential: false,
@@ -44,11 +57,37 @@ impl Default for Pattern {
     }
 }
 
+impl Pattern {
+    /// Returns the arrivals of each of [`REQUEST_KINDS`] for one request of any kind.
+    fn get_arrival_weights(&self, max_batch_count: u32) -> [f64; 4] {
+        let write_share = (1.0 - self.read_share - self.log_share - self.trim_share).max(0.0);
+        let mean_batch_count = (1.0 + f64::from(max_batch_count)) / 2.0;
+        [self.read_share, self.log_share, self.trim_share, write_share / mean_batch_count]
+    }
+
+    /// Returns the rate of [`RequestSource::generate_batch`] that yields `request_rate`.
+    pub fn get_batch_rate(&self, request_rate: f64) -> f64 {
+        request_rate * self.get_arrival_weights(self.max_batch_count).iter().sum::<f64>()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RequestKind {
+    Read,
+    LogAppend,
+    Trim,
+    Write,
+}
+
+const REQUEST_KINDS: [RequestKind; 4] =
+    [RequestKind::Read, RequestKind::LogAppend, RequestKind::Trim, RequestKind::Write];
+
 #[derive(Clone, Copy, Debug)]
 pub struct Request {
     pub operation: Operation,
     pub offset_bytes: u64,
     pub length_bytes: u32,
+    pub needs_flush: bool,
 }
 
 /// Equal, evenly spaced extents of whole blocks. No request crosses an extent's end.
@@ -78,6 +117,7 @@ pub struct RequestSource {
     rank_distribution: Zipf<f64>,
     /// The next sequential position within the working set.
     cursor_bytes: u64,
+    log_cursor_bytes: u64,
     rng: SmallRng,
 }
 
@@ -106,12 +146,21 @@ impl RequestSource {
                 )));
             }
         }
-        for (name, share) in
-            [("read share", pattern.read_share), ("misaligned share", pattern.misaligned_share)]
-        {
+        for (name, share) in [
+            ("read share", pattern.read_share),
+            ("log share", pattern.log_share),
+            ("trim share", pattern.trim_share),
+            ("misaligned share", pattern.misaligned_share),
+            ("sum of shares", pattern.read_share + pattern.log_share + pattern.trim_share),
+        ] {
             if !(0.0..=1.0).contains(&share) {
                 return Err(LoadError::Invalid(format!("{name} {share} is not between 0 and 1")));
             }
+        }
+        if pattern.log_share > 0.0 && extent_bytes < 4 * BLOCK_BYTES {
+            return Err(LoadError::Invalid(format!(
+                "a log does not fit into a volume, working set or extent of {extent_bytes} bytes"
+            )));
         }
         let size_distribution = WeightedIndex::new(pattern.sizes.iter().map(|(_, weight)| weight))
             .map_err(|error| LoadError::Invalid(format!("size weights: {error}")))?;
@@ -132,33 +181,74 @@ impl RequestSource {
             size_distribution,
             rank_distribution,
             cursor_bytes: 0,
+            log_cursor_bytes: 0,
             rng,
         })
     }
 
     pub fn generate_request(&mut self) -> Request {
-        let (length_bytes, _) = self.pattern.sizes[self.size_distribution.sample(&mut self.rng)];
-        let misalignment_bytes = match self.rng.random_bool(self.pattern.misaligned_share) {
+        self.build_request(None)
+    }
+
+    /// Returns the requests of one arrival of an open loop.
+    pub fn generate_batch(&mut self) -> Vec<Request> {
+        let max_batch_count = self.pattern.max_batch_count;
+        if max_batch_count <= 1 {
+            return vec![self.generate_request()];
+        }
+        let kind = self.choose_kind(max_batch_count);
+        let request_count = match kind {
+            RequestKind::Write => self.rng.random_range(1..=max_batch_count),
+            _ => 1,
+        };
+        (0..request_count).map(|_| self.build_request(Some(kind))).collect()
+    }
+
+    fn choose_kind(&mut self, max_batch_count: u32) -> RequestKind {
+        let distribution = WeightedIndex::new(self.pattern.get_arrival_weights(max_batch_count));
+        REQUEST_KINDS[distribution.expect("the shares are valid").sample(&mut self.rng)]
+    }
+
+    fn build_request(&mut self, kind: Option<RequestKind>) -> Request {
+        let has_other_kinds = self.pattern.log_share + self.pattern.trim_share > 0.0;
+        let kind = kind.or_else(|| has_other_kinds.then(|| self.choose_kind(1)));
+        let WorkingSet { extent_bytes, stride_bytes, .. } = self.working_set;
+        let length_bytes = match kind {
+            Some(RequestKind::LogAppend) => LOG_APPEND_BYTES[self.rng.random_range(0..2)],
+            Some(RequestKind::Trim) => TRIM_BYTES.min(extent_bytes) as u32,
+            _ => self.pattern.sizes[self.size_distribution.sample(&mut self.rng)].0,
+        };
+        let is_misaligned = self.rng.random_bool(self.pattern.misaligned_share);
+        let misalignment_bytes = match is_misaligned && kind != Some(RequestKind::Trim) {
             true => self.rng.random_range(1..8) * SECTOR_BYTES as u64,
             false => 0,
         };
-        let WorkingSet { extent_bytes, stride_bytes, .. } = self.working_set;
-        let position_bytes = self.choose_position(length_bytes);
+        let position_bytes = match kind {
+            Some(RequestKind::LogAppend) => {
+                let next_bytes = self.log_cursor_bytes + u64::from(length_bytes);
+                let next_bytes = next_bytes % LOG_BYTES.min(extent_bytes);
+                std::mem::replace(&mut self.log_cursor_bytes, next_bytes)
+            }
+            Some(RequestKind::Trim) => self.choose_random_position(),
+            _ => self.choose_position(length_bytes),
+        };
         let last_start_bytes = extent_bytes - u64::from(length_bytes) - misalignment_bytes;
         let mut start_bytes = position_bytes % extent_bytes;
         if start_bytes > last_start_bytes {
             start_bytes = round_down_to_block(last_start_bytes);
         }
         Request {
-            operation: if self.rng.random_bool(self.pattern.read_share) {
-                Operation::Read
-            } else {
-                Operation::Write
+            operation: match kind {
+                Some(RequestKind::Read) => Operation::Read,
+                Some(RequestKind::Trim) => Operation::Trim,
+                None if self.rng.random_bool(self.pattern.read_share) => Operation::Read,
+                _ => Operation::Write,
             },
             offset_bytes: position_bytes / extent_bytes * stride_bytes
                 + start_bytes
                 + misalignment_bytes,
             length_bytes,
+            needs_flush: kind == Some(RequestKind::LogAppend),
         }
     }
 
@@ -168,6 +258,11 @@ impl RequestSource {
             let next_bytes = (self.cursor_bytes + u64::from(length_bytes)) % total_bytes;
             return std::mem::replace(&mut self.cursor_bytes, next_bytes);
         }
+        self.choose_random_position()
+    }
+
+    fn choose_random_position(&mut self) -> u64 {
+        let total_bytes = self.working_set.get_size_bytes();
         let rank = self.rank_distribution.sample(&mut self.rng) as u128;
         (rank * SCATTER_PRIME % u128::from(total_bytes / BLOCK_BYTES)) as u64 * BLOCK_BYTES
     }
@@ -232,6 +327,33 @@ mod tests {
     }
 
     #[test]
+    fn batches_keep_the_request_rate_and_the_shares() {
+        let pattern = Pattern {
+            read_share: 0.2,
+            log_share: 0.3,
+            trim_share: 0.1,
+            max_batch_count: 15,
+            ..Pattern::default()
+        };
+        let mut source = create_source(&pattern, 1 << 30).unwrap();
+        let batch_count = pattern.get_batch_rate(100_000.0) as usize;
+        let batches: Vec<_> = (0..batch_count).map(|_| source.generate_batch()).collect();
+        assert_eq!(batches.iter().map(Vec::len).max(), Some(15));
+        for (operation, needs_flush, expected_count) in [
+            (Operation::Read, false, 20_000),
+            (Operation::Write, true, 30_000),
+            (Operation::Trim, false, 10_000),
+            (Operation::Write, false, 40_000),
+        ] {
+            let requests = batches.iter().flatten();
+            let request_count = requests
+                .filter(|it| (it.operation, it.needs_flush) == (operation, needs_flush))
+                .count();
+            assert!(request_count.abs_diff(expected_count) < expected_count / 20, "{operation:?}");
+        }
+    }
+
+    #[test]
     fn sequential_requests_wrap_around() {
         let pattern = Pattern { is_sequential: true, ..Pattern::default() };
         let mut source = create_source(&pattern, 3 * 4096).unwrap();
@@ -245,6 +367,7 @@ mod tests {
             Pattern { sizes: Vec::new(), ..Pattern::default() },
             Pattern { working_set_bytes: Some(0), ..Pattern::default() },
             Pattern { read_share: 20.0, ..Pattern::default() },
+            Pattern { read_share: 0.6, log_share: 0.6, ..Pattern::default() },
             Pattern { block_skew: -1.0, ..Pattern::default() },
         ] {
             assert!(create_source(&pattern, 1 << 30).is_err(), "{pattern:?}");

@@ -53,7 +53,7 @@ pub struct VolumeLoad {
     /// Requests beyond the depth wait here, without data, and the wait counts as latency.
     slots: Semaphore,
     /// Indexed by `Operation`.
-    stall_trackers: Mutex<[StallTracker; 2]>,
+    stall_trackers: Mutex<[StallTracker; 3]>,
 }
 
 pub struct ScheduledRequest {
@@ -86,10 +86,10 @@ impl VolumeLoad {
 
     pub fn schedule_request(
         self: &Arc<Self>,
+        request: Request,
         recorder: &Arc<Mutex<Recorder>>,
         scheduled_at: Instant,
     ) -> ScheduledRequest {
-        let request = self.source.lock().generate_request();
         let tracker = &mut self.stall_trackers.lock()[request.operation as usize];
         tracker.outstanding_count += 1;
         tracker.waiting_since.get_or_insert(scheduled_at);
@@ -107,9 +107,10 @@ impl VolumeLoad {
         let _slot = self.slots.acquire().await;
         match request.operation {
             Operation::Read => self.volume.read(request.offset_bytes, request.length_bytes).await?,
+            Operation::Trim => self.volume.trim(request.offset_bytes, request.length_bytes).await?,
             Operation::Write => {
                 self.volume.write(request.offset_bytes, request.length_bytes).await?;
-                if self.flushes_each_write {
+                if self.flushes_each_write || request.needs_flush {
                     self.volume.client.flush().await?;
                 }
             }
@@ -156,11 +157,7 @@ impl Drop for ScheduledRequest {
         }
         let statistics = interval.get_statistics_mut(&self.load.group, self.request.operation);
         statistics.longest_stall_us = statistics.longest_stall_us.max(stall.as_micros() as u64);
-        if has_succeeded {
-            statistics.latency.record_latency(now - self.scheduled_at);
-            statistics.completed_bytes += u64::from(self.request.length_bytes);
-        } else {
-            statistics.latency.record_failure();
-        }
+        let latency = has_succeeded.then(|| now - self.scheduled_at);
+        statistics.record_request(self.request.length_bytes, latency);
     }
 }

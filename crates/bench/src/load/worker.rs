@@ -134,6 +134,7 @@ impl Worker {
         let mut arrivals: Vec<_> = (self.assignments.iter_mut())
             .map(|assignment| {
                 let rate = assignment.rate.expect("an open loop assigns rates");
+                let rate = self.config.pattern.get_batch_rate(rate);
                 Arrivals::new(rate, self.config.bursts, SmallRng::from_rng(&mut assignment.rng))
             })
             .collect();
@@ -151,9 +152,12 @@ impl Worker {
                     break scheduled_at;
                 }
                 *earliest = Reverse((arrivals[index].generate_arrival(), index));
-                let request = loads[index].schedule_request(recorder, scheduled_at);
-                if tasks.len() < MAX_BACKLOG {
-                    tasks.spawn(request.execute().map(drop));
+                let batch = loads[index].source.lock().generate_batch();
+                for request in batch {
+                    let request = loads[index].schedule_request(request, recorder, scheduled_at);
+                    if tasks.len() < MAX_BACKLOG {
+                        tasks.spawn(request.execute().map(drop));
+                    }
                 }
             };
             tokio::select! {
@@ -179,7 +183,9 @@ impl Worker {
                     (load.clone(), recorder.clone(), self.control.clone());
                 tasks.spawn(async move {
                     while control.has_changed().is_ok() {
-                        if !load.schedule_request(&recorder, Instant::now()).execute().await {
+                        let request = load.source.lock().generate_request();
+                        let request = load.schedule_request(request, &recorder, Instant::now());
+                        if !request.execute().await {
                             tokio::time::sleep(FAILURE_BACKOFF).await;
                         }
                     }

@@ -3,6 +3,7 @@
 mod neighbors;
 mod phase;
 mod plot;
+mod rewrite;
 mod status;
 mod summary;
 
@@ -74,6 +75,8 @@ pub struct Scenario {
     pub failure: FailureKind,
     pub healthy_duration: Duration,
     pub outage_duration: Duration,
+    /// The share of each volume that is also written during the outage, which waits for that.
+    pub rewrite_share: f64,
     pub resync_timeout: Duration,
     /// Stops the load and disconnects before the rack returns.
     pub is_resync_idle: bool,
@@ -185,7 +188,13 @@ impl Runner<'_> {
         let transition = TRANSITION_DURATION.min(scenario.outage_duration / 2);
         self.sleep_for(transition)?;
         recorder.begin_phase("degraded")?;
-        self.sleep_for(scenario.outage_duration - transition)?;
+        let degraded_at = Instant::now();
+        if scenario.rewrite_share > 0.0 {
+            let share = scenario.rewrite_share;
+            rewrite::rewrite_volumes(&targets, &verifiers, share, self.is_interrupted)?;
+        }
+        let outage_duration = scenario.outage_duration.max(transition + degraded_at.elapsed());
+        self.sleep_for((outage_duration - transition).saturating_sub(degraded_at.elapsed()))?;
 
         let mut load = Some(load);
         let early_report =
@@ -250,7 +259,7 @@ impl Runner<'_> {
             phases,
             redundancy_seconds,
             catch_up_ratio: redundancy_seconds
-                .map(|seconds| scenario.outage_duration.as_secs_f64() / seconds),
+                .map(|seconds| outage_duration.as_secs_f64() / seconds),
             changed_bytes,
             copied_bytes: last_sample.received_bytes,
             audit_mismatch_count,

@@ -31,6 +31,7 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[serde(rename_all = "snake_case")]
 pub enum NeighborKind {
     Bulk,
+    BulkTrim,
     Stream,
     BootStorm,
     Trim,
@@ -76,6 +77,7 @@ impl<'a> Neighbors<'a> {
             }
             NeighborKind::Stream | NeighborKind::Trim => 1,
             NeighborKind::Bulk => 2,
+            NeighborKind::BulkTrim => 6,
             NeighborKind::BootStorm => 32,
         };
         let names: Vec<_> = (0..volume_count).map(|index| format!("{GROUP}-{index}")).collect();
@@ -116,6 +118,13 @@ impl<'a> Neighbors<'a> {
         };
         let config = match self.kind {
             NeighborKind::Bulk => create_writer(1 << 20, None, 8),
+            NeighborKind::BulkTrim => {
+                let mut config = create_writer(1 << 20, Some(50.0), 64);
+                config.pattern.max_batch_count = 8;
+                config.pattern.trim_share = 0.02;
+                config.pattern.working_set_bytes = Some(TRIMMED_BYTES.into());
+                LoadConfig { reads_back: true, ..config }
+            }
             NeighborKind::Stream => create_writer(128 << 10, Some(1000.0), 1024),
             NeighborKind::BootStorm => LoadConfig {
                 depth: 1,

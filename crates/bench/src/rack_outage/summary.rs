@@ -41,6 +41,7 @@ fn list_columns(phase: &Phase) -> Vec<(&'static str, f64)> {
     vec![
         ("p50", get_latency(write.p50_ms)),
         ("p99", get_latency(write.p99_ms)),
+        ("small", get_latency(write.small_p99_ms)),
         ("max", get_latency(write.max_ms)),
         ("other", get_latency(phase.unaffected_write.p99_ms)),
         ("read", get_latency(phase.read.p99_ms)),
@@ -62,8 +63,8 @@ fn list_columns(phase: &Phase) -> Vec<(&'static str, f64)> {
 }
 
 pub const SUMMARY_LEGEND: &str = "\
-Milliseconds: p50, p99 and max of the affected volumes' writes. Then the p99 of the other volumes'
-  writes, of reads, of a plain replication probe on the same disk, and of the generator's lag.
+Milliseconds: p50, p99, the p99 up to 16 KiB and max of the affected volumes' writes. Then the p99
+  of the other volumes' writes, of reads, of a replication probe on the same disk, and of the lag.
 With --neighbors: their p99 and their throughput.
 Cores: nodes, gateways, etcd, the generator; the whole machine's busy and stolen time.
 Then the commits for each replica's write, the device's reads and writes, and the ejections.

@@ -90,6 +90,8 @@ pub struct Verifier {
     clock: u64,
     /// Not a hash map, because growing one would stall the load generator.
     blocks: BTreeMap<u64, Candidates>,
+    /// The sectors of each trim, by its write id. A trim is a write of zeros.
+    trims: BTreeMap<u64, Range<u64>>,
     change_count_start: u64,
     changed_block_count: u64,
     acknowledged_write_count: u64,
@@ -139,6 +141,7 @@ impl Verifier {
             initial_content,
             clock: 0,
             blocks: BTreeMap::new(),
+            trims: BTreeMap::new(),
             change_count_start: 0,
             changed_block_count: 0,
             acknowledged_write_count: 0,
@@ -152,6 +155,18 @@ impl Verifier {
 
     /// Returns the data to write.
     pub fn begin_write(&mut self, offset_bytes: u64, length_bytes: u32) -> (PendingWrite, Vec<u8>) {
+        let write = self.add_candidates(offset_bytes, length_bytes);
+        let data = self.generate_data(write.sectors.clone(), write.write_id);
+        (write, data)
+    }
+
+    pub fn begin_trim(&mut self, offset_bytes: u64, length_bytes: u32) -> PendingWrite {
+        let trim = self.add_candidates(offset_bytes, length_bytes);
+        self.trims.insert(trim.write_id, trim.sectors.clone());
+        trim
+    }
+
+    fn add_candidates(&mut self, offset_bytes: u64, length_bytes: u32) -> PendingWrite {
         let write_id = self.advance_clock();
         let sectors = get_sectors(offset_bytes, length_bytes);
         for (block, block_sectors) in split_into_blocks(&sectors) {
@@ -163,8 +178,7 @@ impl Verifier {
             let sector_mask = get_sector_mask(block_sectors);
             candidates.push(Candidate { write_id, acknowledged_at: UNACKNOWLEDGED, sector_mask });
         }
-        let data = self.generate_data(sectors.clone(), write_id);
-        (PendingWrite { write_id, sectors }, data)
+        PendingWrite { write_id, sectors }
     }
 
     pub fn acknowledge_write(&mut self, PendingWrite { write_id, sectors }: PendingWrite) {
@@ -208,6 +222,14 @@ impl Verifier {
                     sector_index,
                     &data[(sector_index - read.sectors.start) as usize],
                 );
+                // Zeros do not identify their trim, so they remove no candidate.
+                if actual == SectorContent::Zeros
+                    && (expected.clone().any(|id| self.trims.contains_key(&id))
+                        || (self.trims.range(read.started_at..))
+                            .any(|(_, sectors)| sectors.contains(&sector_index)))
+                {
+                    continue;
+                }
                 let is_legal = |write_id: &u64| {
                     *write_id > read.started_at || expected.clone().any(|id| id == *write_id)
                 };

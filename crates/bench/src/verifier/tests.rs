@@ -111,3 +111,21 @@ fn rewrites_take_no_memory_and_count_as_one_change() {
     assert_eq!(verifier.blocks.values().map(Candidates::len).sum::<usize>(), 3);
     assert_eq!(verifier.get_written_ranges(), [0..8192, 200 << 30..(200 << 30) + 4096]);
 }
+
+#[test]
+fn only_a_trimmed_sector_may_and_must_read_as_zeros() {
+    let mut verifier = Verifier::new(7, 0, InitialContent::Zeros);
+    let (write, data) = verifier.begin_write(0, 8192);
+    verifier.acknowledge_write(write);
+    let concurrent_read = verifier.begin_read(0, 4096);
+    let trim = verifier.begin_trim(0, 4096);
+    verifier.acknowledge_write(trim);
+    assert!(verifier.verify_read(concurrent_read, &[0; 4096]).is_ok());
+    let mut is_legal = |offset_bytes, data: &[u8]| {
+        let read = verifier.begin_read(offset_bytes, 4096);
+        verifier.verify_read(read, data).is_ok()
+    };
+    assert!(is_legal(0, &[0; 4096]));
+    assert!(!is_legal(0, &data[..4096]));
+    assert!(!is_legal(4096, &[0; 4096]));
+}

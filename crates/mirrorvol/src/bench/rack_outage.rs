@@ -46,6 +46,8 @@ enum Failure {
 enum Neighbors {
     /// Two volumes take 1 MiB writes at depth 8
     Bulk,
+    /// Six volumes take 50 MiB/s in batches of up to eight 1 MiB writes, and one trim of 32 MiB per second
+    BulkTrim,
     /// One volume takes 125 MiB/s in writes of 128 KiB
     Stream,
     /// 32 volumes are read without pauses, in requests of 4 to 128 KiB
@@ -90,6 +92,9 @@ pub struct Options {
     /// How long the rack is away
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     outage: Duration,
+    /// Also write this share of each volume during the outage, which lasts until that is done
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    rewrite_share: f64,
     /// Fail if full redundancy takes longer than this
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     resync_timeout: Duration,
@@ -161,6 +166,8 @@ pub async fn run_command(options: Options, is_json: bool) -> Result<()> {
 }
 
 fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcome> {
+    let share = options.rewrite_share;
+    ensure!((0.0..=1.0).contains(&share), "--rewrite-share {share} is not between 0 and 1");
     let scenario = Scenario {
         topology: Topology {
             racks: options.racks.into(),
@@ -183,11 +190,13 @@ fn run_scenario(options: &Options, is_interrupted: &AtomicBool) -> Result<Outcom
         },
         healthy_duration: options.healthy,
         outage_duration: options.outage,
+        rewrite_share: options.rewrite_share,
         resync_timeout: options.resync_timeout,
         is_resync_idle: options.idle_resync,
         rate_steps: options.rate_steps.iter().copied().map(f64::from).collect(),
         neighbors: options.neighbors.map(|neighbors| match neighbors {
             Neighbors::Bulk => NeighborKind::Bulk,
+            Neighbors::BulkTrim => NeighborKind::BulkTrim,
             Neighbors::Stream => NeighborKind::Stream,
             Neighbors::BootStorm => NeighborKind::BootStorm,
             Neighbors::Trim => NeighborKind::Trim,
