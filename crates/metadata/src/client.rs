@@ -16,16 +16,14 @@ use crate::{
     Entry, Error, Event, Stored,
     cluster::ClusterMonitor,
     cluster_format::{LocalFormat, establish_format},
+    compaction::{SpaceUsage, start_compactor},
     entry::{
         HEADER_BYTES, KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix,
         format_key,
     },
     etcd::{
         batch::{Batcher, OperationOptions},
-        messages::{
-            CompactionRequest, Compare, KeyValue, RangeRequest, RequestOp, TxnRequest,
-            get_prefix_end,
-        },
+        messages::{Compare, KeyValue, RangeRequest, RequestOp, TxnRequest, get_prefix_end},
         transport::{Priority, StartCheck, Transport},
         watch_stream::WatchStream,
     },
@@ -63,6 +61,7 @@ pub struct Client {
     pub(crate) events: mpsc::Sender<Event>,
     /// The last known revision of the key `commit-guard`.
     pub(crate) commit_guard_revision: Arc<AtomicI64>,
+    pub(crate) space_usage: watch::Receiver<SpaceUsage>,
     reads: Arc<Batcher>,
     writes: Arc<Batcher>,
     status_writes: Arc<Batcher>,
@@ -91,6 +90,7 @@ impl Client {
             lease: watch::Sender::default(),
             events: start_event_writer(Batcher::start(transport.clone(), Priority::Background)),
             commit_guard_revision: Arc::default(),
+            space_usage: start_compactor(&transport),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
             writes: Arc::new(Batcher::start(transport.clone(), priority)),
             status_writes: Batcher::start_with_linger(transport.clone(), priority, STATUS_LINGER)
@@ -322,14 +322,6 @@ impl Client {
     /// Returns the revision of the latest committed write.
     pub async fn get_revision(&self) -> Result<i64, Error> {
         Ok(self.read_key(KEY_ROOT).await?.1)
-    }
-
-    /// Discards etcd's history before `revision`. Watches that are further behind list again.
-    pub async fn compact_history(&self, revision: i64) -> Result<(), Error> {
-        match self.transport.call(CompactionRequest { revision }, Priority::Background).await {
-            Ok(_) | Err(Error::Compacted) => Ok(()),
-            Err(error) => Err(error),
-        }
     }
 
     /// Returns the key's value, and etcd's revision at the time of the read.

@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 mod cluster_format;
 mod commit_guard;
+mod compaction;
 mod daemon_records;
 mod deletions;
 mod election;

@@ -1,4 +1,4 @@
-//! Keeps etcd's size bounded: compacts its history and trims the events and the requests' records.
+//! etcd's health, and the periodic removal of old history, events and requests' records.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     Client, Error, Leadership, RequestExpiry,
+    compaction::select_compactable_revision,
     etcd::{
         messages::DeleteRangeRequest,
         probe::{MemberFault, find_member_faults},
@@ -180,9 +181,7 @@ impl Client {
     }
 
     async fn run_maintenance(&self, revisions: &mut VecDeque<i64>) -> Result<(), Error> {
-        // The newest revision may be a deletion. Before 3.4.32 and 3.5.14, a member that crashes while
-        // it compacts such a revision restarts with a lower one.
-        revisions.push_back(self.get_revision().await? - 1);
+        revisions.push_back(select_compactable_revision(self.get_revision().await?));
         if revisions.len() > RETAINED_INTERVAL_COUNT
             && let Some(revision) = revisions.pop_front()
         {

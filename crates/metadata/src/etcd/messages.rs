@@ -290,6 +290,9 @@ pub struct TxnResponse {
 pub struct CompactionRequest {
     #[prost(int64, tag = 1)]
     pub revision: i64,
+    /// The answer follows the removal from the member's database.
+    #[prost(bool, tag = 2)]
+    pub is_physical: bool,
 }
 
 #[derive(Clone, Message)]
@@ -346,6 +349,9 @@ pub struct StatusResponse {
     /// The cluster's alarms, such as `memberID:1 alarm:NOSPACE`.
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
+    /// The size of the member's database without its free pages.
+    #[prost(uint64, tag = 9)]
+    pub used_bytes: u64,
 }
 
 #[derive(Clone, Message)]

@@ -32,7 +32,11 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use prost::Message;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+};
 use tonic::{
     Code, Request, Status,
     client::Grpc,
@@ -49,7 +53,7 @@ use super::{
     membership::Membership,
     messages::{
         Call, MEMBER_LIST_PATH, MemberListRequest, MemberListResponse, RangeRequest, RangeResponse,
-        StatusRequest, TxnRequest, TxnResponse,
+        RequestOp, StatusRequest, TxnRequest, TxnResponse,
     },
     precondition::Precondition,
     regression::RegressionDetector,
@@ -158,6 +162,8 @@ pub struct Transport {
     pub cluster_format: ActiveFormat,
     pub regressions: RegressionDetector,
     pub terms: Arc<TermTracker>,
+    /// The total size of the transactions that were sent to store a value.
+    pub written_bytes: watch::Sender<u64>,
     pub metrics: Metrics,
 }
 
@@ -188,6 +194,7 @@ impl Transport {
             cluster_format: ActiveFormat::default(),
             regressions: RegressionDetector::default(),
             terms,
+            written_bytes: watch::Sender::default(),
             metrics: Metrics::default(),
         })
     }
@@ -263,6 +270,9 @@ impl Transport {
         priority: Priority,
         guard: Option<u64>,
     ) -> Result<Answer<TxnResponse>, Error> {
+        if request.success.iter().any(RequestOp::has_put) {
+            self.written_bytes.send_modify(|bytes| *bytes += request.encoded_len() as u64);
+        }
         self.execute_call(request.with_read_path(DECISION_READ_PATH), priority, true, guard).await
     }
 
