@@ -118,7 +118,7 @@ impl Client {
     ) -> Result<WriteOutcome<VolumeRecord>, Error> {
         record.version += 1;
         let former_key = format_entry_key::<VolumeRecord>(&stored.record.name);
-        let mut operations = build_deletion(&former_key).to_vec();
+        let mut operations = build_deletion(&former_key);
         operations.push(RequestOp::new_delete(&format_entry_key::<ObsoleteDeletion>(&record.name)));
         let conditions = vec![Compare::new(&former_key, stored.revision)];
         let client = self.create_tracked_client(WriteKind::Deletion, &stored.record, None);

@@ -17,19 +17,22 @@ use crate::{
     cluster::ClusterMonitor,
     cluster_format::{LocalFormat, establish_format},
     compaction::{SpaceUsage, start_compactor},
-    entry::{
-        HEADER_BYTES, KEY_ROOT, decode_value, encode_value, format_entry_key, format_entry_prefix,
-        format_key,
-    },
+    entry::{KEY_ROOT, decode_value, format_entry_key, format_entry_prefix, format_key},
     etcd::{
         batch::{Batcher, OperationOptions},
-        messages::{Compare, KeyValue, RangeRequest, RequestOp, TxnRequest, get_prefix_end},
+        messages::{
+            Compare, KeyValue, RangeRequest, RequestOp, ResponseOp, TxnRequest, get_prefix_end,
+        },
         transport::{Priority, StartCheck, Transport},
         watch_stream::WatchStream,
     },
     events::start_event_writer,
     registration::LeaseState,
     requests::{TrackedWrite, WriteKind, find_attempt},
+    snapshot_lists::{
+        EncodedValue, LIST_PREFIX, build_reads, format_list_key, is_split_record, join_pairs,
+        join_responses,
+    },
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
@@ -156,7 +159,11 @@ impl Client {
 
     /// Returns all entries at one revision, ordered by name.
     pub async fn list_entries<T: Entry>(&self) -> Result<Vec<Stored<T>>, Error> {
-        let (pairs, _) = self.list_prefix(&format_entry_prefix::<T>(), false).await?;
+        let (mut pairs, revision) = self.list_prefix(&format_entry_prefix::<T>(), false).await?;
+        if pairs.iter().any(is_split_record) {
+            let (lists, _) = self.read_pages(LIST_PREFIX, false, revision).await?;
+            pairs = join_pairs([lists, pairs].concat())?;
+        }
         pairs.iter().map(decode_value).collect()
     }
 
@@ -217,17 +224,17 @@ impl Client {
     ) -> Result<WriteOutcome<T>, Error> {
         let key = format_entry_key::<T>(entry.get_name());
         let index_keys = entry.list_index_keys(previous);
-        let put_entry = |mut conditions: Vec<Compare>| {
+        let [encoded, encoded_previous] =
+            [entry, previous].map(|it| EncodedValue::new(&key, it, self.get_active_format()));
+        let put_entry = |mut conditions: Vec<Compare>, previous| {
             conditions.extend(extra_condition.clone());
             let puts = index_keys.iter().map(|key| RequestOp::new_put(key, Bytes::new(), 0));
-            self.put_with_operations(&key, entry, 0, conditions, puts.collect())
+            self.put_encoded_value(&encoded, previous, 0, conditions, puts.collect())
         };
-        match put_entry(Compare::for_value_prefix(&key, &encode_value(previous)[..HEADER_BYTES]))
-            .await?
-        {
+        match put_entry(encoded_previous.build_conditions(), Some(&encoded_previous)).await? {
             // The stored value has an older format.
             WriteOutcome::Conflict(Some(current)) if current.value == *previous => {
-                put_entry(vec![Compare::new(&key, expected_revision)]).await
+                put_entry(vec![Compare::new(&key, expected_revision)], None).await
             }
             outcome => Ok(outcome),
         }
@@ -273,14 +280,14 @@ impl Client {
         compare.extend(self.build_allocation_conditions());
         success.extend(build_deletion(&key));
         self.tracked_write.as_ref().inspect(|it| it.extend_transaction(&mut compare, &mut success));
-        let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(&key)] };
+        let txn = TxnRequest { compare, success, failure: build_reads(&key) };
         let result = self.writes.execute_operation(RequestOp::new_txn(txn)).await?;
-        let mut response = result.response.txn.unwrap_or_default();
+        let response = result.response.txn.unwrap_or_default();
         if response.succeeded {
             return Ok(WriteOutcome::Written { revision: result.revision });
         }
         self.check_tracked_write().await?;
-        let current = response.responses.pop().and_then(|response| response.into_key_value());
+        let current = join_responses(response.responses)?.pop();
         Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?))
     }
 
@@ -327,7 +334,14 @@ impl Client {
     /// Returns the key's value, and etcd's revision at the time of the read.
     pub(crate) async fn read_key(&self, key: &str) -> Result<(Option<KeyValue>, i64), Error> {
         let result = self.reads.execute_operation(RequestOp::new_get(key)).await?;
-        Ok((result.response.into_key_value(), result.revision))
+        let pair = result.response.into_key_value();
+        if !pair.as_ref().is_some_and(is_split_record) {
+            return Ok((pair, result.revision));
+        }
+        let reads = TxnRequest { success: build_reads(key), ..TxnRequest::default() };
+        let result = self.reads.execute_operation(RequestOp::new_txn(reads)).await?;
+        let responses = result.response.txn.unwrap_or_default().responses;
+        Ok((join_responses(responses)?.pop(), result.revision))
     }
 
     pub(crate) async fn read_value<T: DeserializeOwned>(
@@ -344,15 +358,25 @@ impl Client {
         prefix: &str,
         keys_only: bool,
     ) -> Result<(Vec<KeyValue>, i64), Error> {
+        self.get_revision().await?;
+        self.read_pages(prefix, keys_only, 0).await
+    }
+
+    /// Reads at `revision`. With 0, it uses one that is not lower than any that this process has seen.
+    async fn read_pages(
+        &self,
+        prefix: &str,
+        keys_only: bool,
+        revision: i64,
+    ) -> Result<(Vec<KeyValue>, i64), Error> {
         let mut request = RangeRequest {
             key: prefix.into(),
             range_end: get_prefix_end(prefix),
             limit: PAGE_KEY_COUNT,
-            revision: 0,
+            revision,
             keys_only,
         };
         let mut pairs = Vec::new();
-        self.get_revision().await?;
         loop {
             let page = self.transport.read_monotonically(request.clone()).await?;
             if request.revision == 0 {
@@ -391,15 +415,28 @@ impl Client {
         key: &str,
         value: &T,
         lease: i64,
+        compare: Vec<Compare>,
+        success: Vec<RequestOp>,
+    ) -> Result<WriteOutcome<T>, Error> {
+        let encoded = EncodedValue::new(key, value, self.get_active_format());
+        self.put_encoded_value(&encoded, None, lease, compare, success).await
+    }
+
+    /// With `previous`, `compare` has the conditions of that value.
+    async fn put_encoded_value<T: DeserializeOwned>(
+        &self,
+        encoded: &EncodedValue<'_>,
+        previous: Option<&EncodedValue<'_>>,
+        lease: i64,
         mut compare: Vec<Compare>,
         mut success: Vec<RequestOp>,
     ) -> Result<WriteOutcome<T>, Error> {
         compare.extend(self.build_allocation_conditions());
         self.tracked_write.as_ref().inspect(|it| it.extend_transaction(&mut compare, &mut success));
-        let value = encode_value(value);
-        success.push(RequestOp::new_put(key, value.clone(), lease));
-        let txn = TxnRequest { compare, success, failure: vec![RequestOp::new_get(key)] };
-        let (mut response, revision, is_repeated) = if lease == 0 {
+        let EncodedValue { key, value, .. } = encoded;
+        success.extend(encoded.build_writes(previous, lease));
+        let txn = TxnRequest { compare, success, failure: build_reads(key) };
+        let (response, revision, is_repeated) = if lease == 0 {
             let result =
                 self.writes.execute_with(RequestOp::new_txn(txn), self.write_options).await?;
             (result.response.txn.unwrap_or_default(), result.revision, result.is_repeated)
@@ -412,7 +449,7 @@ impl Client {
         if response.succeeded {
             return Ok(WriteOutcome::Written { revision });
         }
-        match response.responses.pop().and_then(|response| response.into_key_value()) {
+        match response.responses.last().cloned().and_then(ResponseOp::into_key_value) {
             Some(current) if is_repeated && current.value == value && current.lease == lease => {
                 Ok(WriteOutcome::Written { revision: current.mod_revision })
             }
@@ -420,9 +457,10 @@ impl Client {
             _ if is_repeated && !self.is_idempotent => {
                 Err(Error::Unavailable(format!("the outcome of a write to {key} is unknown")))
             }
-            current => {
+            _ => {
                 self.check_tracked_write().await?;
                 self.check_allocation_token().await?;
+                let current = join_responses(response.responses)?.pop();
                 Ok(WriteOutcome::Conflict(current.as_ref().map(decode_value).transpose()?))
             }
         }
@@ -435,11 +473,10 @@ impl Client {
 }
 
 /// Deletes the entry at `key`, and keeps a delayed creation from restoring it.
-pub(crate) fn build_deletion(key: &str) -> [RequestOp; 2] {
-    [
-        RequestOp::new_delete(key),
-        RequestOp::new_put(&format_deletion_guard_key(key), Bytes::new(), 0),
-    ]
+pub(crate) fn build_deletion(key: &str) -> Vec<RequestOp> {
+    let guard_put = RequestOp::new_put(&format_deletion_guard_key(key), Bytes::new(), 0);
+    let list_deletion = format_list_key(key).map(|key| RequestOp::new_delete(&key));
+    [RequestOp::new_delete(key), guard_put].into_iter().chain(list_deletion).collect()
 }
 
 /// Maps `key` to one of 256 keys, so that their number is bounded. The hash is part of the format.

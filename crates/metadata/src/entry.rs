@@ -74,7 +74,7 @@ pub fn convert_value(pair: &KeyValue) -> Result<Bytes, Error> {
     strip_header(pair).map(|payload| add_header(Format::OLDEST.max(Format(pair.value[0])), payload))
 }
 
-fn add_header(format: Format, payload: &[u8]) -> Bytes {
+pub fn add_header(format: Format, payload: &[u8]) -> Bytes {
     static HASHER: LazyLock<BlockHasher> = LazyLock::new(|| BlockHasher::new(ChecksumKey(0)));
     [&[format.0], &HASHER.compute_digest(payload).to_le_bytes()[..], payload].concat().into()
 }

@@ -30,6 +30,7 @@ mod requests;
 mod revocation_parts;
 mod schema;
 mod snapshot_attachments;
+mod snapshot_lists;
 mod stored;
 mod version;
 mod volumes;

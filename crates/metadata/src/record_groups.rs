@@ -4,8 +4,9 @@ use mirrorvol_core::record::{StoredRecord, VolumeRecord};
 
 use crate::{
     Client, Error, Stored,
-    entry::{HEADER_BYTES, decode_value, encode_value, format_entry_key},
-    etcd::messages::{Compare, RequestOp, TxnRequest},
+    entry::{decode_value, format_entry_key},
+    etcd::messages::{Compare, TxnRequest},
+    snapshot_lists::{EncodedValue, build_reads, join_responses},
 };
 
 impl Client {
@@ -23,12 +24,13 @@ impl Client {
             let key = format_entry_key::<VolumeRecord>(&stored.record.name);
             txn.compare.push(Compare::new(&key, stored.revision));
             // A restored etcd uses the lost revisions again.
-            let header = &encode_value(&stored.record)[..HEADER_BYTES];
-            value_conditions.extend(Compare::for_value_prefix(&key, header));
-            txn.failure.push(RequestOp::new_get(&key));
+            let encode_record =
+                |record: &_| EncodedValue::new(&key, record, self.get_active_format());
+            value_conditions.extend(encode_record(&stored.record).build_conditions());
+            txn.failure.extend(build_reads(&key));
             if *record != stored.record {
                 let record = VolumeRecord { version: stored.record.version + 1, ..record.clone() };
-                txn.success.push(RequestOp::new_put(&key, encode_value(&record), 0));
+                txn.success.extend(encode_record(&record).build_writes(None, 0));
             }
         }
         if let Some(write) = &self.tracked_write {
@@ -38,12 +40,10 @@ impl Client {
         let first =
             TxnRequest { compare: [txn.compare.clone(), value_conditions].concat(), ..txn.clone() };
         let mut response = self.transport.call_linearizable(first, self.priority).await?.response;
-        let pairs = std::mem::take(&mut response.responses)
-            .into_iter()
-            .filter_map(|it| it.into_key_value());
+        let pairs = join_responses(std::mem::take(&mut response.responses))?;
         let current: Vec<Stored<VolumeRecord>> = match response.succeeded {
             true => Vec::new(),
-            false => pairs.map(|pair| decode_value(&pair)).collect::<Result<_, _>>()?,
+            false => pairs.iter().map(decode_value).collect::<Result<_, _>>()?,
         };
         let current = current.iter().map(|stored| (stored.revision, &stored.value));
         // A stored value has the encoding of an older format.

@@ -12,7 +12,13 @@ use tokio::{sync::mpsc, time::sleep};
 use crate::{
     Client, Entry, Error, Stored,
     entry::{ENTRY_ROOT, decode_value, format_entry_key, format_entry_prefix},
-    etcd::{add_jitter, messages::WatchEvent, subscribers::WatchedKeys, transport::Priority},
+    etcd::{
+        add_jitter,
+        messages::{KeyValue, WatchEvent},
+        subscribers::WatchedKeys,
+        transport::Priority,
+    },
+    snapshot_lists::{ListJoiner, RECORD_PREFIX, format_list_key},
 };
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -93,7 +99,9 @@ impl Client {
 
     /// Watches all entries of type `T`, until the receiver is dropped.
     pub fn watch_entries<T: Entry>(&self) -> mpsc::Receiver<StoreUpdate> {
-        self.watch_prefix(format_entry_prefix::<T>())
+        let prefix = format_entry_prefix::<T>();
+        assert_ne!(prefix, RECORD_PREFIX, "only `watch_store` also follows the lists of snapshots");
+        self.watch_prefix(prefix)
     }
 
     pub(crate) fn watch_prefix(&self, prefix: String) -> mpsc::Receiver<StoreUpdate> {
@@ -132,8 +140,13 @@ impl Client {
         let (keys, pairs) = (WatchedKeys::Key(&key), current.as_slice());
         let mut changes = self.watch_stream.subscribe_to_keys(keys, pairs, revision, self.priority);
         let _ = sender.send(current.as_ref().map(decode_value).transpose()?).await;
+        let mut joiner = ListJoiner::default();
         while let Some(events) = changes.recv().await {
-            for WatchEvent { is_deletion, kv } in events {
+            for WatchEvent { is_deletion, mut kv } in events {
+                // If the list has changed again, a later event has the record that names it.
+                if !self.join_snapshot_list(&mut joiner, &mut kv).await? {
+                    continue;
+                }
                 let _ =
                     sender.send(if is_deletion { None } else { Some(decode_value(&kv)?) }).await;
             }
@@ -141,21 +154,41 @@ impl Client {
         Ok(())
     }
 
+    /// Returns whether `pair` is whole now. It reads the list unless `joiner` has the right one.
+    async fn join_snapshot_list(
+        &self,
+        joiner: &mut ListJoiner,
+        pair: &mut KeyValue,
+    ) -> Result<bool, Error> {
+        if joiner.process_pair(pair).is_ok() {
+            return Ok(true);
+        }
+        let key = format_list_key(&pair.key).expect("only a record can lack its list");
+        if let (Some(mut list), _) = self.read_key(&key).await? {
+            joiner.process_pair(&mut list)?;
+        }
+        Ok(joiner.process_pair(pair).is_ok())
+    }
+
     async fn follow_keys(
         &self,
         keys: WatchedKeys<'_>,
         sender: mpsc::Sender<StoreUpdate>,
     ) -> Result<(), Error> {
-        let (pairs, revision) = match keys.get_listed_prefix() {
+        let (mut pairs, revision) = match keys.get_listed_prefix() {
             Some(prefix) => self.list_prefix(prefix, false).await?,
             None => (Vec::new(), self.get_revision().await?),
         };
         let mut responses =
             self.watch_stream.subscribe_to_keys(keys, &pairs, revision, Priority::Urgent);
+        let mut joiner = ListJoiner::default();
+        // `decode_as` reports a record that stays split, like any invalid value.
+        pairs.iter_mut().for_each(|pair| _ = joiner.process_pair(pair));
         let puts = pairs.into_iter().map(|kv| EncodedChange(WatchEvent { is_deletion: false, kv }));
         let _ =
             sender.send(StoreUpdate { is_snapshot: true, revision, changes: puts.collect() }).await;
-        while let Some(events) = responses.recv().await {
+        while let Some(mut events) = responses.recv().await {
+            events.iter_mut().try_for_each(|event| joiner.process_pair(&mut event.kv))?;
             let revision = events.last().map_or(revision, |event| event.kv.mod_revision);
             let changes = events.into_iter().map(EncodedChange).collect();
             let _ = sender.send(StoreUpdate { is_snapshot: false, revision, changes }).await;

@@ -97,6 +97,8 @@ define_features! {
     Inventory = 6, "hosts and lists of stopped daemons";
     /// A write's log record can have `MAX_WRITE_BLOCKS` blocks. Earlier releases refuse more than 64.
     UnalignedRecords = 7, "atomic unaligned writes of 256 KiB";
+    /// A long list of snapshots has its own key in etcd, beside its volume's record.
+    SeparateSnapshotLists = 7, "separate lists of snapshots";
     /// Gateways and controllers compare their revocation lists with those of the nodes.
     RevocationExchange = 7, "revocations without etcd";
     /// A clone's record shows that its copy can restart without the cursor.

@@ -34,7 +34,8 @@ const MAX_BATCHES_IN_FLIGHT: usize = 3;
 /// the mean latency, within these bounds.
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(700);
-/// etcd allows 128 operations by default, and counts those of one nested transaction too.
+/// etcd's default. It counts a batch's operations, and adds those of its largest nested transaction.
+const MAX_TRANSACTION_OPERATIONS: usize = 128;
 pub const MAX_BATCH_OPERATIONS: usize = 120;
 /// Each batch scans this many. Later operations stay in the queue, in their order of arrival.
 const MAX_BACKLOG_OPERATIONS: usize = 8 * MAX_BATCH_OPERATIONS;
@@ -200,12 +201,15 @@ async fn run_batches(
 /// get batches without puts, which a full etcd still accepts.
 fn take_batch(backlog: &mut VecDeque<Pending>) -> Vec<Pending> {
     let mut batch = Vec::new();
-    let mut batch_bytes = 0;
+    let (mut batch_bytes, mut max_nested_count) = (0, 0);
     let mut written_keys = HashSet::new();
     let has_put = backlog.front().is_some_and(|pending| pending.operation.has_put());
     for pending in std::mem::take(backlog) {
         let keys = pending.operation.get_written_keys();
-        let is_full = batch.len() == MAX_BATCH_OPERATIONS || batch_bytes >= MAX_BATCH_BYTES;
+        let nested_count = pending.operation.count_nested_operations().max(max_nested_count);
+        let is_full = batch.len() == MAX_BATCH_OPERATIONS
+            || batch_bytes >= MAX_BATCH_BYTES
+            || (!batch.is_empty() && batch.len() + nested_count >= MAX_TRANSACTION_OPERATIONS);
         if is_full
             || pending.operation.has_put() != has_put
             || keys.iter().any(|key| written_keys.contains(*key))
@@ -213,6 +217,7 @@ fn take_batch(backlog: &mut VecDeque<Pending>) -> Vec<Pending> {
             backlog.push_back(pending);
         } else {
             written_keys.extend(keys.into_iter().map(str::to_owned));
+            max_nested_count = nested_count;
             batch_bytes += pending.operation.encoded_len();
             batch.push(pending);
         }
@@ -287,6 +292,16 @@ mod tests {
         assert!(backlog.is_due());
         let (batch, _) = backlog.start_batch();
         batch.iter().map(|pending| pending.operation.get_written_keys().concat()).collect()
+    }
+
+    #[test]
+    fn batch_leaves_room_for_the_operations_of_its_largest_transaction() {
+        let mut backlog = Backlog::default();
+        (0..MAX_BATCH_OPERATIONS).for_each(|it| push_put(&mut backlog, &it.to_string(), false));
+        let puts = (0..20).map(|it| RequestOp::new_put(&format!("nested-{it}"), Bytes::new(), 0));
+        let txn = TxnRequest { success: puts.collect(), ..TxnRequest::default() };
+        backlog.operations[1].operation = RequestOp::new_txn(txn);
+        assert_eq!(start_due_batch(&mut backlog).len(), MAX_TRANSACTION_OPERATIONS - 20);
     }
 
     #[test]

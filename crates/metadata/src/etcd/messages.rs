@@ -231,6 +231,12 @@ impl RequestOp {
         self.put.is_some() || nested.any(Self::has_put)
     }
 
+    /// Counts as etcd does for its limit, for a transaction that nests no other.
+    pub fn count_nested_operations(&self) -> usize {
+        (self.txn.as_ref())
+            .map_or(0, |it| it.compare.len().max(it.success.len()).max(it.failure.len()))
+    }
+
     pub fn get_written_keys(&self) -> Vec<&str> {
         let nested = self.txn.iter().flat_map(|txn| txn.success.iter().chain(&txn.failure));
         let mut keys: Vec<_> = nested.flat_map(Self::get_written_keys).collect();

@@ -2,10 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use mirrorvol_core::coordinator::CoordinatorConfig;
+use mirrorvol_core::{coordinator::CoordinatorConfig, record::VolumeRecord};
 use mirrorvol_metadata::{Client, Event, EventLevel};
 
-use crate::harness::{Disk, MIB, TestCluster, Topology, scenario::VOLUME, wait_until};
+use crate::{
+    formats::mixed_versions::read_key,
+    harness::{
+        Disk, MIB, TestCluster, Topology, VolumeState,
+        scenario::{NODE_C, VOLUME},
+        wait_until,
+    },
+};
 
 const ETCD_ENVIRONMENT: &str = include_str!("../../../../packaging/examples/etcd.env");
 const DEFAULT_QUOTA_BYTES: u64 = 2 << 30;
@@ -14,21 +21,37 @@ const SNAPSHOT_COUNT: usize = 24;
 const SMALL_QUOTA_BYTES: u64 = 128 * MIB;
 const VALUE_BYTES: u64 = 256 << 10;
 
+fn create_snapshots(cluster: &TestCluster) {
+    for index in 0..SNAPSHOT_COUNT {
+        cluster.run(&["snapshot", "create", &format!("{VOLUME}@hourly-{index:056}")]);
+    }
+}
+
+fn read_record_bytes(cluster: &TestCluster) -> u64 {
+    let answer = read_key(cluster, &format!("/mirrorvol/entries/volumes/{VOLUME}"));
+    // The value is in Base64.
+    answer["kvs"][0]["value"].as_str().unwrap().len() as u64 * 3 / 4
+}
+
+/// Returns the revision of the last write, if the volume has a separate list of snapshots.
+fn read_list_revision(cluster: &TestCluster, volume: &str) -> Option<i64> {
+    let answer = read_key(cluster, &format!("/mirrorvol/entries/snapshot-lists/{volume}"));
+    answer["kvs"][0]["mod_revision"].as_i64()
+}
+
+fn count_snapshots(cluster: &TestCluster, volume: &str) -> usize {
+    cluster.query_json::<Vec<serde_json::Value>>(&["snapshot", "list", volume]).unwrap().len()
+}
+
 /// A written volume stores its record with each acked position, and etcd's own compactor keeps up
 /// to two retention periods.
 #[test]
 fn history_of_a_written_fleet_fits_while_no_controller_compacts_it() {
     let cluster = TestCluster::start_with_volume(&[]);
     let disk = cluster.attach(VOLUME);
-    for index in 0..SNAPSHOT_COUNT {
-        cluster.run(&["snapshot", "create", &format!("{VOLUME}@hourly-{index:056}")]);
-    }
+    create_snapshots(&cluster);
     disk.write(0..MIB);
-    let query = ["get", &format!("/mirrorvol/entries/volumes/{VOLUME}"), "--write-out=json"];
-    let answer: serde_json::Value =
-        serde_json::from_str(&cluster.run_etcdctl("etcd-0", &query)).unwrap();
-    // The value is in Base64.
-    let record_bytes = answer["kvs"][0]["value"].as_str().unwrap().len() as u64 * 3 / 4;
+    let record_bytes = read_record_bytes(&cluster);
 
     let settings =
         BTreeMap::from_iter(ETCD_ENVIRONMENT.lines().filter_map(|it| it.split_once('=')));
@@ -52,11 +75,6 @@ fn read_database_bytes(cluster: &TestCluster) -> [u64; 2] {
     ["dbSize", "dbSizeInUse"].map(|field| answer[0]["Status"][field].as_u64().unwrap())
 }
 
-fn build_large_event(message: char) -> Event {
-    let message = message.to_string().repeat(VALUE_BYTES as usize);
-    Event::new(EventLevel::Info, "test".parse().unwrap(), message)
-}
-
 /// Writes one key repeatedly.
 fn write_history(client: &Client, event: &Event, total_bytes: u64) {
     for _ in 0..total_bytes / VALUE_BYTES {
@@ -70,7 +88,10 @@ fn writer_keeps_etcd_below_half_of_its_quota_without_a_controller() {
     cluster.kill(&["controller"]);
     let option = format!("--quota-backend-bytes={SMALL_QUOTA_BYTES}");
     let _etcd = cluster.restart_etcd_with_option("etcd-0", &option);
-    let (client, event) = (cluster.connect_etcd(), build_large_event('x'));
+    let (client, event) = (
+        cluster.connect_etcd(),
+        Event::new(EventLevel::Info, "test".parse().unwrap(), "x".repeat(VALUE_BYTES as usize)),
+    );
     for _ in 0..3 {
         write_history(&client, &event, SMALL_QUOTA_BYTES / 4);
         wait_until("the history is compacted", || match read_database_bytes(&cluster) {
@@ -80,4 +101,53 @@ fn writer_keeps_etcd_below_half_of_its_quota_without_a_controller() {
     }
     let [file_bytes, _] = read_database_bytes(&cluster);
     assert!(file_bytes < SMALL_QUOTA_BYTES / 2, "file_bytes={file_bytes}");
+}
+
+#[test]
+fn failover_does_not_rewrite_a_long_list_of_snapshots_after_the_finalization() {
+    let cluster = TestCluster::start_with_options(Topology::default(), &["--cluster-format=6"]);
+    cluster.create_volume(VOLUME, MIB);
+    let disk = cluster.attach(VOLUME);
+    create_snapshots(&cluster);
+    let whole_bytes = read_record_bytes(&cluster);
+    assert_eq!(read_list_revision(&cluster, VOLUME), None);
+
+    cluster.run(&["cluster", "upgrade", "finalize", "--yes"]);
+    let list_revision = wait_until("the list has its own key", || {
+        disk.write(0..MIB);
+        read_list_revision(&cluster, VOLUME).ok_or(())
+    });
+    assert!(read_record_bytes(&cluster) < whole_bytes * 2 / 3, "whole_bytes={whole_bytes}");
+    cluster.kill(&[NODE_C]);
+    disk.write(0..MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Degraded);
+    assert_eq!(read_list_revision(&cluster, VOLUME), Some(list_revision));
+    assert_eq!(count_snapshots(&cluster, VOLUME), SNAPSHOT_COUNT);
+}
+
+#[test]
+fn separate_list_of_snapshots_follows_each_change_of_its_volume() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.create_volume("other", MIB);
+    let disk = cluster.attach(VOLUME);
+    create_snapshots(&cluster);
+    cluster.run(&["snapshot", "create", &format!("{VOLUME}@hourly-group"), "other@hourly-group"]);
+    cluster.kill(&["controller"]);
+    cluster.start_processes(&["controller"]);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    assert_eq!(count_snapshots(&cluster, VOLUME), SNAPSHOT_COUNT + 1);
+    let records = Disk::block_on(cluster.connect_etcd().list_entries::<VolumeRecord>()).unwrap();
+    let counts = Vec::from_iter(records.iter().map(|it| it.value.snapshots.published.len()));
+    assert_eq!(counts, [1, SNAPSHOT_COUNT + 1]);
+
+    drop(disk);
+    wait_until("the volume is renamed", || {
+        cluster.run_command(&["volume", "rename", VOLUME, "new"])
+    });
+    assert_eq!(read_list_revision(&cluster, VOLUME), None);
+    assert!(read_list_revision(&cluster, "new").is_some());
+    cluster.run(&["snapshot", "delete", "new@hourly-group", "--yes"]);
+    assert_eq!(count_snapshots(&cluster, "new"), SNAPSHOT_COUNT);
+    cluster.run(&["volume", "delete", "new", "--yes", "--force"]);
+    assert_eq!(read_list_revision(&cluster, "new"), None);
 }

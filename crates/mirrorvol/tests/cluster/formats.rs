@@ -2,7 +2,7 @@
 //!
 //! `scripts/create-format-fixture` wrote the fixtures, and describes their content.
 
-mod mixed_versions;
+pub mod mixed_versions;
 mod negotiation;
 mod rolling_upgrade;
 
