@@ -21,8 +21,9 @@ use crate::{
 
 /// Longer zero ranges are split, which bounds the space that one of them may allocate.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
-/// With a larger set of unpunched blocks, the checkpoint punches the new ones itself.
-const MAX_UNPUNCHED_SET_BYTES: usize = 256 << 10;
+/// With a larger set of unpunched blocks, the checkpoint punches the new ones itself. Any set of
+/// a volume of 250 GB fits.
+const MAX_UNPUNCHED_SET_BYTES: usize = 8 << 20;
 
 impl Checkpoint {
     /// Freezes the overlay of `state`, and plans the changes to its files. With `may_defer_punches`

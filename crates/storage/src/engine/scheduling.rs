@@ -238,8 +238,7 @@ impl Engine {
         );
         let mut checkpoint = Checkpoint::new(frames, &watermark, self.seek_cost_bytes);
         let quota = self.choose_merge_quota();
-        // In these states something waits for the holes anyway.
-        let may_defer_punches = !self.is_shutting_down && !self.space.ledger.is_low();
+        let may_defer_punches = !self.is_shutting_down && self.space.ledger.can_defer_punches();
         for state in self.replicas.states.values_mut() {
             checkpoint.add_replica(state, &self.hasher, quota, may_defer_punches);
             state.charged_bytes = 0;

@@ -108,6 +108,10 @@ impl Space {
             ReplicaRecord::Write { write, .. } => {
                 let take_grant = |it| reservations.take_grant((volume, it), write.extent, ledger);
                 let granted_bytes = WRITE_PURPOSES.into_iter().find_map(take_grant);
+                if matches!(write.content, Content::Zeros { keep_allocated: true }) {
+                    let length_bytes = write.extent.block_count * BLOCK_BYTES as u64;
+                    ledger.add_zeroed_bytes(volume, length_bytes, max_bytes);
+                }
                 let is_trim = match &write.content {
                     Content::Data(blocks) => has_zeros(blocks),
                     Content::Zeros { keep_allocated } => !keep_allocated,

@@ -8,9 +8,12 @@
 //! `min_reserve_bytes` for checkpoint slots, stamps and the file system's own metadata, plus the
 //! space for retained writes: those that the replicas hold, and a shared allowance for further ones.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use mirrorvol_core::block::{Extent, MAX_WRITE_BLOCKS};
+use mirrorvol_core::{
+    block::{Extent, MAX_WRITE_BLOCKS},
+    id::VolumeId,
+};
 
 use super::{SpaceMeasurement, cost::estimate_extent_bytes, retention::WINDOW_SLOT_BYTES};
 use crate::config::StorageConfig;
@@ -26,16 +29,18 @@ const MIN_ALLOWANCE_WINDOW_COUNT: u64 = 3;
 const MAX_RETAINED_PERCENT: u64 = 5;
 
 /// The changes of one checkpoint.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Charges {
     cost_bytes: u64,
     /// Applying the changes may free space.
     has_trims: bool,
+    /// The length of each replica's zero writes that keep their blocks allocated.
+    zeroed_bytes: BTreeMap<VolumeId, u64>,
 }
 
 impl Charges {
-    fn is_empty(self) -> bool {
-        self.cost_bytes == 0 && !self.has_trims
+    fn is_empty(&self) -> bool {
+        self.cost_bytes == 0 && !self.has_trims && self.zeroed_bytes.is_empty()
     }
 }
 
@@ -148,7 +153,7 @@ impl Ledger {
         };
         if let Some(bytes) = replayed_bytes {
             let max_bytes = usable_bytes.saturating_sub(ledger.get_metadata_bytes());
-            ledger.active = Charges { cost_bytes: bytes.min(max_bytes), has_trims: true };
+            (ledger.active.cost_bytes, ledger.active.has_trims) = (bytes.min(max_bytes), true);
         }
         ledger
     }
@@ -204,7 +209,11 @@ impl Ledger {
     }
 
     pub fn get_unapplied_bytes(&self) -> u64 {
-        self.active.cost_bytes + self.frozen.map_or(0, |frozen| frozen.cost_bytes)
+        self.active.cost_bytes + self.frozen.as_ref().map_or(0, |frozen| frozen.cost_bytes)
+    }
+
+    pub fn get_unapplied_zeroed_bytes(&self, volume: VolumeId) -> u64 {
+        self.frozen.iter().chain([&self.active]).filter_map(|it| it.zeroed_bytes.get(&volume)).sum()
     }
 
     fn get_claimed_bytes(&self) -> u64 {
@@ -216,6 +225,12 @@ impl Ledger {
     pub fn is_low(&self) -> bool {
         self.get_unclaimed_bytes().saturating_sub(self.waiting_bytes)
             < self.get_margin_bytes() + self.get_claimed_bytes() + self.min_reserve_bytes
+    }
+
+    /// Returns whether a checkpoint can do without the space of the blocks that it trims. That ends
+    /// only if another program takes the margin.
+    pub fn can_defer_punches(&self) -> bool {
+        self.get_free_bytes() >= self.get_margin_bytes() / 2 + self.get_claimed_bytes()
     }
 
     /// Returns whether the reserve file holds a further charge of `cost_bytes`.
@@ -233,7 +248,18 @@ impl Ledger {
     pub fn can_grow(&self) -> bool {
         self.measurement.available_bytes > GROWTH_OVERHEAD_BYTES
             && !self.has_growth_failed
-            && self.release_bytes.is_none()
+            && !self.has_released_space()
+    }
+
+    /// Returns whether the reserve file must not grow before a checkpoint ends.
+    pub fn has_released_space(&self) -> bool {
+        self.release_bytes.is_some()
+    }
+
+    /// One checkpoint zeroes at most `replica_bytes`, however often the blocks are written.
+    pub fn add_zeroed_bytes(&mut self, volume: VolumeId, length_bytes: u64, replica_bytes: u64) {
+        let zeroed_bytes = self.active.zeroed_bytes.entry(volume).or_default();
+        *zeroed_bytes = replica_bytes.min(*zeroed_bytes + length_bytes);
     }
 
     pub fn add_charge(&mut self, cost_bytes: u64, is_trim: bool) {
@@ -249,9 +275,10 @@ impl Ledger {
     /// Requests the checkpoints and the measurement that replace the present estimates with the
     /// real free space. Returns the argument for `has_reached`.
     pub fn request_exact_measurement(&mut self) -> Progress {
-        let checkpoint_count = match self.frozen {
+        let checkpoint_count = match &self.frozen {
             frozen if !self.active.is_empty() => 1 + u64::from(frozen.is_some()),
-            frozen => u64::from(frozen.is_some_and(|frozen| !frozen.is_empty())),
+            _ if self.has_released_space() => 1,
+            frozen => u64::from(frozen.as_ref().is_some_and(|frozen| !frozen.is_empty())),
         };
         self.awaited_progress.checkpoint_count = self.progress.checkpoint_count + checkpoint_count;
         self.request_measurement();
@@ -260,9 +287,12 @@ impl Ledger {
 
     pub fn has_reached(&self, progress: Progress) -> bool {
         self.measured_progress.checkpoint_count >= progress.checkpoint_count
-            && self.measured_progress.measurement_count
-                >= progress.measurement_count.max(self.freed_measurement_count)
-            && !self.is_freeing
+            && self.measured_progress.measurement_count >= progress.measurement_count
+    }
+
+    /// Returns whether punches may free space that the measurement does not include.
+    pub fn has_unmeasured_punches(&self) -> bool {
+        self.is_freeing || self.measured_progress.measurement_count < self.freed_measurement_count
     }
 
     pub fn set_freeing(&mut self, is_freeing: bool) {
@@ -276,7 +306,7 @@ impl Ledger {
     /// Returns whether a request waits for a checkpoint, which must therefore run at full speed.
     pub fn is_checkpoint_urgent(&self) -> bool {
         self.awaited_progress.checkpoint_count > self.progress.checkpoint_count
-            || self.release_bytes.is_some()
+            || self.has_released_space()
             || (!self.can_charge(self.max_write_cost_bytes) && self.get_unapplied_bytes() > 0)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Charges are upper bounds, and trims free nothing until they are applied. So a request is refused
 //! only after a checkpoint and a measurement have replaced the estimates with the real free space.
+//! A request that fits waits for no punch.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,8 @@ use super::{
     ledger::{Ledger, Progress},
 };
 
-/// Bounds the reserve file while a client preallocates a whole volume.
+/// Bounds the reserve file while a client preallocates a whole volume. It also bounds what one
+/// checkpoint zeroes in a replica, which takes seconds for each fragmented gigabyte.
 const MAX_UNAPPLIED_BYTES: u64 = 1 << 30;
 
 /// Bounds the wait of a request whose space other volumes keep freeing and allocating.
@@ -60,25 +62,34 @@ fn fits_without_checkpoint(ledger: &Ledger, cost_bytes: u64, min_free_bytes: u64
 
 impl Reservation {
     /// Decides the reservation if possible. Returns the bytes for which the reserve file must grow.
-    fn decide_grants(&mut self, ledger: &mut Ledger) -> u64 {
+    fn decide_grants(&mut self, (volume, purpose): ReservationKey, ledger: &mut Ledger) -> u64 {
         let State::Waiting { costs, progress, measurement_count } = &mut self.state else {
             return 0;
         };
         let total_bytes = costs.iter().sum();
-        let is_certain = total_bytes == 0
-            || (fits_without_checkpoint(ledger, total_bytes, self.min_free_bytes)
-                && (ledger.can_charge(total_bytes) || ledger.can_grow()));
+        let is_zeroing_limited = purpose == ReservationPurpose::Write
+            && ledger.get_unapplied_zeroed_bytes(volume) >= MAX_UNAPPLIED_BYTES;
         let room_bytes = ledger.get_unclaimed_bytes().saturating_sub(self.min_free_bytes);
+        let can_hold = ledger.can_charge(total_bytes) || ledger.can_grow();
+        let is_certain = !is_zeroing_limited
+            && can_hold
+            && (total_bytes == 0
+                || fits_without_checkpoint(ledger, total_bytes, self.min_free_bytes));
         if !is_certain {
-            // The writes that arrived during the last checkpoint are estimates again.
-            let is_doubtful = total_bytes > room_bytes
+            let fits = total_bytes <= room_bytes && can_hold;
+            let awaits_punches = !fits && ledger.has_unmeasured_punches();
+            // The writes that arrived during the last checkpoint are estimates again. A file system
+            // that was full for the running one may have space again.
+            let is_doubtful = !fits
+                && !awaits_punches
+                && (total_bytes > room_bytes || ledger.has_released_space())
                 && total_bytes + self.min_free_bytes <= ledger.get_free_bytes()
                 && *measurement_count < MAX_MEASUREMENT_COUNT;
             if ledger.has_reached(*progress) && (*measurement_count == 0 || is_doubtful) {
                 *progress = ledger.request_exact_measurement();
                 *measurement_count += 1;
             }
-            if !ledger.has_reached(*progress) {
+            if !ledger.has_reached(*progress) || awaits_punches {
                 return 0;
             }
         }
@@ -160,7 +171,8 @@ impl Reservations {
 
     /// Decides what can be decided. Returns the bytes for which the reserve file must grow.
     pub fn decide_all(&mut self, ledger: &mut Ledger) -> u64 {
-        let growth_bytes = self.entries.values_mut().map(|entry| entry.decide_grants(ledger)).max();
+        let growth_bytes =
+            self.entries.iter_mut().map(|(&key, entry)| entry.decide_grants(key, ledger)).max();
         let waiting_costs = self.entries.values().flat_map(|entry| match &entry.state {
             State::Waiting { costs, .. } => &costs[..],
             _ => &[],
@@ -172,7 +184,7 @@ impl Reservations {
     /// Returns whether each extent is granted, once that is decided.
     pub fn poll_grants(&mut self, key: ReservationKey, ledger: &mut Ledger) -> Option<Vec<bool>> {
         let entry = self.entries.get_mut(&key)?;
-        entry.decide_grants(ledger);
+        entry.decide_grants(key, ledger);
         let State::Decided { is_granted, .. } = &entry.state else { return None };
         Some(is_granted.clone())
     }

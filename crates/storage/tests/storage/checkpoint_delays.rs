@@ -135,9 +135,7 @@ fn is_preallocation_granted(has_trim: bool) -> bool {
     })
 }
 
-/// Known issue: past 1 GiB of unapplied charges, a reservation waits for space that it does not need.
 #[test]
-#[should_panic(expected = "the preallocation waits for the punches")]
 fn preallocation_on_an_empty_disk_does_not_wait_for_the_punches_of_another_volume() {
     assert!(is_preallocation_granted(false));
     assert!(is_preallocation_granted(true), "the preallocation waits for the punches");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mirrorvol_core::{
-    block::{BLOCK_LENGTH, Extent},
+    block::{BLOCK_LENGTH, Extent, MAX_VOLUME_BYTES},
     counter::Sequence,
     id::VolumeId,
     replica::{Content, ReplicaRecord},
@@ -127,4 +127,43 @@ fn loss_of_a_checkpoint_does_not_punch_a_later_install() {
         disk.remove_file(FileId::Checkpoint(slot));
         TestStore::recover(disk, store.config.clone(), 2, store.get_candidates()).verify_shutdown();
     }
+}
+
+fn append_trim(store: &mut TestStore, blocks: std::ops::Range<u64>) {
+    let zeros = Content::Zeros { keep_allocated: false };
+    store.append_write(TRIMMED, Extent::from_range(blocks), zeros);
+}
+
+fn assert_checkpoint_needs_no_punch(store: &mut TestStore) {
+    let old_count = store.engine.get_statistics().checkpoint_count;
+    (0..5).for_each(|_| run_without_punches(store));
+    assert!(store.disk.list_pending_operations().any(is_punch));
+    assert!(store.engine.get_statistics().checkpoint_count > old_count);
+}
+
+#[test]
+fn checkpoint_needs_no_punch_after_a_trim_of_the_largest_volume() {
+    let (mut store, block_count) = (TestStore::format(0), MAX_VOLUME_BYTES / BLOCK_LENGTH);
+    store.create_replica(TRIMMED, block_count);
+    store.write_blocks(TRIMMED, 0..BLOCK_COUNT);
+    store.run_checkpoint();
+    for blocks in [BLOCK_COUNT..block_count, 0..1] {
+        append_trim(&mut store, blocks);
+        assert_checkpoint_needs_no_punch(&mut store);
+    }
+}
+
+#[test]
+fn checkpoint_needs_no_punch_on_a_node_that_is_low_on_space() {
+    let mut store = TestStore::format(0);
+    store.disk.set_size(1 << 30);
+    store.create_replica(TRIMMED, BLOCK_COUNT);
+    store.write_blocks(TRIMMED, 0..BLOCK_COUNT);
+    store.run_checkpoint();
+    store.disk.set_available_bytes((1 << 30) / 25);
+    store.engine.request_space_measurement();
+    store.complete_operations();
+    assert!(store.engine.is_space_low());
+    append_trim(&mut store, 0..BLOCK_COUNT);
+    assert_checkpoint_needs_no_punch(&mut store);
 }

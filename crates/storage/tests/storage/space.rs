@@ -506,3 +506,59 @@ fn trim_frees_its_blocks_under_light_writes() {
     let allocated_bytes = store.disk.get_allocated_bytes(FileId::Image(VOLUME));
     assert!(allocated_bytes <= 2 * BLOCK_BYTES as u64, "allocated_bytes={allocated_bytes}");
 }
+
+#[test]
+fn write_is_not_refused_after_the_full_disk_of_a_running_checkpoint_has_space_again() {
+    let mut store = TestStore::open(SimulatedDisk::new(1), StorageConfig::for_simulation(), 1);
+    store.create_replica(VOLUME, BLOCK_COUNT);
+    store.write_blocks(VOLUME, 0..1);
+    store.run_checkpoint();
+    store.complete_operations();
+    let reserve_bytes = store.disk.get_reserve_bytes();
+    store.disk.set_available_bytes(0);
+    // This checkpoint has no charges, and finds no space for its frames.
+    (1..40).for_each(|index| store.create_replica(VolumeId(index), 1));
+    store.append_record(
+        VOLUME,
+        ReplicaRecord::Resize { size_bytes: 2 * BLOCK_COUNT * BLOCK_BYTES as u64 },
+    );
+    while store.disk.get_reserve_bytes() >= reserve_bytes {
+        store.now += store.config.idle_timeout;
+        store.drive();
+        store.disk.complete_random_operation();
+    }
+    store.disk.set_available_bytes(1 << 50);
+    let blocks = 1000..1000 + reserve_bytes / BLOCK_BYTES as u64;
+    let (extents, purpose) = ([Extent::from_range(blocks)], ReservationPurpose::Write);
+    let grants = loop {
+        store.drive();
+        if let Some(grants) =
+            store.engine.poll_reservation(VOLUME, purpose, &extents, &BlockSet::default())
+        {
+            break grants;
+        }
+        store.drive();
+        // The measurements overtake the checkpoint.
+        let is_resize = |it: &Operation| matches!(it, Operation::ResizeReserve { .. });
+        let index = store.disk.list_pending_operations().position(is_resize);
+        store.disk.complete_operation(index.unwrap_or(0));
+    };
+    assert_eq!(grants, [true]);
+}
+
+#[test]
+fn checkpoint_zeroes_a_bounded_range_although_it_needs_no_space() {
+    const PART_BLOCKS: u64 = 1 << 16;
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(16 << 20), 1);
+    store.create_replica(VOLUME, BLOCK_COUNT);
+    // Like blocks with data, preallocated ones cost nothing.
+    store.write_zeros(0..BLOCK_COUNT, true);
+    store.run_checkpoint();
+    let mut part_counts = std::collections::BTreeMap::<_, u64>::new();
+    for start in (0..BLOCK_COUNT).step_by(PART_BLOCKS as usize) {
+        assert!(store.reserve_blocks(start..start + PART_BLOCKS));
+        store.write_zeros(start..start + PART_BLOCKS, true);
+        *part_counts.entry(store.engine.get_statistics().checkpoint_count).or_default() += 1;
+    }
+    assert!(part_counts.values().all(|count| count * PART_BLOCKS <= 1 << 18), "{part_counts:?}");
+}
