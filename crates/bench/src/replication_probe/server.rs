@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::Path,
     sync::atomic::{AtomicUsize, Ordering},
     thread,
@@ -30,11 +30,10 @@ impl Server {
     /// Creates an unlinked log in `directory`. It is written once, so a write allocates nothing.
     pub fn new(directory: &Path) -> io::Result<Self> {
         let path = directory.join(format!("probe-{:016x}.log", fastrand::u64(..)));
-        let flags = OFlags::DSYNC.bits() as i32;
-        let mut log =
-            File::options().write(true).create_new(true).custom_flags(flags).open(&path)?;
+        let mut log = File::options().write(true).create_new(true).open(&path)?;
         fs::remove_file(path)?;
         log.write_all(&vec![1; LOG_BYTES])?;
+        log.sync_data()?;
         // Without direct I/O the writes are still durable.
         let _ = fcntl_setfl(&log, OFlags::DIRECT);
         Ok(Self { log, appended_bytes: AtomicUsize::new(0) })
@@ -63,6 +62,8 @@ impl Server {
             let offset_bytes = self.appended_bytes.fetch_add(batch_bytes, Ordering::Relaxed)
                 % (LOG_BYTES - MAX_BATCH_BYTES);
             self.log.write_all_at(&buffer.0[..batch_bytes], offset_bytes as u64)?;
+            // In rustix 1, `OFlags::DSYNC` is `O_SYNC`, which commits the file system's journal.
+            self.log.sync_data()?;
             stream.write_all(&buffer.0[..batch_bytes / BLOCK_BYTES])?;
         }
     }
