@@ -78,8 +78,12 @@ pub trait Store {
         true
     }
 
-    /// Returns the data of the installs that wait for the disk. Those that the store still collects
-    /// into a batch do not count.
+    /// Called for each read that serves a resync. The store then leaves the disk to the resync, for
+    /// as long as its log and memory allow.
+    fn defer_checkpoints(&mut self) {}
+
+    /// Returns the data of the installs that wait for their write. Those that the store still
+    /// collects into a batch do not count.
     fn count_unfinished_install_bytes(&self) -> u64 {
         0
     }

@@ -73,6 +73,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.count_unfinished_install_bytes()
     }
 
+    fn defer_checkpoints(&mut self) {
+        self.inner.defer_checkpoints();
+    }
+
     fn get_completion_count(&self) -> u64 {
         self.inner.get_completion_count()
     }

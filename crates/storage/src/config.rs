@@ -137,6 +137,11 @@ impl StorageConfig {
         (self.overlay_bytes / 6).min(self.log_bytes / 16)
     }
 
+    /// Returns the cost of one background write while the device has time for commits.
+    pub(crate) fn get_step_bytes(&self) -> u64 {
+        self.apply_window_bytes / 8
+    }
+
     /// Returns how much a resync installs without an image before a checkpoint starts early, to
     /// create one.
     pub(crate) fn get_early_checkpoint_bytes(&self) -> u64 {

@@ -147,6 +147,9 @@ impl Reads {
             return context
                 .await_durability(DurableAction::SendReply(job.connection, reply.into()));
         }
+        if job.requester.get_peer_id().is_some() {
+            context.store.defer_checkpoints();
+        }
         let token = context.allocate_read_token();
         if let Requester::DigestComparison { level, indexes, .. } = &job.requester {
             context.store.read_digests(token, volume, *level, indexes.clone());

@@ -5,8 +5,9 @@
 //! 1. Its `UnloggedInstall` entries are durable, and the earlier reads have completed. Those include
 //!    the verification of its blocks' table pages.
 //! 2. The install watermark covers those entries, so that an old copy of the log is detected.
-//! 3. Its blocks are written in place, and the image is synced.
-//! 4. An `InstallEnd` entry is appended, and the overlay drops the data.
+//! 3. Its blocks are written in place.
+//! 4. The image is synced, once for all of the replica's written batches.
+//! 5. An `InstallEnd` entry is appended, and the overlay drops the data.
 //!
 //! No other entry waits for these steps. Where a batch cannot finish in time, its data is logged
 //! instead. `recovery/installs.rs` resolves the installs that a crash interrupts.
@@ -43,6 +44,12 @@ use crate::{
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// They are closed earlier once they hold this fraction of the install window.
 const BATCHES_PER_WINDOW: u64 = 8;
+/// A written batch waits this long for its sync, which commits the file system's journal.
+const MAX_SYNC_DELAY: Duration = Duration::from_millis(400);
+/// The written batches are synced earlier once they hold this fraction of the install window.
+const SYNCS_PER_WINDOW: u64 = 4;
+/// The writes in flight grow by half of the backlog for each such time that the oldest batch waits.
+const WINDOW_GROWTH_TIME: Duration = Duration::from_millis(25);
 const WRITTEN_BYTES_PER_CREDIT: i64 = 4;
 const MAX_CREDIT_BYTES: i64 = 256 << 10;
 
@@ -69,6 +76,12 @@ struct InstallBatch {
     /// The number of `runs`, from the front, whose write has been submitted.
     submitted_count: usize,
     running_count: usize,
+    /// When its first write was submitted.
+    start_time: Option<Duration>,
+    /// The data whose write has not completed.
+    unwritten_bytes: u64,
+    /// A checkpoint or the end of the resync waits for it.
+    is_awaited: bool,
     /// Its data was logged or its replica deleted, so it only waits for its running operations.
     is_cancelled: bool,
 }
@@ -76,8 +89,8 @@ struct InstallBatch {
 /// What an operation does for the unlogged installs.
 pub enum InstallStep {
     RaiseWatermark(LogIndex),
-    Write { batch_number: u64, cost_bytes: u64 },
-    Sync { batch_number: u64 },
+    Write { batch_number: u64, cost_bytes: u64, data_bytes: u64 },
+    Sync { batch_numbers: Vec<u64> },
 }
 
 pub(super) struct Installs {
@@ -90,7 +103,8 @@ pub(super) struct Installs {
     page_verifications: BTreeMap<u64, u64>,
     next_number: u64,
     open_bytes: u64,
-    pub close_deadline: Option<Duration>,
+    close_deadline: Option<Duration>,
+    sync_deadline: Option<Duration>,
     /// The data of the batches that are not cancelled.
     pub unfinished_bytes: u64,
     in_flight_cost_bytes: u64,
@@ -111,6 +125,7 @@ impl Installs {
             next_number: 0,
             open_bytes: 0,
             close_deadline: None,
+            sync_deadline: None,
             unfinished_bytes: 0,
             in_flight_cost_bytes: 0,
             watermark_index: LogIndex(0),
@@ -137,9 +152,26 @@ impl Installs {
         self.unfinished_bytes + self.unfinished_bytes / 4
     }
 
+    /// Returns the unwritten data of the closed batches.
     pub fn count_closed_bytes(&self) -> u64 {
         let closed = self.batches.range(..self.first_open_number).map(|(_, batch)| batch);
-        closed.filter(|batch| !batch.is_cancelled).map(|batch| batch.data_bytes).sum()
+        closed.filter(|batch| !batch.is_cancelled).map(|batch| batch.unwritten_bytes).sum()
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.close_deadline.into_iter().chain(self.sync_deadline).min()
+    }
+
+    /// Returns the cost that the image writes may have in flight. A commit waits behind all of it,
+    /// so it starts at one step of a checkpoint, and grows only if that does not keep up.
+    fn choose_window(&self, config: &StorageConfig, now: Duration) -> u64 {
+        let unwritten =
+            self.batches.values().filter(|it| !it.is_cancelled && it.unwritten_bytes > 0);
+        let start_time = unwritten.filter_map(|batch| batch.start_time).min().unwrap_or(now);
+        let growth = now.saturating_sub(start_time).div_duration_f64(WINDOW_GROWTH_TIME);
+        let step_bytes = config.get_step_bytes();
+        let growth_bytes = growth * (self.count_closed_bytes() / 2).max(step_bytes) as f64;
+        (step_bytes + growth_bytes.min(4.0 * config.apply_window_bytes as f64) as u64).max(1)
     }
 
     /// Returns whether an install up to `index` may still change an image.
@@ -176,12 +208,16 @@ impl Engine {
         }
         let end_block = extents.last().map_or(0, |extent| extent.get_end());
         let is_in_image = state.stored.files.is_some_and(|files| end_block <= files.block_count);
-        if !is_in_image && state.frozen.as_ref().is_none_or(|it| it.files.block_count < end_block) {
-            state.bytes_outside_image += blocks.data.len() as u64;
-            self.is_checkpoint_requested |=
-                state.bytes_outside_image >= self.config.get_early_checkpoint_bytes();
+        if is_in_image {
+            self.pacer.record_resync_io();
+            return true;
         }
-        is_in_image
+        state.bytes_outside_image += blocks.data.len() as u64;
+        if state.bytes_outside_image >= self.config.get_early_checkpoint_bytes() {
+            self.is_checkpoint_requested |=
+                state.frozen.as_ref().is_none_or(|it| it.files.block_count < end_block);
+        }
+        false
     }
 
     pub(super) fn append_unlogged_install(
@@ -234,19 +270,23 @@ impl Engine {
             first_read_number: 0,
             submitted_count: 0,
             running_count: 0,
+            start_time: None,
+            unwritten_bytes: 0,
+            is_awaited: false,
             is_cancelled: false,
         });
         let data_bytes: u64 = runs.iter().map(|run| run.data.len() as u64).sum();
         let extents = runs.iter().map(Run::get_extent).collect();
         batch.runs.append(&mut runs);
         batch.data_bytes += data_bytes;
+        batch.unwritten_bytes += data_bytes;
         batch.last_index = self.log.get_appended_index();
         batch.first_read_number = self.next_read_number + 1;
         installs.page_verifications.insert(self.next_read_number, number);
         installs.unfinished_bytes += data_bytes;
         installs.open_bytes += data_bytes;
         if installs.open_bytes >= self.config.get_install_window_bytes() / BATCHES_PER_WINDOW {
-            self.close_install_batches();
+            self.close_open_batches();
         }
         self.begin_read(None, start_page_verification(&self.replicas.states[&volume], extents));
     }
@@ -262,8 +302,14 @@ impl Engine {
         }
     }
 
-    /// Starts the steps of the open batches.
+    /// Makes every batch finish without further delays.
     pub(super) fn close_install_batches(&mut self) {
+        self.installs.batches.values_mut().for_each(|batch| batch.is_awaited = true);
+        self.close_open_batches();
+    }
+
+    /// Starts the steps of the open batches.
+    fn close_open_batches(&mut self) {
         let installs = &mut self.installs;
         let mut open = installs.batches.range(installs.first_open_number..);
         if open.any(|(_, batch)| batch.last_index > self.log.get_durable_index()) {
@@ -276,7 +322,11 @@ impl Engine {
     pub(super) fn poll_finished_installs(&mut self, volume: VolumeId) -> bool {
         let numbers = self.installs.list_batches(|batch| batch.volume == volume);
         if numbers.last().is_some_and(|&number| number >= self.installs.first_open_number) {
-            self.close_install_batches();
+            self.close_open_batches();
+        }
+        // Its sync covers the earlier batches too.
+        if let Some(batch) = numbers.last().and_then(|it| self.installs.batches.get_mut(it)) {
+            batch.is_awaited = true;
         }
         numbers.is_empty()
     }
@@ -334,21 +384,21 @@ impl Engine {
         if self.installs.open_bytes > 0
             && *self.installs.close_deadline.get_or_insert(now + MAX_BATCH_DELAY) <= now
         {
-            self.close_install_batches();
+            self.close_open_batches();
         }
     }
 
-    /// Submits the watermark's write, and the image writes that fit in the window.
-    pub(super) fn continue_installs(&mut self) {
+    /// Submits the watermark's write, the image writes that fit in the window, and the due syncs.
+    pub(super) fn continue_installs(&mut self, now: Duration) {
+        self.installs.sync_deadline = None;
         if self.installs.batches.is_empty() {
             return;
         }
+        self.sync_written_batches(now);
         let oldest_read_number = self.get_oldest_read_number();
         let Self { installs, operations, log, label, config, seek_cost_bytes, .. } = self;
-        // The backlog shows how much the resync's pacer admits.
-        let window_bytes = (installs.unfinished_bytes / 2)
-            .clamp(config.apply_window_bytes / 4, config.apply_window_bytes * 4)
-            .max(1);
+        let window_bytes = installs.choose_window(config, now);
+        let max_cost_bytes = (window_bytes / 2).max(config.get_step_bytes());
         for (&batch_number, batch) in installs.batches.range_mut(..installs.first_open_number) {
             if batch.is_cancelled || batch.last_index > log.get_durable_index() {
                 continue;
@@ -365,30 +415,80 @@ impl Engine {
                 && batch.first_read_number <= oldest_read_number
                 && installs.in_flight_cost_bytes < window_bytes
             {
-                let (write, cost_bytes) = batch.build_write(*seek_cost_bytes, window_bytes / 2);
+                batch.start_time.get_or_insert(now);
+                let (segments, cost_bytes) = batch.take_segments(*seek_cost_bytes, max_cost_bytes);
                 installs.in_flight_cost_bytes += cost_bytes;
-                let step = InstallStep::Write { batch_number, cost_bytes };
+                let data_bytes = segments.iter().map(Segment::get_length).sum();
+                let step = InstallStep::Write { batch_number, cost_bytes, data_bytes };
+                let file = FileId::Image(batch.volume);
+                let write = Operation::Write { file, segments, is_durable: false };
                 operations.submit_operation(write, Purpose::Install(step));
             }
         }
     }
 
-    pub(super) fn handle_install_step(&mut self, step: InstallStep, error: Option<DiskError>) {
+    /// Syncs each image that has a due batch, for all of its written batches.
+    fn sync_written_batches(&mut self, now: Duration) {
         let installs = &mut self.installs;
-        let (number, is_sync) = match step {
-            InstallStep::RaiseWatermark(index) => return self.handle_watermark(index, error),
-            InstallStep::Write { batch_number, cost_bytes } => {
-                installs.in_flight_cost_bytes -= cost_bytes;
-                (batch_number, false)
+        let mut written = BTreeMap::<_, Vec<_>>::new();
+        let mut written_bytes = 0;
+        for (&number, batch) in installs.batches.iter().filter(|(_, it)| it.needs_sync()) {
+            written.entry(batch.volume).or_default().push(number);
+            written_bytes += batch.data_bytes;
+        }
+        let is_full = written_bytes >= self.config.get_install_window_bytes() / SYNCS_PER_WINDOW;
+        for (volume, batch_numbers) in written {
+            let get_due_time = |number| match installs.batches[number] {
+                InstallBatch { is_awaited: false, start_time: Some(time), .. } => {
+                    time + MAX_SYNC_DELAY
+                }
+                _ => now,
+            };
+            let due_time = batch_numbers.iter().map(get_due_time).min().unwrap_or(now);
+            if due_time > now && !is_full {
+                installs.sync_deadline = installs.sync_deadline.into_iter().chain([due_time]).min();
+                continue;
             }
-            InstallStep::Sync { batch_number } => (batch_number, true),
-        };
-        let batch = installs.batches.get_mut(&number).expect("a batch outlives its operations");
+            for number in &batch_numbers {
+                installs.batches.get_mut(number).expect("the batch is unfinished").running_count =
+                    1;
+            }
+            let (file, step) = (FileId::Image(volume), InstallStep::Sync { batch_numbers });
+            self.operations.submit_operation(Operation::Sync(file), Purpose::Install(step));
+        }
+    }
+
+    pub(super) fn handle_install_step(&mut self, step: InstallStep, error: Option<DiskError>) {
+        match step {
+            InstallStep::RaiseWatermark(index) => self.handle_watermark(index, error),
+            InstallStep::Write { batch_number, cost_bytes, data_bytes } => {
+                self.installs.in_flight_cost_bytes -= cost_bytes;
+                self.finish_batch_operation(batch_number, Some(data_bytes), error.as_ref());
+            }
+            InstallStep::Sync { batch_numbers } => {
+                for number in batch_numbers {
+                    self.finish_batch_operation(number, None, error.as_ref());
+                }
+            }
+        }
+    }
+
+    /// `written_bytes` is `None` for a sync.
+    fn finish_batch_operation(
+        &mut self,
+        number: u64,
+        written_bytes: Option<u64>,
+        error: Option<&DiskError>,
+    ) {
+        let batch =
+            self.installs.batches.get_mut(&number).expect("a batch outlives its operations");
         batch.running_count -= 1;
+        batch.unwritten_bytes -= written_bytes.unwrap_or(0);
+        let is_sync = written_bytes.is_none();
         let file = FileId::Image(batch.volume);
         match error {
             // A failed sync may have dropped dirty pages, also those of a checkpoint.
-            Some(error) if is_sync || error != DiskError::NoSpace => {
+            Some(error) if is_sync || *error != DiskError::NoSpace => {
                 self.health = StoreHealth::Failed(format!("install in {file}: {error}"));
             }
             _ if batch.is_cancelled && batch.running_count == 0 => _ = self.remove_batch(number),
@@ -396,11 +496,6 @@ impl Engine {
             // A checkpoint can take the space from the reserve file.
             Some(_) => self.log_batch_data(number),
             None if is_sync => self.confirm_batch(number),
-            None if batch.running_count == 0 && batch.submitted_count == batch.runs.len() => {
-                batch.running_count = 1;
-                let step = InstallStep::Sync { batch_number: number };
-                self.submit_operation(Operation::Sync(file), Purpose::Install(step));
-            }
             None => {}
         }
     }
@@ -436,8 +531,12 @@ impl Engine {
 }
 
 impl InstallBatch {
-    /// Returns a write of the next runs, at least one, and its cost.
-    fn build_write(&mut self, seek_cost_bytes: u64, max_cost_bytes: u64) -> (Operation, u64) {
+    fn needs_sync(&self) -> bool {
+        self.unwritten_bytes == 0 && self.running_count == 0 && !self.is_cancelled
+    }
+
+    /// Returns the segments of the next runs, at least one, and their cost.
+    fn take_segments(&mut self, seek_cost_bytes: u64, max_cost_bytes: u64) -> (Vec<Segment>, u64) {
         let (file, mut segments, mut cost_bytes) = (FileId::Image(self.volume), Vec::new(), 0);
         for run in &self.runs[self.submitted_count..] {
             let offset = locate_blocks(file, run.get_extent().to_range()).start;
@@ -453,7 +552,7 @@ impl InstallBatch {
         self.running_count += 1;
         // The allocation of holes expects ascending segments, and a second attempt starts again.
         segments.sort_by_key(|segment| segment.offset);
-        (Operation::Write { file, segments, is_durable: false }, cost_bytes)
+        (segments, cost_bytes)
     }
 }
 

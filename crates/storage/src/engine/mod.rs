@@ -238,7 +238,7 @@ impl Engine {
         while let Some((end_position, write)) = self.log.poll_commit(now) {
             self.submit_operation(write, Purpose::Commit { end_position });
         }
-        self.continue_installs();
+        self.continue_installs(now);
         self.remove_deleted_files();
         self.continue_checkpoint(now);
         self.operations.flush_queue(batch, now);
@@ -251,7 +251,7 @@ impl Engine {
         let deadlines = [
             self.retry_deadline.or(deadline),
             self.log.get_deadline(),
-            self.installs.close_deadline,
+            self.installs.get_deadline(),
             self.punches.deadline,
         ];
         deadlines.into_iter().flatten().min().filter(|_| !self.is_failed())
@@ -457,6 +457,10 @@ impl Store for Engine {
 
     fn count_unfinished_install_bytes(&self) -> u64 {
         self.installs.count_closed_bytes()
+    }
+
+    fn defer_checkpoints(&mut self) {
+        self.pacer.record_resync_io();
     }
 
     fn get_completion_count(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! The rate of a checkpoint while it is near its schedule.
 //!
-//! It follows the writers' mean rate and not their bursts, and yields to slow commits. That only
-//! uses up slack and lag: from `MAX_PACED_LAG` on, nothing here delays a checkpoint.
+//! It follows the writers' mean rate and not their bursts, and yields to slow commits and to resyncs.
+//! That only uses up slack and lag: from `MAX_PACED_LAG` on, nothing here delays a checkpoint.
 
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ const MAX_EXCESS_SECONDS: f64 = 0.04;
 const RECOVERY_SECONDS: f64 = 8.0;
 /// A checkpoint keeps a sixteenth of its rate, so that its next step has a near deadline.
 const MAX_BACKOFF: f64 = 15.0 / 16.0;
+/// A checkpoint without lag pauses for this long after the I/O of a resync. It covers the gaps
+/// between the requests that one source receives.
+const RESYNC_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct CheckpointPacer {
@@ -34,6 +37,9 @@ pub struct CheckpointPacer {
     backoff: f64,
     /// The end of the last slow commit. Concurrent ones count once.
     slow_commit_end: Duration,
+    /// The node has done I/O for a resync since the last sample.
+    has_resync_io: bool,
+    resync_pause_end: Duration,
 }
 
 /// The limit on the steps of a checkpoint.
@@ -55,6 +61,13 @@ impl CheckpointPacer {
         self.fill_rate =
             (self.fill_rate + growth / AVERAGING_SECONDS) / (1.0 + seconds / AVERAGING_SECONDS);
         self.backoff = (self.backoff - seconds / RECOVERY_SECONDS).max(0.0);
+        if std::mem::take(&mut self.has_resync_io) {
+            self.resync_pause_end = now + RESYNC_PAUSE;
+        }
+    }
+
+    pub fn record_resync_io(&mut self) {
+        self.has_resync_io = true;
     }
 
     pub fn record_commit(&mut self, duration: Duration, now: Duration) {
@@ -68,11 +81,12 @@ impl CheckpointPacer {
 
     /// `lag` is below `MAX_PACED_LAG`.
     pub fn choose_rate(&self, lag: u64) -> Rate {
+        let (resync_pause_end, backoff) = (self.resync_pause_end, self.backoff);
         let headroom = 1.0 - lag as f64 / MAX_PACED_LAG as f64;
-        let (fill_rate, share) = match lag {
-            0 => (self.fill_rate, 1.0 - self.backoff),
-            _ => (self.fill_rate * MIN_RATE_FRACTION / headroom, 1.0),
+        let (pause_end, fill_rate, share) = match lag {
+            0 => (self.pause_end.max(resync_pause_end), self.fill_rate, 1.0 - backoff),
+            _ => (self.pause_end, self.fill_rate * MIN_RATE_FRACTION / headroom, 1.0),
         };
-        Rate { pause_end: self.pause_end, fill_rate, share }
+        Rate { pause_end, fill_rate, share }
     }
 }

@@ -1,5 +1,7 @@
 //! A resync's installs are written once. A crash may undo or tear one only while that resync lasts.
 
+use std::time::Duration;
+
 use mirrorvol_core::{
     bitmap::REGION_BLOCKS,
     block::{BLOCK_BYTES, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
@@ -288,4 +290,51 @@ fn install_beside_corrupt_checksums(config: StorageConfig) {
 fn install_lets_a_corrupt_page_of_checksums_be_rebuilt() {
     install_beside_corrupt_checksums(build_small_config());
     install_beside_corrupt_checksums(enable_unlogged_installs(build_small_config()));
+}
+
+/// Installs 4,000 scattered blocks in 2 s, on a device that completes its operations every
+/// `operation_time`. Returns the number of image syncs, and the most image writes in flight.
+fn measure_scattered_installs(operation_time: Duration) -> (u64, usize) {
+    let config = enable_unlogged_installs(build_default_config(512 << 20));
+    let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+    store.create_replica(VOLUME, 100 * REGION_BLOCKS);
+    store.write_blocks(VOLUME, 0..1);
+    begin_resync(&mut store);
+    store.run_checkpoint();
+    let (start_time, mut installed_count, mut sync_count, mut max_count) = (store.now, 0, 0, 0);
+    while installed_count < 4000 || !store.engine.poll_install_durability(VOLUME) {
+        while installed_count < ((store.now - start_time).as_micros() as u64 / 500).min(4000) {
+            install_blocks(&mut store, Extent::from_block(2 * installed_count), 0);
+            installed_count += 1;
+        }
+        store.drive();
+        let mut segment_count = 0;
+        while store.disk.get_pending_count() > 0 {
+            match store.disk.list_pending_operations().next() {
+                Some(Operation::Sync(FileId::Image(_))) => sync_count += 1,
+                Some(Operation::Write { file: FileId::Image(_), segments, .. }) => {
+                    segment_count += segments.len();
+                }
+                _ => {}
+            }
+            store.disk.complete_operation(0);
+        }
+        max_count = max_count.max(segment_count);
+        store.now += operation_time;
+    }
+    assert!(store.now - start_time < Duration::from_millis(2200), "the installs fell behind");
+    assert_eq!(store.engine.get_statistics().direct_bytes, 4000 * BLOCK_BYTES as u64);
+    (sync_count, max_count)
+}
+
+#[test]
+fn scattered_installs_share_syncs_and_keep_the_queue_of_a_fast_device_short() {
+    let (sync_count, max_count) = measure_scattered_installs(Duration::from_micros(200));
+    assert!(sync_count <= 6, "sync_count={sync_count}");
+    assert!(max_count <= 16, "max_count={max_count}");
+}
+
+#[test]
+fn scattered_installs_keep_up_on_a_device_with_a_long_latency() {
+    measure_scattered_installs(Duration::from_millis(10));
 }
