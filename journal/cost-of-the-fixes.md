@@ -19,3 +19,27 @@ The margin to 10 ms is small: an experimental version of the sources' pacing exc
 | b9be05e, with 35, 33 and 24 ejections | 24.1, 17.7, 5.3 | 7.8, 5.9, 6.9 |
 | e9e936b | 16.1, 7.0, 9.2 | 6.6, 7.9, 9.5 |
 | b1edb37 | 8.1 to 9.2 | 6.0 to 7.5 |
+
+## The fixes after 9bd625d9
+
+9bd625d9 and 69e044ac alternated three times on 32 cores, with the [method and commands](where-the-time-goes.md#method) of the main job. The host stole CPU time in the runs marked with *, up to 10.8 cores.
+No run had a failed request, a wrong answer or unequal images.
+
+| | 9bd625d9 | 69e044ac |
+| --- | --- | --- |
+| one disk: write p99, healthy, ms | 3.7, 3.6, 5.5* | 3.0, 15.4*, 3.7* |
+| in the resync | 10.2, 10.2, 12.0* | 10.2, 10.4*, 11.8* |
+| full redundancy, s | 23.8, 9.2, 19.4* | 9.4, 10.1*, 18.9* |
+| 900 nodes: write p99, healthy, ms | 5.4, 5.1, 5.1* | 4.8, 78*, 4.9* |
+| at the failure | 21, 27, 37* | 25, 68*, 30* |
+| in the resync | 14.6, 7.4, 23* | 7.4, 11.6*, 10.6* |
+| at 12,500 writes/s | 34, 11.9, 14.8* | 8.6, 2,490*, 32* |
+| the nodes' and the gateways' cores, healthy | 7.6, 7.0, 8.1* | 7.3, 10.9*, 7.6* |
+| false ejections | 3, 0, 0* | 0, 3*, 0* |
+| one volume on tmpfs, NBD: 4 KiB writes/s at depth 1 | 4,390, 4,480, 3,660* | 3,900, 3,550*, 4,410* |
+| at depth 128 | 82,400, 90,900, 80,000* | 83,000, 68,400*, 81,900* |
+| 4 KiB reads/s at depth 1 | 3,420, 3,550, 3,010* | 3,510, 3,070*, 2,920* |
+| at depth 128 | 93,100, 112,700, 67,400* | 85,400, 31,800*, 71,900* |
+| 1 MiB writes/s | 909, 929, 620* | 925, 434*, 858* |
+
+These runs show no cost. But only one of 69e044ac had a quiet host, and each row of one volume lasts 2 s, so a cost of 10% would not show.
