@@ -45,5 +45,34 @@ A tester (a model) then found three faults of the first version:
 | A source that had only lost etcd caused a refusal after 8 s | The guest waits while that gateway is not registered | `guest_waits_for_a_source_that_has_lost_its_registration_and_then_starts` |
 | A guest that booted at the destination after its source's QEMU had died was refused | Unused queues discard the entry | `guest_boots_at_the_destination_after_the_death_of_its_source` |
 
-**What remains** has expected failures. The marker alone still misses a death after the last reply, since it must be cleared before QEMU's read.
-A save to a file beside an unused destination has no marker: the source cannot see where QEMU sends the memory, and a marker there would again refuse every later migration from a dead gateway.
+## The last reply, saves, and guests between two drivers
+
+- **Found by:** A tester (a model), and a review by a model.
+- **Symptom:** Wherever only the marker applied, a death between the last reply and QEMU's read of the log went unnoticed. A save beside an unused `--migrate` attachment had no marker at all. A guest that migrated between two drivers counted as new. A source that had only lost etcd kept its guest waiting.
+- **Wrong guess:** That the marker must miss that death, because it is cleared before the read. The read fails only because the connection closes, and a connection can outlast its process.
+- **Fix:**
+  - Before it clears the last marker, the gateway queues its socket on QEMU's second channel. QEMU reads that channel only after it has stopped the device. This needs no format.
+  - The source omits the marker only after the destination's gateway has confirmed that a QEMU waits there. It then adds an entry to its own attachment too.
+  - An entry that was added after a front end had connected binds that front end, even if its queues are unused.
+  - If etcd is silent at the stop, the source queues its socket in the same way, and sets the lowest flag of the first used ring. That replaces the entry's removal.
+- **Test:** `connection_outlasts_a_death_after_the_last_marker_until_the_log_is_read`, `memory_that_was_saved_beside_an_unused_destination_is_refused_if_its_log_was_lost`, `memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_its_source`, `guest_that_migrated_between_two_drivers_is_refused_if_its_log_was_lost`, `guest_starts_without_a_source_that_had_lost_etcd_at_the_stop`.
+- **Real guests:** A Linux guest was saved to a file, and its gateway was killed as QEMU read the last reply. Under QEMU 10.0.2 it had 4 stale pages before the fix, and none after it. QEMU 7.2.22 sends nothing after that reply, and had none either way.
+  After an earlier death beside an unused destination, it ran with 908 and 895 stale pages under 7.2.22 and 10.0.2, and is now refused under both.
+- **Cost:** A death between the queuing and the reply, two system calls of one task, leaves the source's QEMU waiting for good. A migration to an awaiting destination does not take that step while etcd answers.
+  A migration's start has a second write to etcd, and its pause has one read. Beside an unused destination the guest's requests wait 1 s.
+
+| option | problem |
+| --- | --- |
+| Reply, queue the socket, and then clear the marker | It cannot hang, but QEMU may send the ring first, and a correct migration is refused |
+| Carry the evidence in the reply's ring position | QEMU's checks at the load leave no free value for an idle ring, and from 8.1 on a message follows that reply |
+| One entry for the whole volume, matched by a marker that outlasts the stop | It misses a restore on a clone and the time before format 7, and the entries of dead guests never end |
+| Always set the lowest flag, and delete the entries | Every migration would have the step that can hang |
+
+**What remains** has two expected failures. In each pair of runs, the destination receives the same messages, record and rings.
+
+| the stale run | the correct run |
+| --- | --- |
+| A guest is saved while an incoming QEMU waits elsewhere. Its gateway dies. The destination is replaced, and the file is restored there | That guest migrates to the waiting QEMU. Its gateway dies, and the migration is cancelled. The destination is replaced, and the guest migrates again |
+| A guest is saved after its gateway's death and the reset of its device, which discards the marker. It is restored, and its next driver starts | Its host dies during the save, and the guest boots again |
+
+A refusal of both would stop every migration away from such a gateway, or the boot after a host's crash.

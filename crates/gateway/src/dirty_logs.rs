@@ -1,6 +1,6 @@
 //! Keeps a vhost-user device's unread dirty page log in its volume's record, and checks those of others.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use mirrorvol_core::{
     attachment::{Attachment, Attachments, UnreadLog},
@@ -13,12 +13,13 @@ use mirrorvol_vhost::{Device, LogEvidence, LogState, MigrationDecisions, Migrati
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{attached_exports::AttachedExport, daemon::Gateway};
 
-/// A guest's requests wait this long for etcd at the start of a migration, and then use the marker.
+/// A guest's requests wait this long for etcd and for the destination when a migration starts. The
+/// device then uses the marker.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a source gets to answer while its gateway is registered. It exceeds a gateway's lease.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
@@ -45,6 +46,10 @@ struct Period {
     destination_ids: Vec<AttachmentId>,
     /// The record may have one of its entries.
     has_entries: bool,
+    /// The record may lack one of its entries.
+    has_failed: bool,
+    /// See `UnreadLog::is_awaited`.
+    is_awaited: bool,
 }
 
 /// What a destination has learned of its sources.
@@ -74,6 +79,7 @@ impl DirtyLogs {
             decisions,
         };
         tokio::spawn(logs.clone().follow_source());
+        tokio::spawn(logs.clone().probe_record_at_stops());
         tokio::spawn(logs.clone().check_destination());
         logs
     }
@@ -127,42 +133,90 @@ impl DirtyLogs {
     }
 
     /// It is called again for each later record, which may have a further destination.
-    async fn grant_permit(&self, number: u64, record: Option<&VolumeRecord>, period: &mut Period) {
-        if period.number != number {
+    async fn grant_permit(
+        &mut self,
+        number: u64,
+        record: Option<&VolumeRecord>,
+        period: &mut Period,
+    ) {
+        let is_new = period.number != number;
+        if is_new {
             let nonce = u64::from_le_bytes(generate_random_bytes());
-            *period = Period { number, nonce, destination_ids: Vec::new(), ..*period };
+            *period =
+                Period { number, nonce, has_entries: period.has_entries, ..Period::default() };
         }
-        let source = &self.attached.attachment;
-        let log = UnreadLog { source_id: source.id, nonce: period.nonce, is_queried: false };
-        let format = self.gateway.metadata.get_active_format();
+        let deadline = Instant::now() + PERMIT_TIMEOUT;
         let mut evidence = LogEvidence::Marker;
-        if let (Some(record), Ok(log)) = (record, format.gate_value(Feature::UnreadLogs, log)) {
-            let mut ids = record.attachments.list_destinations(source);
-            ids.retain(|id| !period.destination_ids.contains(id));
-            period.destination_ids.extend(&ids);
-            period.has_entries |= !ids.is_empty();
-            let addition = self.update_attachments(|attachments| {
-                ids.iter().for_each(|&id| attachments.add_unread_log(id, log.clone()));
-            });
-            let is_stored =
-                ids.is_empty() || matches!(timeout(PERMIT_TIMEOUT, addition).await, Ok(Ok(())));
+        if let Some(record) = record {
+            let is_sole_writer =
+                self.attached.attachment.is_writer() && !record.attachments.is_shared();
+            let addition = timeout_at(deadline, self.add_entries(record, is_sole_writer, period));
+            let is_stored = matches!(addition.await, Ok(Ok(())));
+            period.has_failed |= !is_stored;
             // Any other guest may be moving to a file, or to a socket that has no entry.
-            let has_known_destination = !period.destination_ids.is_empty()
-                && source.is_writer()
-                && !record.attachments.is_shared();
-            if is_stored && has_known_destination {
-                evidence = LogEvidence::Record;
+            if is_sole_writer && !period.has_failed && !period.destination_ids.is_empty() {
+                let is_awaited = |record: &Option<Arc<VolumeRecord>>| {
+                    let is_own = |log: &UnreadLog| log.is_awaited && log.nonce == period.nonce;
+                    record.as_ref().is_some_and(|it| it.attachments.has_unread_log(is_own))
+                };
+                let records = self.record.as_mut().expect("it has a record");
+                let deadline = if is_new { deadline } else { Instant::now() };
+                period.is_awaited = period.is_awaited
+                    || matches!(
+                        timeout_at(deadline, records.wait_for(is_awaited)).await,
+                        Ok(Ok(_))
+                    );
+                if period.is_awaited {
+                    evidence = LogEvidence::Record;
+                }
             }
         }
-        // A marker stays for the rest of its period.
-        self.decisions.send_if_modified(|MigrationDecisions { permit, .. }| {
-            let is_kept =
-                [evidence, LogEvidence::Marker].iter().any(|&it| *permit == Some((number, it)));
-            if !is_kept {
-                *permit = Some((number, evidence));
+        let permit = Some((number, evidence));
+        self.decisions.send_if_modified(|it| std::mem::replace(&mut it.permit, permit) != permit);
+    }
+
+    async fn add_entries(
+        &self,
+        record: &VolumeRecord,
+        is_sole_writer: bool,
+        period: &mut Period,
+    ) -> Result<(), Error> {
+        let (source, nonce) = (&self.attached.attachment, period.nonce);
+        let log = UnreadLog { source_id: source.id, nonce, is_queried: false, is_awaited: false };
+        let format = self.gateway.metadata.get_active_format();
+        let Ok(log) = format.gate_value(Feature::UnreadLogs, log) else { return Ok(()) };
+        let mut ids = record.attachments.list_destinations(source);
+        // Its guest may have no marker, and could be restored from a file on this attachment.
+        if is_sole_writer && !ids.is_empty() {
+            ids.push(source.id);
+        }
+        ids.retain(|id| !period.destination_ids.contains(id));
+        if ids.is_empty() {
+            return Ok(());
+        }
+        period.destination_ids.extend(&ids);
+        period.has_entries = true;
+        self.update_attachments(|it| ids.iter().for_each(|&id| it.add_unread_log(id, log.clone())))
+            .await
+    }
+
+    /// Answers `MigrationStatus::is_stopping`, unless there are entries to remove and etcd is silent.
+    async fn probe_record_at_stops(mut self) {
+        while self.status.changed().await.is_ok() {
+            let status = *self.status.borrow_and_update();
+            let MigrationStatus { log: LogState::Storing(number), is_stopping: true, .. } = status
+            else {
+                continue;
+            };
+            let may_have_entries = self.get_cached_record().await.is_some_and(|record| {
+                self.gateway.metadata.get_active_format().is_enabled(Feature::UnreadLogs)
+                    && !record.attachments.list_destinations(&self.attached.attachment).is_empty()
+            });
+            let read = self.gateway.metadata.read_record(&self.attached.volume);
+            if !may_have_entries || read.await.is_ok() {
+                self.decisions.send_modify(|it| it.removable_period = Some(number));
             }
-            !is_kept
-        });
+        }
     }
 
     async fn remove_entries(
@@ -194,9 +248,31 @@ impl DirtyLogs {
     }
 
     async fn check_destination(mut self) {
-        let status = self.status.wait_for(|it| it.has_used_queues.is_some()).await.map(|it| *it);
-        let Ok(MigrationStatus { has_used_queues: Some(has_used_queues), .. }) = status else {
+        let id = self.attached.attachment.id;
+        let record = self.get_cached_record().await;
+        let earlier_logs = record.iter().flat_map(|it| it.attachments.iter_unread_logs(id));
+        let earlier_nonces = Vec::from_iter(earlier_logs.map(|log| log.nonce));
+        let is_later =
+            |log: &UnreadLog| log.source_id != id && !earlier_nonces.contains(&log.nonce);
+        let mut statuses = self.status.clone();
+        let start = statuses.wait_for(|it| it.has_used_queues.is_some());
+        let status = tokio::select! {
+            status = async { start.await.map(|it| *it) } => status,
+            never = self.mark_logs_awaited(is_later) => match never {},
+        };
+        let Ok(MigrationStatus {
+            has_used_queues: Some(has_used_queues),
+            is_new_device,
+            is_log_complete,
+            ..
+        }) = status
+        else {
             return;
+        };
+        // A guest can migrate between two drivers. Its new QEMU connects before the migration starts.
+        let may_be_source = |log: &UnreadLog| {
+            let may_be_new_driver = is_later(log) || (!is_new_device && log.source_id != id);
+            (has_used_queues || may_be_new_driver) && !is_log_complete
         };
         let format = self.gateway.metadata.get_active_format().clone();
         let needs_query = self.get_cached_record().await.is_some_and(|record| {
@@ -205,18 +281,36 @@ impl DirtyLogs {
             record.attachments.has_unread_log(|_| true)
                 || (has_source && format.is_enabled(Feature::UnreadLogs))
         });
-        let verdict = !needs_query || self.wait_for_sources(has_used_queues).await;
+        let verdict = !needs_query || self.wait_for_sources(&may_be_source).await;
         self.decisions.send_modify(|it| it.is_memory_current = Some(verdict));
+    }
+
+    /// Tells the sources of the entries that are `is_selected` that a front end waits for a guest here.
+    async fn mark_logs_awaited(&mut self, is_selected: impl Fn(&UnreadLog) -> bool) -> Infallible {
+        let id = self.attached.attachment.id;
+        let has_unmarked_log = |record: &Option<Arc<VolumeRecord>>| {
+            let mut logs = record.iter().flat_map(|it| it.attachments.iter_unread_logs(id));
+            logs.any(|log| is_selected(log) && !log.is_awaited)
+        };
+        while let Some(records) = &mut self.record
+            && records.wait_for(has_unmarked_log).await.is_ok()
+            // A front end that has reconnected with its guest needs no verdict, and awaits none.
+            && self.status.borrow().log == LogState::Unknown
+        {
+            self.update_attachments(|it| it.mark_logs_awaited(id, &is_selected)).await.ok();
+            sleep(RETRY_DELAY).await;
+        }
+        pending().await
     }
 
     /// Returns whether each source has confirmed that QEMU has read its log. A source's gateway that is
     /// not registered may only be cut off from etcd, and answer later. So the guest waits for it.
-    async fn wait_for_sources(&self, has_used_queues: bool) -> bool {
+    async fn wait_for_sources(&self, may_be_source: &impl Fn(&UnreadLog) -> bool) -> bool {
         let (mut delay, mut deadline) = (MIN_POLL_INTERVAL, None);
         let mut report_time = Some(Instant::now() + REPORT_DELAY);
         while !self.decisions.is_closed() {
             let start_time = Instant::now();
-            match self.query_sources(has_used_queues).await {
+            match self.query_sources(may_be_source).await {
                 Ok(Answer::Confirmed) => return true,
                 Ok(Answer::Silent) => {
                     if *deadline.get_or_insert(Instant::now() + ANSWER_TIMEOUT) < start_time {
@@ -244,10 +338,13 @@ impl DirtyLogs {
         false
     }
 
-    async fn query_sources(&self, has_used_queues: bool) -> Result<Answer, Error> {
+    async fn query_sources(
+        &self,
+        may_be_source: &impl Fn(&UnreadLog) -> bool,
+    ) -> Result<Answer, Error> {
         let mut sources = Vec::new();
         self.update_attachments(|attachments| {
-            let ids = attachments.query_unread_logs(self.attached.attachment.id, has_used_queues);
+            let ids = attachments.query_unread_logs(self.attached.attachment.id, may_be_source);
             sources = Vec::from_iter(ids.into_iter().map(|id| attachments.find_by_id(id).cloned()));
         })
         .await?;

@@ -139,6 +139,7 @@ impl Device {
                 // Only a new device reads the configuration before it has queues.
                 if !self.has_had_queues() {
                     (self.may_be_paused, self.has_inherited_requests) = (false, false);
+                    self.migration.is_new_device = true;
                 }
                 return Ok(());
             }
@@ -238,6 +239,7 @@ impl Device {
                 queue.start_indexes = queue.read_driver_indexes(&self.memory, self.has_event_index);
                 let was_started = std::mem::replace(&mut queue.was_started, true);
                 self.read_presence_lock();
+                self.read_completion_marker(index);
                 if !was_started {
                     self.check_log_marker(index)?;
                 }
@@ -259,7 +261,10 @@ impl Device {
         message: &Message,
         size_bytes: Option<u64>,
     ) -> Result<(), DeviceError> {
-        self.update_migration()?;
+        match message.request {
+            FrontendReq::GET_VRING_BASE => self.finish_queue_stop().await?,
+            _ => self.update_migration()?,
+        }
         let encode_number = |value: u64| value.to_ne_bytes().to_vec();
         let payload = match message.request {
             FrontendReq::GET_FEATURES => {

@@ -1,24 +1,35 @@
-//! The evidence of an unread dirty page log wherever the volume's record does not list the destination,
-//! or cannot hold the evidence. Version 0.2.0 sets and checks only this.
+//! The evidence of an unread dirty page log, unless the volume's record has it for a destination that
+//! awaits the guest. Version 0.2.0 sets and checks only this.
 //!
 //! QEMU always sends the used rings after their device has stopped. **While a queue stores under this
 //! evidence, its used ring's flags name the memory that it is in.** Only a stop that the device answers,
 //! or the end of logging, clears them. So a marker in another memory proves that this memory may be
-//! stale. It misses a gateway's death between that stop and QEMU's read of the log.
+//! stale. The last marker is cleared only once this process's death cannot prevent QEMU's read of the log.
 
-use std::{fs::read_to_string, io, os::unix::fs::MetadataExt};
+use std::{
+    fs::read_to_string,
+    io,
+    os::{fd::AsFd, unix::fs::MetadataExt},
+};
+
+use rustix::net::{Shutdown, shutdown};
 
 use crate::{
+    channel::send_config_change,
     device::Device,
     error::{DeviceError, GuestError},
     memory::GuestMemory,
     migration::{LogEvidence, LogState},
+    queue::Queue,
     ring::RingMemory,
 };
 
 /// Drivers read only the lowest flag, `VRING_USED_F_NO_NOTIFY`.
 const MARKER_SHIFT: u32 = 1;
 const MARKER_COUNT: u64 = (u16::MAX >> MARKER_SHIFT) as u64;
+/// Replaces the removal of the record's evidence, which a source without etcd cannot make. Its driver
+/// sends no notification meanwhile, and the next start of the queue reads the ring anyway.
+const COMPLETION_FLAGS: u16 = 1;
 
 /// It is not 0. A later release must compute the same value for the same file.
 fn compute_marker(memory: &GuestMemory, address: u64) -> Result<u16, DeviceError> {
@@ -56,8 +67,58 @@ impl Device {
         ignore_invalid_address(queue.addresses.map_or(Ok(()), &mut check_marker))
     }
 
+    /// Like `update_migration`, for the reply to a queue's stop, which must follow at once.
+    ///
+    /// QEMU reads the log after the last such reply, unless it sees the connection closed first. It does
+    /// not read its second channel in between, so a descriptor that is queued there keeps the connection
+    /// open until then. A death before the reply leaves QEMU waiting, and the migration incomplete.
+    pub(crate) async fn finish_queue_stop(&mut self) -> Result<(), DeviceError> {
+        let is_last = self.memory.is_logging && self.queues.iter().all(|it| it.kick.is_none());
+        let Some(channel) = self.backend_channel.clone().filter(|_| is_last) else {
+            return self.update_migration();
+        };
+        let needs_completion_marker = !self.migration.can_remove_record().await;
+        if !needs_completion_marker && self.queues.iter().all(|it| it.marker_address.is_none()) {
+            return self.update_migration();
+        }
+        send_config_change(&channel, &[self.socket.as_fd()]);
+        let result = self.update_migration().and_then(|()| match needs_completion_marker {
+            true => self.store_completion_marker(),
+            false => Ok(()),
+        });
+        result.inspect_err(|_| _ = shutdown(&self.socket, Shutdown::Both))
+    }
+
+    fn store_completion_marker(&self) -> Result<(), DeviceError> {
+        let layout = self.queues.iter().filter(|it| it.was_started).find_map(Queue::get_layout);
+        let result = layout.map_or(Ok(()), |it| self.memory.store_u16(it.used, COMPLETION_FLAGS));
+        ignore_invalid_address(result.map_err(Into::into))
+    }
+
+    /// Accompanies each start of a queue.
+    pub(crate) fn read_completion_marker(&mut self, queue_index: usize) {
+        let queue = &mut self.queues[queue_index];
+        let flags = queue.addresses.map(|[_, _, used]| self.memory.load_u16(used));
+        queue.has_completion_marker = flags == Some(Ok(COMPLETION_FLAGS));
+    }
+
+    /// Precedes every other store, since the marker says nothing of a later log.
+    fn clear_completion_markers(&mut self) -> Result<(), DeviceError> {
+        let Self { queues, memory, migration, .. } = self;
+        if migration.is_memory_current == Some(true) && (!memory.is_logging || memory.has_log()) {
+            for queue in queues {
+                let has_marker = std::mem::take(&mut queue.has_completion_marker);
+                if let Some([_, _, used]) = queue.addresses.filter(|_| has_marker) {
+                    ignore_invalid_address(memory.store_u16(used, 0).map_err(Into::into))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// An earlier connection's marker stays until other evidence replaces it, or the log is complete.
     pub(crate) fn update_log_markers(&mut self) -> Result<(), DeviceError> {
+        self.clear_completion_markers()?;
         let Self { queues, memory, migration, .. } = self;
         let is_decided = migration.evidence.is_some()
             || !matches!(migration.log, LogState::Unknown | LogState::Storing(_));

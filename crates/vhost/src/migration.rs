@@ -12,12 +12,17 @@
 
 use std::{os::fd::AsFd, time::Duration};
 
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::{channel::send_config_change, device::Device, error::DeviceError, queue::Queue};
 
 /// Neither QEMU's read of the log nor a request behind untaken ones causes a notification.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The most that an outage of etcd adds to a migration's pause.
+const RECORD_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Whether QEMU has all pages that a device has changed for this attachment.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -42,6 +47,12 @@ pub struct MigrationStatus {
     pub log: LogState,
     /// Set while the front end waits for `is_memory_current`. It is false if no queue has had a request.
     pub has_used_queues: Option<bool>,
+    /// The front end has created its device on this connection, in this process of the gateway.
+    pub is_new_device: bool,
+    /// The rings show that QEMU has read the source's log. See `log_marker`.
+    pub is_log_complete: bool,
+    /// The reply to the stop of the last queue waits for `MigrationDecisions::removable_period`.
+    pub is_stopping: bool,
 }
 
 /// How a destination learns of an unread log.
@@ -60,6 +71,8 @@ pub struct MigrationDecisions {
     pub is_memory_current: Option<bool>,
     /// A source has not answered in time, so the memory is probably stale.
     pub is_overdue: bool,
+    /// At the end of the `LogState::Storing` with this number, the gateway could change the record.
+    pub removable_period: Option<u64>,
 }
 
 pub(crate) struct Migration {
@@ -67,6 +80,7 @@ pub(crate) struct Migration {
     /// The permit for `log`.
     pub evidence: Option<LogEvidence>,
     pub is_memory_current: Option<bool>,
+    pub is_new_device: bool,
     is_blocked: bool,
     period_count: u64,
     status: watch::Sender<MigrationStatus>,
@@ -75,10 +89,29 @@ pub(crate) struct Migration {
 
 impl Default for Migration {
     fn default() -> Self {
-        let (log, evidence, is_memory_current, is_blocked, period_count, status) =
+        let (log, evidence, is_memory_current, is_new_device, is_blocked, period_count, status) =
             Default::default();
         let decisions = watch::channel(MigrationDecisions::default());
-        Self { log, evidence, is_memory_current, is_blocked, period_count, status, decisions }
+        Self {
+            log,
+            evidence,
+            is_memory_current,
+            is_new_device,
+            is_blocked,
+            period_count,
+            status,
+            decisions,
+        }
+    }
+}
+
+impl Migration {
+    /// Returns false if the gateway may be unable to tell the destination that QEMU has read the log.
+    pub async fn can_remove_record(&mut self) -> bool {
+        let (LogState::Storing(number), Some(_)) = (self.log, self.evidence) else { return true };
+        self.status.send_modify(|it| it.is_stopping = true);
+        let answer = self.decisions.1.wait_for(|it| it.removable_period == Some(number));
+        timeout(RECORD_PROBE_TIMEOUT, answer).await.is_ok()
     }
 }
 
@@ -117,7 +150,7 @@ impl Device {
 
     /// Precedes each reply, and follows the end of the rings that its message has stopped.
     pub fn update_migration(&mut self) -> Result<(), DeviceError> {
-        let MigrationDecisions { permit, is_memory_current, is_overdue } =
+        let MigrationDecisions { permit, is_memory_current, is_overdue, .. } =
             *self.migration.decisions.1.borrow_and_update();
         let verdict = &mut self.migration.is_memory_current;
         *verdict = verdict.or(is_memory_current).or(self.has_run.then_some(true));
@@ -136,7 +169,13 @@ impl Device {
         let has_used_queues = self.is_awaiting_verdict().then(|| self.queues.iter().any(is_used));
         // A guest that has migrated may have missed a growth that this front end has read.
         self.reported_size_bytes.take_if(|_| has_used_queues == Some(true));
-        let status = MigrationStatus { log, has_used_queues };
+        let status = MigrationStatus {
+            log,
+            has_used_queues,
+            is_new_device: self.migration.is_new_device,
+            is_log_complete: self.queues.iter().any(|it| it.has_completion_marker),
+            is_stopping: false,
+        };
         self.migration.status.send_if_modified(|it| std::mem::replace(it, status) != status);
         Ok(())
     }
@@ -149,6 +188,8 @@ impl Device {
         let layout = self.queues.iter().filter(|it| it.was_started).find_map(Queue::get_layout);
         let Some(address) = layout.map(|layout| layout.used) else { return log };
         match log {
+            // This may be a saved copy of the guest whose log was lost.
+            _ if is_started && self.migration.is_memory_current.is_none() => log,
             _ if !self.memory.is_logging => LogState::Disabled,
             LogState::Storing(_) if is_started => log,
             // QEMU stops the queues of a running guest before its last read of the log. For a paused

@@ -42,6 +42,8 @@ pub struct Queue {
     pub first_attempts: BTreeMap<u16, FirstAttempt>,
     /// Of the used ring that has a marker. See `log_marker`.
     pub marker_address: Option<u64>,
+    /// Its used ring had `COMPLETION_FLAGS` at its start, and still has.
+    pub has_completion_marker: bool,
 }
 
 impl Queue {

@@ -16,6 +16,9 @@ pub struct UnreadLog {
     /// The destination's guest is starting, so the source's QEMU has read its log for the last time.
     /// A source whose connection has lasted until now may therefore remove the entry.
     pub is_queried: bool,
+    /// A front end that has not started its guest was connected to the destination at the addition.
+    /// Without one, the source's QEMU sends the memory elsewhere, such as to a file.
+    pub is_awaited: bool,
 }
 
 impl Attachment {
@@ -51,15 +54,29 @@ impl Attachments {
         self.entries.iter_mut().for_each(|entry| entry.retain_unread_logs(|log| !is_selected(log)));
     }
 
-    /// Returns the sources that the guest which starts under `id` has to wait for. Without
-    /// `has_used_queues` it boots, and so has no source.
+    pub fn iter_unread_logs(&self, id: AttachmentId) -> impl Iterator<Item = &UnreadLog> {
+        self.find_by_id(id).into_iter().flat_map(|entry| &entry.unread_logs).map(|log| &**log)
+    }
+
+    pub fn mark_logs_awaited(
+        &mut self,
+        id: AttachmentId,
+        is_selected: impl Fn(&UnreadLog) -> bool,
+    ) {
+        for log in self.edit_entry(id).into_iter().flat_map(|entry| &mut entry.unread_logs) {
+            log.is_awaited |= is_selected(log);
+        }
+    }
+
+    /// Returns the sources that the guest which starts under `id` has to wait for. It discards the
+    /// entries for which `may_be_source` is false.
     pub fn query_unread_logs(
         &mut self,
         id: AttachmentId,
-        has_used_queues: bool,
+        may_be_source: impl Fn(&UnreadLog) -> bool,
     ) -> Vec<AttachmentId> {
         let Some(entry) = self.edit_entry(id) else { return Vec::new() };
-        entry.retain_unread_logs(|_| has_used_queues);
+        entry.retain_unread_logs(may_be_source);
         entry.unread_logs.iter_mut().for_each(|log| log.is_queried = true);
         entry.unread_logs.iter().map(|log| log.source_id).collect()
     }

@@ -401,6 +401,7 @@ define_stored_struct!(StoredUnreadLog for UnreadLog {
     source_id: u64,
     nonce: u64,
     is_queried: bool,
+    is_awaited: bool,
 });
 
 define_stored_enum!(StoredOwnerKind for OwnerKind {

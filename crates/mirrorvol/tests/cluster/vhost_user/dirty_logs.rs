@@ -4,21 +4,28 @@ use std::{
     fs::File,
     io::Read,
     os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::atomic::Ordering,
     thread,
 };
 
 use futures_util::poll;
 use mirrorvol_bench::client::{
     NbdUri,
-    vhost_user::driver::{DRIVER_FEATURES, create_shared_file},
+    vhost_user::driver::{ControlChannel, DRIVER_FEATURES, GuestDriver, create_shared_file},
 };
-use vhost::{VhostBackend, VhostUserDirtyLogRegion, vhost_user::VhostUserVirtioFeatures};
+use vhost::{
+    VhostBackend, VhostUserDirtyLogRegion,
+    vhost_user::{VhostUserVirtioFeatures, message::VhostUserHeaderFlag},
+};
 
 use super::{
     attach_guest,
     scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel},
 };
-use crate::harness::{Disk, MIB, TestCluster, Topology, wait_until};
+use crate::{
+    attachments::start_with_etcd_proxy,
+    harness::{Disk, MIB, TestCluster, Topology, wait_until},
+};
 
 /// Those of a front end that logs dirty pages.
 const MIGRATION_FEATURES: u64 = DRIVER_FEATURES | VhostUserVirtioFeatures::LOG_ALL.bits();
@@ -60,6 +67,10 @@ impl Migration {
         let topology = Topology { gateways: 2, ..Topology::default() };
         let cluster = TestCluster::start_with_options(topology, &[format]);
         cluster.create_volume("vm", MIB);
+        Self::attach_volume(cluster)
+    }
+
+    fn attach_volume(cluster: TestCluster) -> Self {
         let source_uri = attach_guest(&cluster, "vm", "gateway-0", &[]);
         let mut source = ScriptedGuest::start(&source_uri);
         let destination_uri = attach_guest(&cluster, "vm", "gateway-1", &["--migrate"]);
@@ -71,6 +82,29 @@ impl Migration {
     fn read_under_logging(&mut self) {
         start_logging(&self.source, &self.log);
         self.source.verify_block(0, 1);
+    }
+
+    /// Returns a front end that waits at the destination, once the source relies on the record alone.
+    fn read_beside_incoming_front_end(&mut self) -> ControlChannel {
+        let incoming = connect_channel(&self.destination_uri);
+        Disk::block_on(incoming.read_config()).unwrap();
+        self.read_under_logging();
+        let flags_address = self.source.driver.get_layout(0).used;
+        wait_until("the ring has no marker", || {
+            let flags = self.source.driver.read_bytes(flags_address, 2);
+            (flags == [0; 2]).then_some(()).ok_or(format!("its flags are {flags:?}"))
+        });
+        incoming
+    }
+
+    fn detach_destination(&self) {
+        let id = &self.cluster.get_status("vm").attachments[1].id;
+        self.cluster.run(&["volume", "detach", "vm", "--attachment", id]);
+    }
+
+    fn replace_destination(&mut self) {
+        self.detach_destination();
+        self.destination_uri = attach_guest(&self.cluster, "vm", "gateway-1", &["--migrate"]);
     }
 
     fn crash_source_gateway(&self) {
@@ -158,11 +192,9 @@ fn death_after_the_last_reply_is_refused_and_the_next_migration_is_not() {
 #[test]
 fn guest_leaves_a_gateway_that_died_during_a_cancelled_migration() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
-    migration.read_under_logging();
+    migration.read_beside_incoming_front_end();
     migration.cluster.kill(&["gateway-0"]);
-    let id = &migration.cluster.get_status("vm").attachments[1].id;
-    migration.cluster.run(&["volume", "detach", "vm", "--attachment", id]);
-    migration.destination_uri = attach_guest(&migration.cluster, "vm", "gateway-1", &["--migrate"]);
+    migration.replace_destination();
     migration.assert_destination_starts();
 }
 
@@ -216,9 +248,36 @@ fn guest_waits_for_a_source_that_has_lost_its_registration_and_then_starts() {
 }
 
 #[test]
+fn guest_starts_without_a_source_that_had_lost_etcd_at_the_stop() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let mut migration = Migration::attach_volume(cluster);
+    let _announcements = migration.source.open_backend_channel();
+    migration.read_beside_incoming_front_end();
+    is_reachable.store(false, Ordering::SeqCst);
+    migration.source.stop_queues();
+    migration.read_log();
+    migration.assert_destination_starts();
+}
+
+#[test]
+fn evidence_of_a_read_log_does_not_outlast_the_next_start_of_the_queues() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    let mut migration = Migration::attach_volume(cluster);
+    let _announcements = migration.source.open_backend_channel();
+    migration.read_beside_incoming_front_end();
+    is_reachable.store(false, Ordering::SeqCst);
+    migration.source.stop_queues();
+    is_reachable.store(true, Ordering::SeqCst);
+    migration.source.start_queues();
+    migration.read_beside_incoming_front_end();
+    migration.cluster.kill(&["gateway-0"]);
+    assert_stale_copy_does_not_start(&migration, &migration.destination_uri);
+}
+
+#[test]
 fn guest_boots_at_the_destination_after_the_death_of_its_source() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
-    migration.read_under_logging();
+    migration.read_beside_incoming_front_end();
     drop(migration.source);
     ScriptedGuest::start(&migration.destination_uri).verify_block(0, 1);
 }
@@ -226,8 +285,7 @@ fn guest_boots_at_the_destination_after_the_death_of_its_source() {
 #[test]
 fn memory_that_was_saved_without_a_destination_is_refused_if_its_log_was_lost() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
-    let id = &migration.cluster.get_status("vm").attachments[1].id;
-    migration.cluster.run(&["volume", "detach", "vm", "--attachment", id]);
+    migration.detach_destination();
     migration.source.verify_block(0, 1);
     migration.read_under_logging();
     migration.cluster.kill(&["gateway-0"]);
@@ -236,7 +294,10 @@ fn memory_that_was_saved_without_a_destination_is_refused_if_its_log_was_lost() 
 }
 
 fn assert_stale_copy_does_not_start(migration: &Migration, uri: &NbdUri) {
-    let guest = migration.source.copy_guest(uri);
+    assert_stale_guest_does_not_start(migration, &migration.source.copy_guest(uri));
+}
+
+fn assert_stale_guest_does_not_start(migration: &Migration, guest: &ScriptedGuest) {
     let mut start = Box::pin(guest.driver.start_queues(&guest.channel, DRIVER_FEATURES));
     wait_until("the guest is reported", || {
         let is_started = Disk::block_on(async { poll!(&mut start) }).is_ready();
@@ -250,23 +311,88 @@ fn assert_stale_copy_does_not_start(migration: &Migration, uri: &NbdUri) {
     });
 }
 
-/// The marker is cleared before QEMU reads the log. See `journal/bugs/lost-dirty-page-log.md`.
+/// QEMU sends a further message after the last reply, and reads the log only if that succeeds.
+#[test]
+fn connection_outlasts_a_death_after_the_last_marker_until_the_log_is_read() {
+    for format in FORMATS {
+        let mut migration = Migration::attach_gateways(format);
+        migration.detach_destination();
+        let mut announcements = migration.source.open_backend_channel();
+        migration.read_under_logging();
+        migration.source.stop_queues();
+        migration.cluster.kill(&["gateway-0"]);
+        let message = Disk::block_on(migration.source.channel.call_backend(|frontend| {
+            frontend.set_hdr_flags(VhostUserHeaderFlag::empty());
+            frontend.set_owner()
+        }));
+        message.expect("the connection has closed before the read of the log");
+        // Its main loop then reads the second channel.
+        announcements.read_to_end(&mut Vec::new()).unwrap();
+        migration.source.wait_until_closed();
+    }
+}
+
+#[test]
+fn memory_that_was_saved_beside_an_unused_destination_is_refused_if_its_log_was_lost() {
+    for is_restored_at_source in [true, false] {
+        let mut migration = Migration::attach_gateways(FORMATS[1]);
+        migration.read_under_logging();
+        migration.crash_source_gateway();
+        migration.replace_destination();
+        let Migration { source_uri, destination_uri, .. } = &migration;
+        let uri = if is_restored_at_source { source_uri } else { destination_uri };
+        assert_stale_copy_does_not_start(&migration, uri);
+    }
+}
+
+#[test]
+fn memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_its_source() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_beside_incoming_front_end();
+    migration.crash_source_gateway();
+    assert_stale_copy_does_not_start(&migration, &migration.source_uri);
+}
+
+/// Known issue: the destination sees what it does in
+/// `guest_leaves_a_gateway_that_died_during_a_cancelled_migration`.
 #[test]
 #[should_panic(expected = "the guest runs with stale memory")]
-fn marker_alone_shows_a_death_after_the_last_reply() {
-    let mut migration = Migration::attach_gateways(FORMATS[0]);
-    migration.read_under_logging();
-    migration.source.stop_queues();
-    migration.crash_source_gateway();
+fn memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_a_later_destination() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_beside_incoming_front_end();
+    migration.cluster.kill(&["gateway-0"]);
+    migration.replace_destination();
     assert_stale_copy_does_not_start(&migration, &migration.destination_uri);
 }
 
-/// A marker would also refuse the next migration from that dead gateway, which is correct.
+/// The guest's own driver starts with new rings, after its firmware has read the kernel.
+fn assert_new_driver_does_not_start(migration: &Migration, channel: ControlChannel) {
+    let driver = GuestDriver::new(MEMORY_BYTES).unwrap();
+    assert_stale_guest_does_not_start(migration, &ScriptedGuest { driver, channel });
+}
+
+#[test]
+fn guest_that_migrated_between_two_drivers_is_refused_if_its_log_was_lost() {
+    for reloads_destination in [false, true] {
+        let mut migration = Migration::attach_gateways(FORMATS[1]);
+        let incoming = migration.read_beside_incoming_front_end();
+        migration.cluster.kill(&["gateway-0"]);
+        if reloads_destination {
+            migration.cluster.control_processes("restart", &["gateway-1"]).unwrap();
+        }
+        assert_new_driver_does_not_start(&migration, incoming);
+    }
+}
+
+/// Known issue: the destination sees what it does in
+/// `guest_boots_at_the_destination_after_the_death_of_its_source`.
 #[test]
 #[should_panic(expected = "the guest runs with stale memory")]
-fn memory_that_was_saved_beside_an_unused_destination_is_refused_if_its_log_was_lost() {
+fn guest_that_was_saved_between_two_drivers_is_refused_if_its_log_was_lost() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
     migration.read_under_logging();
     migration.crash_source_gateway();
-    assert_stale_copy_does_not_start(&migration, &migration.source_uri);
+    let channel = connect_channel(&migration.source_uri);
+    Disk::block_on(channel.read_config()).unwrap();
+    assert_new_driver_does_not_start(&migration, channel);
 }

@@ -77,6 +77,7 @@ impl FrontEnd {
                     _ => None,
                 };
                 decisions.send_replace(MigrationDecisions {
+                    removable_period: None,
                     permit,
                     is_memory_current: Some(true),
                     is_overdue: false,
