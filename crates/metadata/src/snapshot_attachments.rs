@@ -60,10 +60,11 @@ impl SnapshotSocket {
         self.target.attachment.state == AttachmentState::Ended
     }
 
-    /// Compares all but the gateway's report on the socket.
+    /// Compares all but the gateway's report on the socket, and the time of the addition.
     pub fn is_same_attachment(&self, other: &Self) -> bool {
         let mut target = other.target.clone();
         target.attachment.socket.clone_from(&self.target.attachment.socket);
+        target.attachment.listed_epoch = self.target.attachment.listed_epoch;
         self.target == target
     }
 }

@@ -12,6 +12,7 @@ use mirrorvol_core::{
     attachment::{Attachment, AttachmentList, Command, CommandError},
     coordinator::CloseReason,
     id::{Name, join_names},
+    lineage::Generation,
     message::{AdminRequest, ReplicaDetails},
     record::{Availability, Owner, VolumeRecord},
 };
@@ -297,10 +298,13 @@ async fn check_replicas(
 }
 
 /// Returns once too few members of the present head still have it to renew the lease of a snapshot's
-/// attachment.
-pub async fn supersede_head(context: &Arc<Context>, name: &Name) -> Result<(), Failure> {
+/// attachment. The result is that head, if any, and a later record.
+pub async fn supersede_head(
+    context: &Arc<Context>,
+    name: &Name,
+) -> Result<Option<(Generation, VolumeRecord)>, Failure> {
     let mut stored = context.read_volume(name).await?;
-    let Some(head) = stored.record.membership.head.clone() else { return Ok(()) };
+    let Some(head) = stored.record.membership.head.clone() else { return Ok(None) };
     let is_superseded = |record: &VolumeRecord, replicas: &[ReplicaDetails]| {
         let has_later_generation = |it: &ReplicaDetails| {
             it.summary.lineage.get_last().is_some_and(|last| last.number > head.number)
@@ -329,7 +333,7 @@ pub async fn supersede_head(context: &Arc<Context>, name: &Name) -> Result<(), F
         retry_delay *= 2;
         stored = context.read_volume(name).await?;
         if check_replicas(context, &stored.record, is_superseded).await {
-            return Ok(());
+            return Ok(Some((head, stored.record)));
         }
     }
     let message = format!("too few members of volume {name} have stored a new generation");

@@ -1,5 +1,7 @@
 //! Attachments that reach one snapshot and nothing else.
 
+mod former_heads;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
@@ -21,6 +23,7 @@ use mirrorvol_policy::status::describe_attachment;
 use tokio::time::{sleep, timeout};
 use utoipa_axum::routes;
 
+use self::former_heads::wait_for_former_members;
 use super::{
     ApiRouter, Reply,
     attachment_commands::{MAX_CONCURRENT_VOLUMES, supersede_head},
@@ -56,7 +59,8 @@ async fn attach_snapshot(
     let snapshot_id = record.resolve_snapshot(&snapshot)?.id;
     check_resolved_snapshot(&snapshot, Some(snapshot_id))?;
     let request = AttachVolume { is_read_only: true, ..request };
-    let attachment = build_attachment(&context, request).await?;
+    let mut attachment = build_attachment(&context, request).await?;
+    attachment.listed_epoch = record.membership.head.map(|head| head.epoch).unwrap_or_default();
     let (id, gateway) = (attachment.id, attachment.gateway.clone());
     let entry = SnapshotAttachment { volume: volume.clone(), snapshot, snapshot_id, attachment };
     let metadata = &context.metadata.create_idempotent_client();
@@ -194,8 +198,14 @@ async fn revoke_leases(
 ) -> Result<(), Failure> {
     match supersede_head(context, volume).await {
         Err(failure) if failure.0.code != ErrorCode::NotFound => return Err(failure),
-        _ => sleep(SnapshotSocket::LEASE_DURATION + LEASE_MARGIN).await,
+        Ok(Some((head, record))) => {
+            let epochs = sockets.iter().map(|it| it.value.target.attachment.listed_epoch);
+            let min_epoch = epochs.min().unwrap_or_default();
+            wait_for_former_members(context, &record, &head, min_epoch).await?;
+        }
+        _ => {}
     }
+    sleep(SnapshotSocket::LEASE_DURATION + LEASE_MARGIN).await;
     for Stored { revision, value } in sockets {
         context.metadata.delete_entry::<SnapshotSocket>(value.get_name(), *revision).await?;
     }

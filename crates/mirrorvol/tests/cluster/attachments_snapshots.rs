@@ -142,6 +142,27 @@ fn reader_of_an_unregistered_gateway_is_served_until_the_evacuation() {
     assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the evacuated reader is served");
 }
 
+/// The controller cannot tell the two silent members from ones that share the gateway's partition.
+#[test]
+fn evacuation_fails_while_most_members_of_an_earlier_head_may_serve_the_reader() {
+    let (cluster, is_reachable) = start_with_etcd_proxy();
+    cluster.run(&["volume", "create", "db", "--size=1M", "--min-write-replicas=1"]);
+    cluster.run(&["snapshot", "create", "db@daily"]);
+    let (_, uri) = cluster.create_attachment("db@daily", "gateway-0", &[]);
+    let reader = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    Disk::block_on(reader.read(0, 4096)).unwrap();
+    is_reachable.store(false, Ordering::SeqCst);
+    let guest = Guest::start(&cluster.get_uri("gateway-1", "db"));
+    guest.write_block(1);
+    cluster.kill(&NODES[..2]);
+    guest.write_block(2);
+    let evacuation = ["gateway", "evacuate", "gateway-0", "--yes"];
+    cluster.assert_refused(&evacuation, "former members of volume db may still serve it");
+    cluster.start_processes(&NODES[..1]);
+    wait_until("the evacuation succeeds", || cluster.run_command(&evacuation));
+    assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the evacuated reader is served");
+}
+
 /// Known issue: the members do not show whether a generation has ended a snapshot's attachment.
 #[test]
 #[should_panic(expected = "the attached reader has stopped")]
