@@ -7,7 +7,23 @@
 - **Test:** `guest_behind_a_forking_forwarder_is_fenced_on_a_plain_name`, `workers_of_a_forwarder_write_one_at_a_time_and_lose_the_volume_together`, `reader_behind_a_forking_forwarder_does_not_reach_a_later_snapshot_of_its_name`.
 - **Second fix:** At first all siblings shared their bindings, so two running workers of a process pool could both write across a gateway's crash. A tester (a model) found that.
   A worker is now a client of its own if the bound sibling is connected, or still runs after 1 s. `running_sibling_of_an_interrupted_writer_only_reads` tests that. A forwarder whose workers outlast their connections by more than that is not recognized.
-- **Cost:** Once such a forwarder has lost a volume, it must be restarted, like any other process. So must any program that forks a worker for each job, if one ends without `NBD_CMD_DISC` and is then replaced or detached. Nothing distinguishes the two.
-- **Still open:** A forwarder that is restarted, or that starts a program for each connection, looks exactly like a guest that was killed and restarted.
-  Passing an exited process's id to the host's next one would refuse both. Every run of fio and every killed QEMU would then keep its attachment, and after a detach or a deletion no process of that host could open the name.
-  `guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name` is the expected failure.
+- **Third fix:** A tester (a model) found two faults of that. A worker that started beside a connected sibling had lost its parent, so its guest wrote after a detach. And every program that forks a worker for each job was refused after one detach.
+  Each worker now has its own binding, which lasts while the forwarder runs, and passes to a later worker once it has exited. A process counts as a worker only if it holds an accepted connection, so a program that is started for each connection counts too, and a process pool does not.
+  The tests are `guest_that_started_beside_another_client_of_its_forwarder_is_fenced_on_a_plain_name`, `guest_behind_a_program_for_each_connection_is_fenced_on_a_plain_name`, `later_job_of_a_forking_program_opens_a_plain_name_after_a_detach` and `worker_inherits_first_a_lost_attachment_and_then_that_of_the_writer`.
+- **Wrong guess:** That nothing distinguishes a pool's worker from a forwarder's. Their descriptors do.
+- **Cost:** `/proc` hides the descriptors of another user's process. There only `socat` is recognized, by its name: refusing every forking program would break those that follow the manual, which has always ruled out forwarders on a plain name.
+  A forking server that opens a volume while it holds a client's connection counts as a forwarder.
+
+Two expected failures remain. In each pair of runs, the gateway sees the same processes and the same bytes.
+
+| test | the run that must be refused | the run that must be served |
+| --- | --- | --- |
+| `guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name` | A detached guest reconnects through a restarted forwarder, and resends a write | That guest is stopped, the forwarder is restarted, and a new guest writes |
+| `worker_of_a_new_guest_opens_a_plain_name_after_the_detach_of_its_sibling` | A detached guest reconnects through the same forwarder | A new guest connects through it. It is refused too |
+
+| option | problem |
+| --- | --- |
+| Pass an exited process's id to the host's next one | Every killed QEMU would keep its attachment, and after a detach no process of that host could open the name |
+| Bind the forwarder's listening address | A QEMU with a monitor has one too, and `ssh -L` has only port 22. Nothing would end that binding |
+| Follow the accepted connection to its peer | The guest of a forwarder is usually on another host |
+| Recognize QEMU by its cookies | Only releases before 8.1 derive them from an address in their process |

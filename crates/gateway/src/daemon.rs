@@ -37,6 +37,7 @@ use crate::{
     connection::Transport,
     former_fences::import_fences,
     host_table::{HostTable, HostTableError},
+    limiter::RateLimiters,
     listener::Acceptor,
     provider::ExportScope,
     restart::{
@@ -108,6 +109,7 @@ pub struct Gateway {
     /// `None` if the gateway has no `nbd_socket`, and so no client of a plain name.
     pub host_table: Option<HostTable>,
     pub snapshot_readers: SnapshotReaders,
+    pub limiters: RateLimiters,
     state_dir_lock: File,
     /// The tasks that listen on TCP ports. They end after `port_release` is cancelled.
     port_listeners: TaskTracker,
@@ -344,6 +346,7 @@ impl Gateway {
             export_directory,
             host_table,
             snapshot_readers: SnapshotReaders::default(),
+            limiters: RateLimiters::default(),
             state_dir_lock,
             port_listeners: TaskTracker::new(),
             port_release: shutdown.child_token(),

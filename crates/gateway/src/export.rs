@@ -2,7 +2,7 @@
 
 use std::{
     pin::pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -20,7 +20,10 @@ use tokio::{
 };
 
 use crate::{
-    quota::VolumeCharge, restart::suspender::Suspender, snapshot_export::SnapshotExport,
+    limiter::{RateLimiters, SharedLimiter},
+    quota::VolumeCharge,
+    restart::suspender::Suspender,
+    snapshot_export::SnapshotExport,
     volume::VolumeConnection,
 };
 
@@ -78,6 +81,9 @@ pub struct VolumeExport {
     fixed_size_bytes: Option<u64>,
     suspender: Suspender,
     active_format: ActiveFormat,
+    limiters: RateLimiters,
+    /// Set by the first request under a limit.
+    limiter: OnceLock<SharedLimiter>,
 }
 
 impl VolumeExport {
@@ -87,6 +93,7 @@ impl VolumeExport {
         fixed_size_bytes: Option<u64>,
         suspender: Suspender,
         active_format: ActiveFormat,
+        limiters: RateLimiters,
     ) -> Self {
         Self {
             name,
@@ -95,6 +102,8 @@ impl VolumeExport {
             fixed_size_bytes,
             suspender,
             active_format,
+            limiters,
+            limiter: OnceLock::new(),
         }
     }
 
@@ -149,7 +158,12 @@ impl VolumeExport {
     /// number of requests of `batch` that are paid for.
     async fn wait_for_admission(&self, batch: &[Submission]) -> usize {
         let VolumeConnection { connection, volume } = &*self.opened;
-        let mut acquisition = pin!(volume.limiter.lock());
+        let Some(volume_id) = self.record.borrow().as_ref().map(|it| it.volume.id) else {
+            return 0;
+        };
+        let limiter =
+            self.limiter.get_or_init(|| self.limiters.get_limiter(volume_id, Instant::now()));
+        let mut acquisition = pin!(limiter.lock());
         let mut limiter = loop {
             match timeout(MAX_THROTTLE_SLEEP, &mut acquisition).await {
                 Ok(limiter) => break limiter,

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use rustix::process::geteuid;
 
 use self::forked_workers::WorkerConnection;
+pub use self::forked_workers::list_exited_workers;
 use crate::process::list_exited;
 
 const DIRECTORY_NAME: &str = "mirrorvol-bindings";

@@ -8,6 +8,7 @@ mod daemon;
 mod dirty_logs;
 mod export;
 mod former_fences;
+mod forwarder;
 mod host_table;
 mod limiter;
 mod listener;

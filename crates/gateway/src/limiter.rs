@@ -7,10 +7,15 @@
 //!
 //! An allocating zero write can be gigabytes long, so it is paid for in steps before it passes.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use mirrorvol_core::{coordinator::IoRequest, record::IoLimits};
+use mirrorvol_core::{coordinator::IoRequest, id::VolumeId, record::IoLimits};
 use mirrorvol_session::Submission;
+use parking_lot::Mutex;
 
 /// An idle volume saves up this much of its rate.
 const BASE_CAPACITY: Duration = Duration::from_millis(100);
@@ -27,7 +32,29 @@ pub struct RateLimiter {
     prepaid_bytes: u64,
 }
 
+/// A throttled connection holds the lock while it waits, so connections pass in FIFO order.
+pub type SharedLimiter = Arc<tokio::sync::Mutex<RateLimiter>>;
+
+/// A volume's limiter outlasts its clients until its buckets are full again.
+#[derive(Clone, Default)]
+pub struct RateLimiters(Arc<Mutex<HashMap<VolumeId, SharedLimiter>>>);
+
+impl RateLimiters {
+    pub fn get_limiter(&self, volume_id: VolumeId, now: Instant) -> SharedLimiter {
+        let mut limiters = self.0.lock();
+        if !limiters.contains_key(&volume_id) {
+            limiters.retain(|_, it| Arc::get_mut(it).is_none_or(|it| !it.get_mut().is_full(now)));
+        }
+        limiters.entry(volume_id).or_default().clone()
+    }
+}
+
 impl RateLimiter {
+    fn is_full(&self, now: Instant) -> bool {
+        let refill_time = BASE_CAPACITY + compute_credit_time(self.limits);
+        self.ready_times.iter().flatten().all(|&time| time + refill_time <= now)
+    }
+
     /// Charges the longest permitted prefix of `batch` and returns its length, or else the time at
     /// which the first request can pass.
     pub fn admit_prefix(

@@ -1,11 +1,9 @@
 //! The identity and the exit of a client process, from `/proc`.
 
-use std::iter::successors;
-
 use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{
     ProcError, ProcResult,
-    process::{Process, Stat, StatFlags, Task},
+    process::{Process, Task},
     sys::kernel::random,
 };
 use rustix::{
@@ -14,29 +12,21 @@ use rustix::{
 };
 use tokio::task::spawn_blocking;
 
+use crate::forwarder::find_forwarder;
+
 /// The `start_ticks` of a process that `/proc` does not show.
 const UNKNOWN_START_TICKS: u64 = 0;
-const MAX_FORK_DEPTH: usize = 8;
 
-/// Returns the parent of a process that has forked without `exec`. A daemon starts its own session,
-/// and the adopter of an orphan runs another program.
-fn find_forking_parent(child: &Stat) -> Option<Stat> {
-    let is_forked = child.flags & StatFlags::PF_FORKNOEXEC.bits() != 0;
-    let parent = is_forked.then(|| Process::new(child.ppid)?.stat())?.ok()?;
-    ((parent.session, &parent.comm) == (child.session, &child.comm)).then_some(parent)
-}
-
-/// Returns `None` if no running process has `pid`.
-fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {
+/// Returns `None` if no running process has `pid`. Only `finds_forwarder` sets the `parent`.
+fn read_identity(pid: i32, finds_forwarder: bool) -> ProcResult<Option<ProcessIdentity>> {
     let boot_id = random::boot_id()?;
-    match Process::new(pid).and_then(|process| process.stat()) {
+    match Process::new(pid).and_then(|process| Ok((process.stat()?, process))) {
         // A main thread that has exited shows as a zombie while other threads still run.
-        Ok(stat) if stat.state == 'Z' && stat.num_threads <= 1 => Ok(None),
-        Ok(stat) => {
-            let start_ticks = stat.starttime;
-            let ancestors = successors(find_forking_parent(&stat), find_forking_parent);
-            let parent = ancestors.take(MAX_FORK_DEPTH).last().map(|it| (it.pid, it.starttime));
-            Ok(Some(ProcessIdentity { boot_id, pid, start_ticks, parent }))
+        Ok((stat, _)) if stat.state == 'Z' && stat.num_threads <= 1 => Ok(None),
+        Ok((stat, process)) => {
+            let forwarder = finds_forwarder.then(|| find_forwarder(&process, &stat)).flatten();
+            let parent = forwarder.map(|it| (it.pid, it.starttime));
+            Ok(Some(ProcessIdentity { boot_id, pid, start_ticks: stat.starttime, parent }))
         }
         Err(ProcError::NotFound(_)) => Ok(None),
         Err(error) => Err(error),
@@ -44,7 +34,7 @@ fn read_identity(pid: i32) -> ProcResult<Option<ProcessIdentity>> {
 }
 
 pub async fn identify_process(pid: i32) -> Result<ProcessIdentity, String> {
-    let result = spawn_blocking(move || read_identity(pid)).await;
+    let result = spawn_blocking(move || read_identity(pid, true)).await;
     match result.map_err(|error| error.to_string())? {
         Ok(Some(identity)) => Ok(identity),
         Ok(None) => Err(format!("/proc has no process with the client's pid {pid}")),
@@ -60,7 +50,7 @@ pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
             "it is outside the gateway's PID namespace; run the gateway in the host's".into()
         );
     }
-    let identify = move || match read_identity(pid) {
+    let identify = move || match read_identity(pid, true) {
         Ok(Some(identity)) => Ok(identity),
         Ok(None) | Err(ProcError::PermissionDenied(_)) => random::boot_id().map(|boot_id| {
             ProcessIdentity { boot_id, pid, start_ticks: UNKNOWN_START_TICKS, parent: None }
@@ -78,7 +68,7 @@ fn has_exited(process: &ProcessIdentity) -> bool {
             || Pid::from_raw(process.pid)
                 .is_none_or(|pid| test_kill_process(pid) == Err(Errno::SRCH));
     }
-    read_identity(process.pid)
+    read_identity(process.pid, false)
         .is_ok_and(|present| present.is_none_or(|it| !it.is_same_process(process)))
 }
 
@@ -95,7 +85,7 @@ pub fn have_all_threads_ended(pid: i32) -> bool {
     tasks.is_ok_and(|tasks| tasks.map(has_ended).reduce(|a, b| a && b) == Some(true))
 }
 
-/// Returns the `processes` that have certainly exited, as have the parents of the forked workers.
+/// Returns the `processes` that have certainly exited, as have the forwarders of the workers.
 pub async fn list_exited(processes: Vec<ProcessIdentity>) -> Vec<ProcessIdentity> {
     if processes.is_empty() {
         return Vec::new();

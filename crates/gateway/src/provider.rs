@@ -384,6 +384,7 @@ impl VolumeProvider {
             fixed_size_bytes,
             self.gateway.suspender.clone(),
             self.gateway.metadata.get_active_format().clone(),
+            self.gateway.limiters.clone(),
         );
         GatewayExport::Volume { export, _charge: charge }
     }

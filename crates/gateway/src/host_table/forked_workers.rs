@@ -1,11 +1,9 @@
-//! Whether a forked worker continues the client of its siblings, or is a client of its own.
+//! Which workers of a forwarder have exited, and so pass their bindings to later ones.
 //!
-//! A forwarder's worker exits with its connection, and the next one serves the same guest. Workers that
-//! run side by side are separate clients. Those lose their `ProcessIdentity::parent`, and with it the
-//! shared bindings.
+//! A forwarder's worker exits with its connection, and a later one may serve the same guest. Workers
+//! that run side by side are separate clients.
 
 use std::{
-    fs,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -20,90 +18,56 @@ use crate::{connection::Connection, process::list_exited};
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A connection of a worker that has kept its parent. It may have no binding yet.
 pub struct WorkerConnection {
     name: String,
     process: ProcessIdentity,
     connection: Weak<Connection>,
 }
 
-fn is_sibling(process: &ProcessIdentity, other: &ProcessIdentity) -> bool {
-    process.is_same_client(other) && !process.is_same_process(other)
-}
-
-/// Removes the closed ones from `connections`.
-fn has_connected_sibling(
-    connections: &mut Vec<WorkerConnection>,
-    name: &str,
-    process: &ProcessIdentity,
-) -> bool {
-    let mut found = false;
-    connections.retain(|WorkerConnection { name: opened_name, process: other, connection }| {
-        let Some(connection) = connection.upgrade() else { return false };
-        found |= opened_name == name && is_sibling(process, other) && !connection.is_disconnected();
-        true
-    });
-    found
-}
-
-fn remove_parent(process: &ProcessIdentity) -> ProcessIdentity {
-    ProcessIdentity { parent: None, ..process.clone() }
+/// Returns the workers among the processes of `bindings` that have exited.
+pub async fn list_exited_workers(bindings: &[Binding]) -> Vec<ProcessIdentity> {
+    let workers = bindings.iter().map(|it| &it.process).filter(|it| it.parent.is_some());
+    let remove_parent = |it: &ProcessIdentity| ProcessIdentity { parent: None, ..it.clone() };
+    let exited = list_exited(workers.clone().map(remove_parent).collect()).await;
+    workers.filter(|it| exited.contains(&remove_parent(it))).cloned().collect()
 }
 
 impl HostTable {
-    /// Removes the parent of `process`, which opens `name`, if it is a client of its own.
-    pub async fn classify_worker(
+    /// Lets the siblings of `process` that have lost their connections to `name` exit first.
+    pub async fn wait_for_siblings(
         &self,
         name: &str,
-        process: &mut ProcessIdentity,
+        process: &ProcessIdentity,
         connection: &Arc<Connection>,
     ) {
         if process.parent.is_none() {
             return;
         }
-        // The volume's task refuses the connection if the table is unreadable.
-        let mut bindings = self.list_stored(name).unwrap_or_default();
-        let is_inherited = match bindings.iter().find(|it| it.process.is_same_process(process)) {
-            Some(own) => Some(own.process.parent.is_some()),
-            None => {
-                bindings.retain(|binding| is_sibling(process, &binding.process));
-                self.can_inherit_binding(name, process, &bindings).await
-            }
-        };
-        let mut connections = self.worker_connections.lock();
-        let is_alone = !has_connected_sibling(&mut connections, name, process);
-        if is_inherited.unwrap_or(is_alone) {
-            let (name, connection) = (name.to_owned(), Arc::downgrade(connection));
-            connections.push(WorkerConnection { name, process: process.clone(), connection });
-        } else {
-            process.parent = None;
+        self.worker_connections.lock().push(WorkerConnection {
+            name: name.to_owned(),
+            process: process.clone(),
+            connection: Arc::downgrade(connection),
+        });
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while self.has_exiting_sibling(name, process).await && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Returns whether the worker of one of `siblings` has exited, or `None` if there is no such
-    /// binding. Workers that keep running without a connection become clients of their own.
-    async fn can_inherit_binding(
-        &self,
-        name: &str,
-        process: &ProcessIdentity,
-        siblings: &[Binding],
-    ) -> Option<bool> {
-        siblings.first()?;
-        let workers = Vec::from_iter(siblings.iter().map(|it| remove_parent(&it.process)));
-        let deadline = Instant::now() + EXIT_TIMEOUT;
-        while list_exited(workers.clone()).await.is_empty() {
-            if has_connected_sibling(&mut self.worker_connections.lock(), name, process) {
-                return Some(false);
-            } else if Instant::now() >= deadline {
-                for (binding, process) in siblings.iter().zip(workers) {
-                    let separate = Binding { process, ..binding.clone() };
-                    // Its gateway may have removed it meanwhile.
-                    fs::rename(self.get_path(name, binding), self.get_path(name, &separate)).ok();
-                }
-                return Some(false);
-            }
-            sleep(POLL_INTERVAL).await;
+    async fn has_exiting_sibling(&self, name: &str, process: &ProcessIdentity) -> bool {
+        let connected: Vec<_> = {
+            let mut connections = self.worker_connections.lock();
+            connections
+                .retain(|it| it.connection.upgrade().is_some_and(|it| !it.is_disconnected()));
+            connections.iter().filter(|it| it.name == name).map(|it| it.process.clone()).collect()
+        };
+        // The volume's task refuses the connection if the table is unreadable.
+        let mut bindings = self.list_stored(name).unwrap_or_default();
+        if bindings.iter().any(|it| it.process.is_same_process(process)) {
+            return false;
         }
-        Some(true)
+        bindings
+            .retain(|it| it.process.has_same_parent(process) && !connected.contains(&it.process));
+        list_exited_workers(&bindings).await.len() < bindings.len()
     }
 }

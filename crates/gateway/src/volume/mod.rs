@@ -18,9 +18,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::task::VolumeTask;
-use crate::{
-    connection::Connection, daemon::Gateway, limiter::RateLimiter, refusal::describe_refusal,
-};
+use crate::{connection::Connection, daemon::Gateway, refusal::describe_refusal};
 
 pub type Volumes = Mutex<HashMap<Name, Arc<VolumeHandle>>>;
 
@@ -37,8 +35,6 @@ pub struct VolumeHandle {
     pub record: watch::Sender<Option<Arc<VolumeRecord>>>,
     /// The size in `record`, or 0 without one.
     pub size_bytes: watch::Sender<u64>,
-    /// A throttled connection holds the lock while it waits, so connections pass in FIFO order.
-    pub limiter: tokio::sync::Mutex<RateLimiter>,
 }
 
 type OpenReply = oneshot::Sender<Result<OpenedVolume, Refusal>>;
@@ -95,12 +91,12 @@ impl VolumeConnection {
         gateway: &Arc<Gateway>,
         name: &Name,
         connection: Arc<Connection>,
-        mut request: OpenRequest,
+        request: OpenRequest,
     ) -> Result<(Self, OpenedVolume), Refusal> {
         if let Client::ByName(process) | Client::ById { scope: WriterScope::Process(process), .. } =
-            &mut request.client
+            &request.client
         {
-            gateway.get_host_table().classify_worker(name.as_str(), process, &connection).await;
+            gateway.get_host_table().wait_for_siblings(name.as_str(), process, &connection).await;
         }
         let (sender, receiver) = oneshot::channel();
         let volume =

@@ -33,7 +33,7 @@ use crate::{
     attached_exports::{AttachedExport, PublishedExports},
     connection::Connection,
     daemon::Gateway,
-    host_table::HostTableError,
+    host_table::{HostTableError, list_exited_workers},
     refusal::{describe_refusal, explain_refusal},
 };
 
@@ -117,7 +117,6 @@ impl VolumeTask {
             waiting_requests: Default::default(),
             record: Default::default(),
             size_bytes: Default::default(),
-            limiter: Default::default(),
         });
         let task = Self {
             gateway: gateway.clone(),
@@ -202,6 +201,7 @@ impl VolumeTask {
         self.exit_poll_time = Instant::now() + EXIT_POLL_INTERVAL;
         if let Some(table) = &self.gateway.host_table {
             let bindings = table.list_running(self.name.as_str()).await?;
+            self.manager.handle_exited_workers(list_exited_workers(&bindings).await);
             self.manager.handle_bindings(bindings, self.get_time());
         }
         Ok(())
@@ -449,6 +449,9 @@ impl VolumeTask {
                 let result = gateway.get_host_table().replace_binding(name.as_str(), &binding);
                 self.bind_error = result.err().or(self.bind_error.take());
             }
+            // The binding that it has passed to is not stored.
+            Action::Unbind(binding)
+                if binding.process.parent.is_some() && self.bind_error.is_some() => {}
             Action::Unbind(binding) => {
                 gateway.get_host_table().remove_binding(name.as_str(), &binding)
             }

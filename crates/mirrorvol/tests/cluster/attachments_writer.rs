@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::Read,
+    io::{Read, Write},
     process::{Child, Command, Stdio},
     sync::atomic::Ordering,
     time::Duration,
@@ -218,29 +218,51 @@ fn forwarder_that_drops_the_first_write_of_its_guest_is_fenced_by_a_successor() 
     Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(3);
 }
 
+/// What a `ForkingForwarder` runs for each connection.
+#[derive(Clone, Copy, Debug)]
+enum Worker {
+    Copy,
+    /// It runs until the forwarder exits.
+    LastingCopy,
+    /// Its standard input is the connection, as with `inetd`.
+    Program,
+    /// A copy starts that program, as with the `EXEC` address of `socat`.
+    ProgramOfForkedCopy,
+}
+
 /// Forwards each connection to a Unix socket in a new process, as `socat` does with `fork`.
 struct ForkingForwarder(Child);
 
 impl ForkingForwarder {
     const SCRIPT: &str = "
-import contextlib, os, select, socket, socketserver, sys, time
+import os, socketserver, subprocess, sys, time
+
+RELAY = '''
+import contextlib, select, socket, sys
+
+with socket.socket(socket.AF_UNIX) as target, contextlib.suppress(OSError):
+    target.connect(path)
+    peers, data = {guest: target, target: guest}, True
+    while data:
+        source = select.select(list(peers), [], [])[0][0]
+        peers[source].sendall(data := source.recv(65536))
+'''
+PROGRAM = [sys.executable, '-c', f'import socket; guest, path = socket.socket(fileno=0), {sys.argv[2]!r}' + RELAY]
 
 class Handler(socketserver.BaseRequestHandler):
     def handle(self):
-        with socket.socket(socket.AF_UNIX) as target, contextlib.suppress(OSError):
-            target.connect(sys.argv[2])
-            peers = {self.request: target, target: self.request}
-            while True:
-                for source in select.select(list(peers), [], [])[0]:
-                    data = source.recv(65536)
-                    if not data:
-                        return
-                    peers[source].sendall(data)
+        if sys.argv[3] == 'Program':
+            os.dup2(self.request.fileno(), 0)
+            os.execv(PROGRAM[0], PROGRAM)
+        elif sys.argv[3] == 'ProgramOfForkedCopy':
+            subprocess.run(PROGRAM, stdin=self.request)
+        else:
+            exec(RELAY, {'guest': self.request, 'path': sys.argv[2]})
 
     def finish(self):
         print(flush=True)
         self.request.close()
-        while sys.argv[3] == 'true' and os.getppid() == parent_pid:
+        while sys.argv[3] == 'LastingCopy' and os.getppid() == parent_pid:
             time.sleep(0.1)
 
 class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
@@ -254,16 +276,15 @@ server.serve_forever()
 
     /// Returns once `listen_path` accepts connections.
     fn start(listen_path: &str, target: &NbdUri) -> Self {
-        Self::start_with_lifetime(listen_path, target, false)
+        Self::start_with_worker(listen_path, target, Worker::Copy)
     }
 
-    /// With `keeps_workers`, each worker runs until the forwarder exits.
-    fn start_with_lifetime(listen_path: &str, target: &NbdUri, keeps_workers: bool) -> Self {
+    fn start_with_worker(listen_path: &str, target: &NbdUri, worker: Worker) -> Self {
         let mut command = Command::new("python3");
         command
             .args(["-c", Self::SCRIPT, listen_path])
             .arg(get_socket(target))
-            .arg(keeps_workers.to_string());
+            .arg(format!("{worker:?}"));
         let mut forwarder = Self(command.stdout(Stdio::piped()).spawn().unwrap());
         forwarder.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         forwarder
@@ -309,9 +330,7 @@ fn replace_interrupted_guest(cluster: &TestCluster, former: &Guest) {
     cluster.start_processes(&["gateway-0"]);
 }
 
-/// Known issue: a worker with a connected sibling is a client of its own, whose binding ends with it.
 #[test]
-#[should_panic(expected = "the former guest has written")]
 fn guest_that_started_beside_another_client_of_its_forwarder_is_fenced_on_a_plain_name() {
     let cluster = TestCluster::start_for_guests();
     let listen_path = cluster.get_scratch_path("forwarder.sock");
@@ -325,8 +344,56 @@ fn guest_that_started_beside_another_client_of_its_forwarder_is_fenced_on_a_plai
     let former = wait_until("the guest can write", || Guest::try_start(&uri, |command| command));
     reader.disconnect();
     replace_interrupted_guest(&cluster, &former);
-    let is_written = wait_until("the write has a result", || former.poll_request().ok_or(()));
-    assert!(!is_written, "the former guest has written");
+    assert_forwarded_guest_is_fenced(&cluster, &former);
+}
+
+fn assert_forwarded_guest_is_fenced(cluster: &TestCluster, former: &Guest) {
+    cluster.wait_for_logged_refusal(former, "this client is fenced", "process");
+    Guest::start_reader(&cluster.get_uri("gateway-0", "vm")).verify_block(3);
+}
+
+#[test]
+fn guest_behind_a_program_for_each_connection_is_fenced_on_a_plain_name() {
+    for worker in [Worker::Program, Worker::ProgramOfForkedCopy] {
+        let cluster = TestCluster::start_for_guests();
+        let listen_path = cluster.get_scratch_path("forwarder.sock");
+        let target = cluster.get_uri("gateway-0", "vm");
+        let _forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, worker);
+        let former = Guest::start(&NbdUri::from_socket(listen_path, "vm"));
+        replace_interrupted_guest(&cluster, &former);
+        assert_forwarded_guest_is_fenced(&cluster, &former);
+    }
+}
+
+/// Each job is a forked worker that opens the volume, and exits without `NBD_CMD_DISC`.
+#[test]
+fn later_job_of_a_forking_program_opens_a_plain_name_after_a_detach() {
+    const SCRIPT: &str = "
+import os, socket, struct, sys
+
+OPT_EXPORT_NAME, CLIENT_FLAGS, FLAG_READ_ONLY = 1, 3, 2
+while sys.stdin.readline():
+    if os.fork() == 0:
+        with socket.socket(socket.AF_UNIX) as client:
+            client.connect(sys.argv[1])
+            client.recv(18, socket.MSG_WAITALL)
+            client.sendall(struct.pack('>I8sII2s', CLIENT_FLAGS, b'IHAVEOPT', OPT_EXPORT_NAME, 2, b'vm'))
+            export = client.recv(10, socket.MSG_WAITALL)
+            os._exit(len(export) < 10 or export[9] & FLAG_READ_ONLY)
+    print(int(os.wait()[1] == 0), end='', flush=True)
+";
+    let cluster = TestCluster::start_for_guests();
+    let mut command = Command::new("python3");
+    command.args(["-c", SCRIPT]).arg(get_socket(&cluster.get_uri("gateway-0", "vm")));
+    let mut program = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    for job_index in 0..2 {
+        let mut result = [0];
+        program.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        program.stdout.as_mut().unwrap().read_exact(&mut result).unwrap();
+        assert_eq!(&result, b"1", "job {job_index} has no writable export");
+        cluster.run(&["volume", "detach", "vm"]);
+    }
+    program.wait().unwrap();
 }
 
 #[test]
@@ -334,8 +401,7 @@ fn guest_behind_a_forking_forwarder_is_fenced_on_a_plain_name() {
     let cluster = TestCluster::start_for_guests();
     let uri = cluster.get_uri("gateway-0", "vm");
     let (former, _forwarder) = replace_forwarded_guest(&cluster, &uri);
-    cluster.wait_for_logged_refusal(&former, "this client is fenced", "process");
-    Guest::start_reader(&uri).verify_block(3);
+    assert_forwarded_guest_is_fenced(&cluster, &former);
 }
 
 /// Known issue: such a process looks exactly like a guest that was restarted.
@@ -379,7 +445,8 @@ fn running_sibling_of_an_interrupted_writer_only_reads() {
             false => cluster.get_uri("gateway-0", "vm"),
         };
         let listen_path = cluster.get_scratch_path("forwarder.sock");
-        let _forwarder = ForkingForwarder::start_with_lifetime(&listen_path, &target, true);
+        let _forwarder =
+            ForkingForwarder::start_with_worker(&listen_path, &target, Worker::LastingCopy);
         let uri = NbdUri::from_socket(listen_path, &target.export);
         let connect = || Disk::block_on(Client::connect(&uri, Duration::ZERO));
         let first = connect().unwrap();

@@ -52,10 +52,8 @@ fn burst_exceeds_the_sustained_limit_and_throttled_time_is_reported() {
     assert_eq!(cluster.get_status("vm").limits.burst, None);
 }
 
-/// Known issue: the limiter ends with the volume's last attachment. A slow machine only lowers the
-/// rate that this test bounds from above.
+/// A slow machine only lowers the rate that this test bounds from above.
 #[test]
-#[should_panic(expected = "the reconnections have refilled the credits")]
 fn successive_clients_of_a_plain_name_share_the_burst_credits() {
     const CREDIT_COUNT: u64 = 1000;
     let cluster = TestCluster::start(Topology::default());

@@ -65,6 +65,8 @@ pub struct Fixture {
     pub managers: BTreeMap<GatewayIndex, AttachmentManager>,
     pub now: Duration,
     bindings: Vec<Binding>,
+    /// Their forwarders run.
+    pub exited_workers: Vec<ProcessIdentity>,
     connections: BTreeMap<ConnectionId, (GatewayIndex, Option<Answer>)>,
     last_id: u64,
 }
@@ -82,6 +84,7 @@ impl Fixture {
             managers: (0..3).map(create_manager).collect(),
             now: Duration::ZERO,
             bindings: Vec::new(),
+            exited_workers: Vec::new(),
             connections: BTreeMap::new(),
             last_id: 0,
         }
@@ -103,6 +106,7 @@ impl Fixture {
         let request =
             OpenRequest { client, new_id, expected_volume: None, certificate_serial: None };
         let manager = self.managers.get_mut(&gateway).unwrap();
+        manager.handle_exited_workers(self.exited_workers.clone());
         manager.handle_bindings(self.bindings.clone(), self.now);
         manager.open_connection(id, request, self.now);
         self.connections.insert(id, (gateway, None));

@@ -95,9 +95,13 @@ fn writer_that_hung_up_returns_only_if_no_other_process_may_have_written() {
     }
 }
 
+fn build_worker_process(pid: i32) -> ProcessIdentity {
+    ProcessIdentity { parent: Some((9, 1)), ..build_process(pid) }
+}
+
 /// Returns `client` as process `pid`, which process 9 has forked.
 fn build_worker(client: &Client, pid: i32) -> Client {
-    let process = ProcessIdentity { parent: Some((9, 1)), ..build_process(pid) };
+    let process = build_worker_process(pid);
     match client.clone() {
         Client::ByName(_) => Client::ByName(process),
         Client::ById { id, principal, .. } => {
@@ -115,10 +119,31 @@ fn workers_of_a_forwarder_write_one_at_a_time_and_lose_the_volume_together() {
         let second = fixture.open_connection(0, build_worker(&successor, 11), READ_ONLY);
         fixture.close_connection(second, CloseCause::ClientWithoutWrites);
         fixture.close_connection(first, CloseCause::Hangup);
+        fixture.exited_workers.extend([10, 11].map(build_worker_process));
         let connection = fixture.open_connection(0, build_worker(&successor, 12), WRITABLE);
         fixture.close_connection(connection, CloseCause::Hangup);
+        fixture.exited_workers.push(build_worker_process(12));
         let connection = fixture.open_connection(0, successor.clone(), WRITABLE);
         fixture.close_connection(connection, CloseCause::Client);
         fixture.open_connection(0, build_worker(&successor, 13), expected);
+    }
+}
+
+#[test]
+fn worker_inherits_first_a_lost_attachment_and_then_that_of_the_writer() {
+    for (is_replaced, expected) in [(false, WRITABLE), (true, FENCED)] {
+        let (mut fixture, direct) = (Fixture::start(), Client::ByName(build_process(1)));
+        let earlier_writer = fixture.open_connection(0, direct.clone(), WRITABLE);
+        let reader = fixture.open_connection(0, build_worker(&direct, 10), READ_ONLY);
+        fixture.close_connection(earlier_writer, CloseCause::Client);
+        let writer = fixture.open_connection(0, build_worker(&direct, 11), WRITABLE);
+        fixture.close_connection(reader, CloseCause::Hangup);
+        fixture.close_connection(writer, CloseCause::Hangup);
+        fixture.exited_workers.extend([10, 11].map(build_worker_process));
+        if is_replaced {
+            let successor = fixture.open_connection(0, direct.clone(), WRITABLE);
+            fixture.close_connection(successor, CloseCause::Client);
+        }
+        fixture.open_connection(0, build_worker(&direct, 12), expected);
     }
 }

@@ -163,6 +163,8 @@ pub struct Connections {
     pub openings: BTreeMap<ConnectionId, Opening>,
     /// The host's bindings for the volume's name.
     pub bindings: Vec<Binding>,
+    /// The processes among `bindings` that have exited, while their forwarders run.
+    pub exited_workers: Vec<ProcessIdentity>,
     accepted: BTreeMap<ConnectionId, AcceptedConnection>,
     /// The implicit attachments whose processes have closed their last connections.
     disconnected_ids: BTreeSet<AttachmentId>,
@@ -181,15 +183,39 @@ impl Connections {
     }
 
     pub fn find_binding(&self, process: &ProcessIdentity) -> Option<&Binding> {
-        let mut bindings = self.bindings.iter().filter(|it| it.kind == BindingKind::Name);
-        bindings.find(|it| it.process.is_same_client(process))
+        self.select_binding(process, None)
+    }
+
+    /// Returns the own binding of `process`, or else the first that it can inherit from a worker.
+    fn select_binding(
+        &self,
+        process: &ProcessIdentity,
+        socket_id: Option<AttachmentId>,
+    ) -> Option<&Binding> {
+        let mut bindings = self.bindings.iter().filter(|it| it.get_socket_id() == socket_id);
+        let is_inheritable = |it: &&Binding| {
+            it.process.has_same_parent(process) && self.exited_workers.contains(&it.process)
+        };
+        let own = bindings.clone().find(|it| it.process.is_same_process(process));
+        own.or_else(|| bindings.find(is_inheritable))
+    }
+
+    /// A new worker may serve the guest of any exited one. So it first inherits a binding that has lost
+    /// the volume, and then that of a writer.
+    pub fn sort_bindings(&mut self, attachments: &Attachments) {
+        self.bindings.sort_by_key(|binding| match attachments.find_by_id(binding.id) {
+            Some(entry) if binding.kind != BindingKind::FormerSocketWriter => {
+                Some(!entry.is_writer())
+            }
+            _ => None,
+        });
     }
 
     /// Returns the id under which `process`, which has an opening connection, is attached or would be.
     pub fn get_process_id(&self, process: &ProcessIdentity) -> AttachmentId {
         let requests = self.openings.values().map(|opening| &opening.request);
         let mut own = requests
-            .filter(|it| matches!(&it.client, Client::ByName(it) if it.is_same_client(process)));
+            .filter(|it| matches!(&it.client, Client::ByName(it) if it.is_same_process(process)));
         let bound_id = self.find_binding(process).map(|binding| binding.id);
         bound_id.unwrap_or_else(|| own.next().expect("the process has an opening").new_id)
     }
@@ -243,7 +269,10 @@ impl Connections {
             return is_held.then_some(Err(Refusal::EarlierConnection));
         }
         let client = &opening.request.client;
-        let is_excluded = |process| !can_process_write(&self.bindings, entry.id, process);
+        let is_excluded = |process| {
+            let own = self.select_binding(process, Some(entry.id));
+            !can_process_write(&self.bindings, entry.id, own)
+        };
         let has_other_writer = self.has_other_writer(entry.id, client)
             || (entry.is_explicit() && client.get_process().is_some_and(is_excluded));
         Some(Ok(if has_other_writer && !is_shared { Access::ReadOnly } else { entry.access }))
@@ -271,33 +300,35 @@ impl Connections {
         former.iter().map(build_demoted_binding).collect()
     }
 
-    /// Returns the binding that the host must store first.
+    /// Returns the binding that the host must store first, and then the inherited one that it removes.
     pub fn accept_connection(
         &mut self,
         connection: ConnectionId,
         entry: &Attachment,
         access: Access,
-    ) -> Option<Binding> {
+    ) -> (Option<Binding>, Option<Binding>) {
         let Opening { request, .. } = self.openings.remove(&connection).expect("it is opening");
         let attachment = ListEntry { access, ..entry.build_list_entry() };
         let binding = request.client.build_binding(&attachment);
-        let (mut follows_interruption, mut follows_hangup) = (false, false);
+        let (mut follows_interruption, mut follows_hangup, mut inherited) = (false, false, None);
         if let Some(binding) = &binding {
             let mut siblings = self.accepted.values().filter(|it| it.has_binding(binding));
-            let former = self.bindings.iter().find(|it| binding.replaces_binding(it));
+            let former = self.select_binding(&binding.process, binding.get_socket_id());
+            inherited = former.filter(|it| !binding.replaces_binding(it)).cloned();
             let is_disconnected =
                 former.is_some_and(|it| it.kind == BindingKind::DisconnectedSocketWriter);
             follows_hangup = is_disconnected || siblings.clone().any(|it| it.follows_hangup);
             follows_interruption = former.is_some()
                 && !is_disconnected
                 && siblings.all(|sibling| sibling.follows_interruption);
-            self.bindings.retain(|other| !binding.replaces_binding(other));
+            self.bindings
+                .retain(|it| !binding.replaces_binding(it) && Some(it) != inherited.as_ref());
             self.bindings.push(binding.clone());
             self.disconnected_ids.remove(&entry.id);
         }
         let accepted = AcceptedConnection::new(request, attachment, follows_interruption);
         self.accepted.insert(connection, AcceptedConnection { follows_hangup, ..accepted });
-        binding
+        (binding, inherited)
     }
 
     pub fn describe_connection(
@@ -378,7 +409,7 @@ impl Connections {
     /// Ends `binding`, or with `is_replaceable` only its exclusion of other processes. The writers that
     /// it has replaced without a write get their bindings back.
     fn release_binding(&mut self, binding: Binding, is_replaceable: bool) -> Vec<Action> {
-        // The host stores it under the client's latest process.
+        // A restored connection lacks the `parent` of its process.
         let is_own = |it: &mut Binding| {
             binding.replaces_binding(it) && (it.id, &it.gateway) == (binding.id, &binding.gateway)
         };

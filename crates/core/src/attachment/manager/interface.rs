@@ -19,8 +19,8 @@ pub struct ProcessIdentity {
     pub pid: i32,
     /// Clock ticks between the boot and the start of the process.
     pub start_ticks: u64,
-    /// The `pid` and `start_ticks` of the ancestor of which this process is a forked worker. A
-    /// forwarder such as `socat` starts one for each connection of the same guest.
+    /// The `pid` and `start_ticks` of the forwarder of which this process is a worker. One such as
+    /// `socat` starts a worker for each connection of the same guest.
     #[serde(default)]
     pub parent: Option<(i32, u64)>,
 }
@@ -32,11 +32,9 @@ impl ProcessIdentity {
             == (&other.boot_id, other.pid, other.start_ticks)
     }
 
-    /// The workers that have the same `parent` share their bindings. That process has its own.
-    pub fn is_same_client(&self, other: &Self) -> bool {
-        self.is_same_process(other)
-            || (self.parent.is_some()
-                && (&self.boot_id, self.parent) == (&other.boot_id, other.parent))
+    /// Returns whether both are workers of one forwarder.
+    pub fn has_same_parent(&self, other: &Self) -> bool {
+        self.parent.is_some() && (&self.boot_id, self.parent) == (&other.boot_id, other.parent)
     }
 
     /// Returns the parent of a forked worker, and any other process itself.
@@ -47,7 +45,8 @@ impl ProcessIdentity {
 }
 
 /// The attachment that a host holds for a process. All gateways of the host share these. They outlast
-/// a gateway's crash, and end with the processes at a restart of the host.
+/// a gateway's crash, and end with the processes at a restart of the host. That of a forwarder's worker
+/// lasts while the forwarder runs, and passes to a later worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Binding {
     pub process: ProcessIdentity,
@@ -70,10 +69,15 @@ pub enum BindingKind {
 }
 
 impl Binding {
+    /// Returns `None` for the binding of a plain name.
+    pub(super) fn get_socket_id(&self) -> Option<AttachmentId> {
+        (self.kind != BindingKind::Name).then_some(self.id)
+    }
+
     /// A process has one binding for the name, and one for each explicit attachment.
     pub fn replaces_binding(&self, other: &Self) -> bool {
-        let get_socket_id = |it: &Self| (it.kind != BindingKind::Name).then_some(it.id);
-        self.process.is_same_client(&other.process) && get_socket_id(self) == get_socket_id(other)
+        self.process.is_same_process(&other.process)
+            && self.get_socket_id() == other.get_socket_id()
     }
 }
 

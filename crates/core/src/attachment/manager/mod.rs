@@ -158,6 +158,18 @@ impl AttachmentManager {
             self.schedule_read(now);
         }
         self.connections.bindings = bindings;
+        self.sort_bindings();
+    }
+
+    /// Accompanies `handle_bindings`, with those of its processes that only their forwarders outlast.
+    pub fn handle_exited_workers(&mut self, workers: Vec<ProcessIdentity>) {
+        self.connections.exited_workers = workers;
+    }
+
+    fn sort_bindings(&mut self) {
+        if let Some(record) = &self.record {
+            self.connections.sort_bindings(&record.attachments);
+        }
     }
 
     /// Returns whether only `handle_bindings` can show the exit of an attached process.
@@ -336,6 +348,7 @@ impl AttachmentManager {
         self.record = record;
         self.follow_owner(false);
         self.demote_socket_writers();
+        self.sort_bindings();
     }
 
     /// Updates `last_gateway_owner` from the record. `is_released` tells that its owner has left since.
@@ -390,9 +403,14 @@ impl AttachmentManager {
         if serial.as_ref().is_some_and(|serial| !entry.certificate_serials.contains(serial)) {
             self.schedule_read(now);
         }
-        let binding = self.connections.accept_connection(connection, entry, access);
+        let (binding, inherited) = self.connections.accept_connection(connection, entry, access);
         self.demote_socket_writers();
         self.actions.extend(binding.map(Action::Bind));
+        if let Some(inherited) = inherited {
+            self.actions.push_back(Action::Unbind(inherited));
+            // Another worker may have been admitted with the same binding.
+            self.schedule_read(now);
+        }
         let record = self.record.as_ref().expect("the attachment is in a record");
         let size_bytes = record.volume.size_bytes;
         self.actions.push_back(Action::Accept { connection, size_bytes, access });

@@ -7,14 +7,11 @@
 use super::{Binding, BindingKind, ProcessIdentity};
 use crate::id::AttachmentId;
 
-/// Returns whether `process` may write through the attachment `id` of a volume that is not shared.
-pub fn can_process_write(
-    bindings: &[Binding],
-    id: AttachmentId,
-    process: &ProcessIdentity,
-) -> bool {
+/// Returns whether a process with the binding `own` may write through the attachment `id` of a volume
+/// that is not shared.
+pub fn can_process_write(bindings: &[Binding], id: AttachmentId, own: Option<&Binding>) -> bool {
     let mut socket_bindings = bindings.iter().filter(|binding| binding.id == id);
-    match socket_bindings.clone().find(|binding| binding.process.is_same_client(process)) {
+    match own {
         Some(own) if own.kind != BindingKind::DisconnectedSocketWriter => {
             own.kind == BindingKind::SocketWriter
         }
@@ -34,7 +31,7 @@ pub fn demote_other_writers(
                 binding.kind,
                 BindingKind::SocketWriter | BindingKind::DisconnectedSocketWriter
             )
-            && !binding.process.is_same_client(writer)
+            && !binding.process.is_same_process(writer)
     });
     let demote = |binding: &mut Binding| {
         let demoted = build_demoted_binding(binding);
