@@ -10,10 +10,10 @@ use mirrorvol_core::id::Name;
 use mirrorvol_wire::credentials::Credentials;
 use prometheus_client::registry::Registry;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 use crate::{
-    Entry, Error, Event, Stored,
+    Entry, Error, Stored,
     cluster::ClusterMonitor,
     cluster_format::{LocalFormat, establish_format},
     compaction::{SpaceUsage, start_compactor},
@@ -26,7 +26,7 @@ use crate::{
         transport::{Priority, StartCheck, Transport},
         watch_stream::WatchStream,
     },
-    events::start_event_writer,
+    event_queue::{EventQueue, create_event_queue},
     registration::LeaseState,
     requests::{TrackedWrite, WriteKind, find_attempt},
     snapshot_lists::{
@@ -61,7 +61,7 @@ pub struct Client {
     pub(crate) local_format: Arc<LocalFormat>,
     /// The lease of this process's registration.
     pub(crate) lease: watch::Sender<LeaseState>,
-    pub(crate) events: mpsc::Sender<Event>,
+    pub(crate) events: EventQueue,
     /// The last known revision of the key `commit-guard`.
     pub(crate) commit_guard_revision: Arc<AtomicI64>,
     pub(crate) space_usage: watch::Receiver<SpaceUsage>,
@@ -85,13 +85,13 @@ impl Client {
         let start_check: StartCheck = |transport| Box::pin(establish_format(transport));
         let transport = Arc::new(Transport::new(endpoints, credentials, start_check)?);
         let priority = Priority::Urgent;
-        Ok(Self {
+        let client = Self {
             watch_stream: Arc::new(WatchStream::start(transport.clone())),
             cluster_monitor: Arc::new(ClusterMonitor::new(transport.clone())),
             credentials: credentials.clone(),
             local_format: Arc::default(),
             lease: watch::Sender::default(),
-            events: start_event_writer(Batcher::start(transport.clone(), Priority::Background)),
+            events: create_event_queue().0,
             commit_guard_revision: Arc::default(),
             space_usage: start_compactor(&transport),
             reads: Arc::new(Batcher::start(transport.clone(), priority)),
@@ -104,7 +104,10 @@ impl Client {
             is_idempotent: false,
             allocation_token: None,
             tracked_write: None,
-        })
+        };
+        let (events, event_writer) = create_event_queue();
+        tokio::spawn(event_writer.store_events(client.create_background_client()));
+        Ok(Self { events, ..client })
     }
 
     /// Returns a client for periodic work, whose batches never delay those of `self`.

@@ -7,21 +7,16 @@ use std::{
     cmp::Reverse,
     collections::{HashMap, HashSet},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    time::Duration,
 };
 
-use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     Client, Error,
     entry::{encode_value, format_key, format_prefix},
-    etcd::{
-        batch::Batcher,
-        messages::{KeyValue, RequestOp},
-    },
+    etcd::messages::{KeyValue, RequestOp},
     get_unix_time_ms,
 };
 
@@ -31,12 +26,6 @@ pub const MAX_EVENT_COUNT: usize = 50_000;
 const MAX_CONCURRENT_OPERATIONS: usize = 240;
 /// The longest cycle of events whose repetitions are omitted.
 const MAX_CYCLE_LENGTH: usize = 4;
-const MAX_QUEUED_EVENTS: usize = 2048;
-/// Events wait until none has arrived for this long, so that they are batched and follow the commits
-/// that writes wait for.
-const STORE_DELAY: Duration = Duration::from_millis(200);
-const MAX_STORE_DELAY_COUNT: usize = 8;
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -81,7 +70,7 @@ impl Event {
         }
     }
 
-    fn format_subject(&self) -> String {
+    pub(crate) fn format_subject(&self) -> String {
         match (&self.volume, &self.node) {
             (Some(volume), _) => format!("volume:{volume}"),
             (None, Some(node)) => format!("node:{node}"),
@@ -90,7 +79,7 @@ impl Event {
     }
 
     /// The hash of an operator's event includes its time, so it never counts as a repetition.
-    fn compute_hash(&self) -> u32 {
+    pub(crate) fn compute_hash(&self) -> u32 {
         let request = self.actor.as_ref().map(|actor| (actor, self.time_ms));
         let fields = (&self.source, &self.message, request);
         BuildHasherDefault::<DefaultHasher>::new().hash_one(fields) as u32
@@ -106,51 +95,10 @@ impl Event {
     }
 }
 
-/// Returns the queue of a task that stores events through `writes`.
-pub fn start_event_writer(writes: Batcher) -> mpsc::Sender<Event> {
-    let (sender, mut receiver) = mpsc::channel::<Event>(MAX_QUEUED_EVENTS);
-    tokio::spawn(async move {
-        while let Some(first) = receiver.recv().await {
-            wait_until_quiet(&receiver).await;
-            let rest = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_QUEUED_EVENTS);
-            // A client that is refused in a loop costs one write for each flush.
-            let mut seen_events = HashSet::new();
-            let mut events: Vec<_> = std::iter::once(first)
-                .chain(rest)
-                .filter(|event| seen_events.insert((event.format_subject(), event.compute_hash())))
-                .collect();
-            // A repeated put has the same key and value, so an unknown outcome needs no check.
-            let mut retry_delay = STORE_DELAY;
-            loop {
-                let puts = events.iter().map(|event| writes.execute_operation(event.build_put()));
-                let mut results = join_all(puts).await.into_iter();
-                events.retain(|_| results.next().is_some_and(|result| result.is_err()));
-                if events.is_empty() {
-                    break;
-                }
-                sleep(retry_delay).await;
-                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
-            }
-        }
-    });
-    sender
-}
-
-/// Returns early if the queue could overflow.
-async fn wait_until_quiet(receiver: &mpsc::Receiver<Event>) {
-    for _ in 0..MAX_STORE_DELAY_COUNT {
-        let previous_count = receiver.len();
-        sleep(STORE_DELAY).await;
-        if receiver.len() == previous_count || receiver.len() >= MAX_QUEUED_EVENTS / 8 {
-            return;
-        }
-    }
-}
-
 impl Client {
-    /// Stores `event` in the background. It is lost if the queue is full or the process ends first.
+    /// Stores `event` in the background. It is lost if the process ends first.
     pub fn publish_event(&self, event: Event) {
-        let _ = self.events.try_send(event);
+        self.events.push_event(event);
     }
 
     /// Returns once etcd has `events` in place of `replaced_event`. After a failed write, that event

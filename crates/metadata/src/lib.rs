@@ -18,6 +18,7 @@ mod election;
 mod entry;
 mod error;
 mod etcd;
+mod event_queue;
 mod events;
 mod host;
 mod load_reports;

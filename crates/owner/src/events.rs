@@ -50,7 +50,16 @@ impl EventReporter {
                 tokio::spawn(async move { metadata.request_witness_advance().await });
             }
         }
-        self.publish_report(Some(volume), describe_event(event));
+        let count = match event {
+            Event::CorruptionFound { blocks, .. } | Event::BlockRepaired { blocks } => {
+                blocks.get_count()
+            }
+            _ => 1,
+        };
+        let report = describe_event(event);
+        // The metric counts blocks, and `publish_report` adds only one.
+        self.events.get_or_create(&[("kind", report.kind)]).inc_by(count - 1);
+        self.publish_report(Some(volume), report);
     }
 
     pub fn report_status_change(&self, previous: &VolumeStatus, current: &VolumeStatus) {
@@ -139,12 +148,22 @@ fn describe_event(event: Event) -> Report {
             );
             ("history_discarded", Some(Warning), message, Some(node))
         }
-        Event::CorruptionFound { node, block } => {
-            let message = format!("block {block} of the replica on {node} is corrupt");
+        Event::CorruptionFound { node, blocks } => {
+            let message = match blocks.find_block() {
+                Some(block) => format!("block {block} of the replica on {node} is corrupt"),
+                None => format!(
+                    "{} more blocks of the replica on {node} were corrupt",
+                    blocks.get_count()
+                ),
+            };
             ("corruption_found", Some(Warning), message, Some(node))
         }
-        Event::BlockRepaired { block } => {
-            ("block_repaired", None, format!("repaired block {block}"), None)
+        Event::BlockRepaired { blocks } => {
+            let message = match blocks.find_block() {
+                Some(block) => format!("repaired block {block}"),
+                None => format!("repaired {} more blocks", blocks.get_count()),
+            };
+            ("block_repaired", None, message, None)
         }
         Event::ScrubFinished(result) => {
             let mut message = format!(

@@ -527,7 +527,10 @@ impl SnapshotReader {
         let blocks: Vec<_> = copies.iter().map(|&(_, block)| block).collect();
         for (node, block) in copies {
             if report_times.insert(node.clone(), now).is_none() {
-                process.events.report_event(&record.name, Event::CorruptionFound { node, block });
+                process.events.report_event(
+                    &record.name,
+                    Event::CorruptionFound { node, blocks: block.into() },
+                );
             }
         }
         let (metadata, name) = (process.metadata.clone(), record.name.clone());

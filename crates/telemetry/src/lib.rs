@@ -3,6 +3,7 @@
 mod endpoint;
 mod http_server;
 mod latency;
+mod log_limit;
 mod logging;
 mod readiness;
 

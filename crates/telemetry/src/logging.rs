@@ -5,6 +5,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
+use crate::log_limit::LogLimit;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogFormat {
@@ -50,6 +52,7 @@ pub fn initialize_logging(format: LogFormat, filter: &str) -> Result<(), Logging
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
     };
-    let subscriber = tracing_subscriber::registry().with(layer).with(targets);
+    let subscriber =
+        tracing_subscriber::registry().with(layer).with(LogLimit::default()).with(targets);
     subscriber.try_init().map_err(|_| LoggingError::AlreadyInitialized)
 }

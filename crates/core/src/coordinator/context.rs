@@ -1,7 +1,10 @@
 //! What every part of the coordinator needs: the configuration, the time and the action queue.
 
+mod block_events;
+
 use std::{collections::VecDeque, time::Duration};
 
+use self::block_events::BlockEvents;
 use super::{
     interface::{Action, CoordinatorConfig, Event},
     session::ReplicaSession,
@@ -26,6 +29,7 @@ pub struct Context {
     control_deadline: Duration,
     is_pass_needed: bool,
     attempt_count: u64,
+    block_events: BlockEvents,
 }
 
 impl Context {
@@ -39,6 +43,7 @@ impl Context {
             control_deadline: now,
             is_pass_needed: true,
             attempt_count: 0,
+            block_events: BlockEvents::default(),
         }
     }
 
@@ -58,6 +63,9 @@ impl Context {
     }
 
     pub fn push_action(&mut self, action: Action) {
+        if let Action::Close(_) | Action::Report(Event::ScrubFinished(_)) = action {
+            self.report_summaries(Duration::MAX);
+        }
         self.actions.push_back(action);
     }
 
@@ -67,7 +75,13 @@ impl Context {
     }
 
     pub fn report_event(&mut self, event: Event) {
-        self.push_action(Action::Report(event));
+        if self.block_events.admit_event(&event, self.now) {
+            self.push_action(Action::Report(event));
+        }
+    }
+
+    fn report_summaries(&mut self, time: Duration) {
+        self.actions.extend(self.block_events.take_summaries(time).map(Action::Report));
     }
 
     pub fn discard_completions(&mut self, client: u64) {
@@ -102,6 +116,7 @@ impl Context {
         let is_due = self.control_deadline <= self.now;
         if is_due {
             self.control_deadline = self.now + CONTROL_INTERVAL;
+            self.report_summaries(self.now);
         }
         is_due
     }

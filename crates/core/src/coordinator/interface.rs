@@ -176,9 +176,42 @@ pub enum Event {
     ReplayFinished { node: Name },
     WritesDiscarded { node: Name, path: String },
     HistoryDiscarded { node: Name },
-    CorruptionFound { node: Name, block: u64 },
-    BlockRepaired { block: u64 },
+    CorruptionFound { node: Name, blocks: ReportedBlocks },
+    BlockRepaired { blocks: ReportedBlocks },
     ScrubFinished(ScrubResult),
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum ReportedBlocks {
+    One {
+        block: u64,
+    },
+    /// Those that have followed the last event of this kind.
+    Further {
+        block_count: u64,
+    },
+}
+
+impl From<u64> for ReportedBlocks {
+    fn from(block: u64) -> Self {
+        Self::One { block }
+    }
+}
+
+impl ReportedBlocks {
+    pub fn find_block(self) -> Option<u64> {
+        match self {
+            Self::One { block } => Some(block),
+            Self::Further { .. } => None,
+        }
+    }
+
+    pub fn get_count(self) -> u64 {
+        match self {
+            Self::One { .. } => 1,
+            Self::Further { block_count } => block_count,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, thiserror::Error)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mirrorvol_core::{coordinator::CoordinatorConfig, record::VolumeRecord};
-use mirrorvol_metadata::{Client, Event, EventLevel};
+use mirrorvol_metadata::{Client, Event, EventLevel, MAX_EVENTS_PER_SUBJECT};
 
 use crate::{
     formats::mixed_versions::read_key,
@@ -150,4 +150,33 @@ fn separate_list_of_snapshots_follows_each_change_of_its_volume() {
     assert_eq!(count_snapshots(&cluster, "new"), SNAPSHOT_COUNT);
     cluster.run(&["volume", "delete", "new", "--yes", "--force"]);
     assert_eq!(read_list_revision(&cluster, "new"), None);
+}
+
+#[test]
+fn events_are_trimmed_without_a_controller_and_a_flood_displaces_no_other_volume() {
+    const VOLUME_COUNT: usize = 110;
+    let cluster = TestCluster::start(Topology::default());
+    cluster.kill(&["controller"]);
+    let client = cluster.connect_etcd();
+    let build_event = |volume: &str, index: usize| Event {
+        volume: volume.parse().ok(),
+        ..Event::new(EventLevel::Info, "test".parse().unwrap(), index.to_string())
+    };
+    let wait_for_count = |volume: &str, expected: usize| {
+        wait_until("the volume has the expected events", || {
+            let events =
+                Disk::block_on(client.list_events(volume.parse().ok().as_ref(), usize::MAX));
+            let count = events.unwrap().len();
+            (count == expected).then_some(()).ok_or((volume, count))
+        })
+    };
+    for index in 0..MAX_EVENTS_PER_SUBJECT + 20 {
+        Disk::block_on(client.store_event(&build_event("earlier", index))).unwrap();
+    }
+    for index in 0..VOLUME_COUNT * MAX_EVENTS_PER_SUBJECT {
+        client.publish_event(build_event(&format!("busy-{}", index % VOLUME_COUNT), index));
+    }
+    client.publish_event(build_event("quiet", 0));
+    wait_for_count("quiet", 1);
+    wait_for_count("earlier", MAX_EVENTS_PER_SUBJECT);
 }

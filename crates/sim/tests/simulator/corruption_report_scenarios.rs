@@ -1,5 +1,6 @@
 //! How many events a corrupt replica causes. Each is a line in the log, and most are writes to etcd.
 
+use mirrorvol_core::coordinator::Event;
 use mirrorvol_sim::{
     cluster::Notification,
     content::BLOCK_SECTORS,
@@ -23,12 +24,19 @@ fn count_scrub_events(corrupt_block_count: u64) -> usize {
     script.scrub_volume();
     assert_eq!(script.get_record().status.last_scrub.repaired_block_count, corrupt_block_count);
     let notifications = script.simulation.take_notifications();
-    notifications.iter().filter(|(_, it)| matches!(it, Notification::Reported(_))).count()
+    let events = Vec::from_iter(notifications.iter().filter_map(|(_, it)| match it {
+        Notification::Reported(event) => Some(event),
+        _ => None,
+    }));
+    let reported_counts = events.iter().map(|event| match event {
+        Event::BlockRepaired { blocks } => blocks.get_count(),
+        _ => 0,
+    });
+    assert_eq!(reported_counts.sum::<u64>(), corrupt_block_count);
+    events.len()
 }
 
-/// Known issue: each block has its own events, which displace all others from their queue.
 #[test]
-#[should_panic(expected = "each corrupt block is an event")]
 fn event_count_does_not_grow_with_the_corrupt_blocks_of_one_replica() {
     let [few_count, many_count] = [4, LONG_RUN_BLOCKS].map(count_scrub_events);
     assert!(many_count <= 2 * few_count, "each corrupt block is an event: {many_count} events");

@@ -322,7 +322,9 @@ impl Io {
         }
         for block in findings.invalid_blocks {
             let node = volume.get_replica(index).get_node().clone();
-            volume.get_context().report_event(Event::CorruptionFound { node, block });
+            volume
+                .get_context()
+                .report_event(Event::CorruptionFound { node, blocks: block.into() });
             if self.writes.get_repair_count() < writes::MAX_REPAIR_COUNT {
                 self.writes.start_repair(volume, &mut self.reads, block, Vec::new());
             } else {
@@ -541,7 +543,9 @@ impl Io {
                 self.writes.finish_repair(block);
                 if result.is_ok() {
                     self.scrubber.note_repair();
-                    volume.get_context().report_event(Event::BlockRepaired { block });
+                    volume
+                        .get_context()
+                        .report_event(Event::BlockRepaired { blocks: block.into() });
                 }
             }
         }

@@ -281,7 +281,9 @@ fn compare_copies(io: &mut InspectionIo, inspection: &Inspection, block: u64) {
     }
     let was_lost = io.losses.is_lost(block);
     for node in suspect_nodes.iter().filter(|_| !was_lost) {
-        io.volume.get_context().report_event(Event::CorruptionFound { node: node.clone(), block });
+        io.volume
+            .get_context()
+            .report_event(Event::CorruptionFound { node: node.clone(), blocks: block.into() });
     }
     // The data of a member that lost its checksum may match the checksum of another member.
     let has_checksum = |(_, copy): (_, StoredCopy)| copy.checksum != Checksum::LOST;
