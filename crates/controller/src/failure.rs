@@ -35,6 +35,7 @@ impl From<metadata::Error> for Failure {
             metadata::Error::Overloaded(_) | metadata::Error::TooManyRequests => {
                 ErrorCode::Overloaded
             }
+            metadata::Error::Contended { .. } => ErrorCode::Contended,
             metadata::Error::AttemptSuperseded => ErrorCode::RequestInProgress,
             metadata::Error::Interrupted(_) => ErrorCode::Interrupted,
             _ => ErrorCode::Unavailable,

@@ -489,5 +489,5 @@ fn format_deletion_guard_key(key: &str) -> String {
 }
 
 pub(crate) fn create_contention_error(key: &str) -> Error {
-    Error::Rejected(format!("{key} changed during each of {MAX_UPDATE_ATTEMPTS} attempts"))
+    Error::Contended { key: key.into(), attempt_count: MAX_UPDATE_ATTEMPTS }
 }

@@ -15,6 +15,8 @@ pub enum Error {
     Unavailable(String),
     #[error("etcd rejected the request: {0}")]
     Rejected(String),
+    #[error("{key} changed during each of {attempt_count} attempts to write it; try again")]
+    Contended { key: String, attempt_count: usize },
     /// The write will not happen later. The one that exceeds the quota may have been applied.
     #[error(
         "etcd has exceeded its space quota and refuses writes; compact and defragment it, and run \

@@ -1,6 +1,7 @@
 //! The HTTP server: its routes and authentication.
 
 mod access;
+mod admission;
 mod attachment_commands;
 mod attachment_requests;
 mod attachments;
@@ -181,7 +182,10 @@ fn build_router(context: Arc<Context>, verifier: TokenVerifier) -> Router {
             access::enforce_revocations,
         ))
         .route_layer(middleware::from_fn_with_state(context.clone(), refresh_view))
-        .route_layer(middleware::from_fn_with_state(context.clone(), wait_for_compaction))
+        .route_layer(middleware::from_fn_with_state(
+            (context.clone(), Arc::default()),
+            admission::admit_command,
+        ))
         .route_layer(middleware::from_fn_with_state(Arc::default(), apply_limits))
         .route_layer(middleware::from_fn_with_state(
             access_state.clone(),
@@ -216,18 +220,6 @@ async fn add_common_headers(
 async fn get_health(State(context): State<Arc<Context>>) -> Result<&'static str, Failure> {
     context.check_health().map_err(|reason| Failure::new(ErrorCode::Unavailable, reason))?;
     Ok("ok\n")
-}
-
-/// `apply_limits` bounds the number of requests, so this bounds the rate at which they fill etcd.
-async fn wait_for_compaction(
-    State(context): State<Arc<Context>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    if !request.method().is_safe() {
-        context.metadata.wait_for_compaction().await;
-    }
-    next.run(request).await
 }
 
 async fn refresh_view(

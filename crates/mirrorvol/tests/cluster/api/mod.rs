@@ -1,5 +1,6 @@
 //! The HTTP API, as a control plane uses it.
 
+mod contention;
 mod crashes;
 mod idempotency;
 mod labels;
