@@ -17,6 +17,10 @@ use mirrorvol_metadata::{Attempt, find_attempt, run_in_attempt};
 
 use crate::failure::Failure;
 
+/// Ends the attachments in an evacuation's targets. A controller of 0.2.0 stores none, which must not
+/// mean that the gateway had none.
+pub const COMPLETE_LIST_MARKER: AttachmentId = AttachmentId(0);
+
 pub struct VolumePin {
     /// The tags of `If-Match`, without their quotes. `None` accepts any volume.
     expected_tags: Option<Vec<String>>,
@@ -112,6 +116,13 @@ pub fn check_resolved_snapshot(name: &Name, id: Option<SnapshotId>) -> Result<()
 /// Returns false for an attachment that the snapshot got after the request's first attempt.
 pub fn is_resolved_attachment(id: AttachmentId) -> bool {
     find_attempt().is_none_or(|it| it.get_record().targets.attachment_ids.contains(&id))
+}
+
+/// Returns true for an attachment that the gateway of a resumed evacuation got after the first attempt.
+pub fn is_later_attachment(id: AttachmentId) -> bool {
+    find_attempt().is_some_and(|it| it.is_resumed())
+        && is_resolved_attachment(COMPLETE_LIST_MARKER)
+        && !is_resolved_attachment(id)
 }
 
 /// Fails if `node` has got `disk_id` after the request's first attempt.

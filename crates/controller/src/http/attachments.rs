@@ -29,7 +29,7 @@ use super::{
     snapshot_attachments::end_gateway_attachments,
     volume_state::{check_backup_complete, read_status, wait_for_record},
 };
-use crate::{context::Context, failure::Failure};
+use crate::{context::Context, failure::Failure, pin::is_later_attachment};
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
@@ -140,11 +140,19 @@ async fn evacuate_gateway(
     State(context): State<Arc<Context>>,
     Path(gateway): Path<Name>,
 ) -> Reply<EvacuatedGateway> {
-    context.metadata.check_cluster().await?;
+    let continuity = context.metadata.check_cluster().await?;
+    // Its committed list shows that the clients of the request's first attempt have ended.
+    let has_only_later_attachments = |record: &VolumeRecord| {
+        record.attachments.has_gateway(&gateway)
+            && record.attachments.iter_on_gateway(&gateway).all(|it| is_later_attachment(it.id))
+            && record.is_list_committed()
+            && continuity.covers_record(record)
+    };
     // It is reported last, so that the volumes with current records are evacuated.
     let refusal = context.check_all_records_current().err();
     // No record shows whose attachments an unconfirmed change has ended, so each such one is checked.
     let volumes: Vec<_> = (context.watcher.read_state().view.volumes.values())
+        .filter(|stored| !has_only_later_attachments(&stored.record))
         .map(|stored| (&stored.record, stored.record.attachments.has_gateway(&gateway)))
         .filter(|&(record, is_attached)| {
             is_attached

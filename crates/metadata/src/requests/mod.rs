@@ -70,7 +70,7 @@ pub struct RequestTargets {
     /// One for each name of a volume, in the request's order. The names would exceed etcd's size limit.
     pub volume_ids: Vec<Option<VolumeId>>,
     pub snapshot_id: Option<SnapshotId>,
-    /// The attachments that the snapshot had.
+    /// The attachments that the snapshot or the evacuated gateway had.
     pub attachment_ids: Vec<AttachmentId>,
     /// The disk with which the node had last registered.
     pub disk_id: Option<DiskId>,

@@ -471,9 +471,7 @@ fn command_repeats_a_change_whose_controller_has_crashed() {
     }
 }
 
-/// Known issue: the request's record does not list the attachments that its first attempt found.
 #[test]
-#[should_panic(expected = "the resumed evacuation has ended a later attachment")]
 fn resumed_evacuation_spares_an_attachment_that_followed_its_first_attempt() {
     let cluster = TestCluster::start(Topology::default());
     let (interrupt_request, api) = (install_interrupter(&cluster), Api::new(&cluster, CONTROLLER));
@@ -487,4 +485,5 @@ fn resumed_evacuation_spares_an_attachment_that_followed_its_first_attempt() {
     assert_eq!(api.send_until_final(&evacuation).status, 200);
     let ids = read_attachment_ids(&api, "later");
     assert_ne!(ids, json!([]), "the resumed evacuation has ended a later attachment");
+    assert_eq!(read_attachment_ids(&api, "earlier"), json!([]));
 }
