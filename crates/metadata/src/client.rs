@@ -36,6 +36,8 @@ use crate::{
 };
 
 const PAGE_KEY_COUNT: i64 = 2000;
+/// A value can have 40 KB, and a page that takes over a second is requested again.
+const PAGE_VALUE_COUNT: i64 = 128;
 /// The status writes of one process fall due together, on several threads. Each keeps its volume's
 /// commit waiting, so this is short.
 const STATUS_LINGER: Duration = Duration::from_millis(3);
@@ -375,7 +377,7 @@ impl Client {
         let mut request = RangeRequest {
             key: prefix.into(),
             range_end: get_prefix_end(prefix),
-            limit: PAGE_KEY_COUNT,
+            limit: if keys_only { PAGE_KEY_COUNT } else { PAGE_VALUE_COUNT },
             revision,
             keys_only,
         };

@@ -1,11 +1,5 @@
 //! Bounds etcd's history by its size. Each process does that for its own writes, so it needs no
 //! controller, and an idle process sends nothing.
-//!
-//! | share of the quota in use | effect |
-//! | --- | --- |
-//! | 1/8 | The history is compacted, apart from its last `RETENTION` to `3 * RETENTION` |
-//! | 2/8 | Commands wait for that compaction |
-//! | 3/8 | `POLL_INTERVAL` replaces `RETENTION` |
 
 use std::{
     sync::{Arc, Weak},
@@ -28,8 +22,6 @@ use crate::{
 
 /// A process reads etcd's size each time that it has written this much.
 const CHECK_INTERVAL_BYTES: u64 = 1 << 20;
-/// The pages of a listing and the start of a watch need the recent history.
-const RETENTION: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Present values can exceed the threshold by themselves, and only a command deletes those.
 const MAX_COMMAND_DELAY: Duration = Duration::from_secs(5);
@@ -38,13 +30,27 @@ const QUOTA_METRIC_PREFIX: &str = "etcd_server_quota_backend_bytes ";
 const DEFAULT_QUOTA_BYTES: u64 = 2 << 30;
 const QUOTA_VALIDITY: Duration = Duration::from_mins(1);
 
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+/// Each level after `Low` starts at a further eighth of the quota.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum SpaceUsage {
-    #[default]
     Low,
+    /// The history is compacted.
     Elevated,
+    /// Commands wait for the compaction.
     High,
     Critical,
+}
+
+impl SpaceUsage {
+    /// The pages of a listing and the start of a watch need the recent history. Under continuous
+    /// writes, etcd holds one to three times this much.
+    fn get_retention(self) -> Duration {
+        match self {
+            Self::Low | Self::Elevated => Duration::from_secs(15),
+            Self::High => Duration::from_secs(5),
+            Self::Critical => POLL_INTERVAL,
+        }
+    }
 }
 
 /// Starts a task that ends with `transport`. Returns the usage during a compaction, and else `Low`.
@@ -99,11 +105,11 @@ impl Compactor {
 
     /// Returns etcd's revision at the end of the wait.
     async fn wait_for_retention(&mut self, transport: &Transport) -> Result<i64, Error> {
-        let deadline = Instant::now() + RETENTION;
+        let start_time = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
             let (usage, revision) = self.read_usage(transport).await?;
-            if usage == SpaceUsage::Critical || Instant::now() >= deadline {
+            if start_time.elapsed() >= usage.get_retention() {
                 return Ok(revision);
             }
         }
