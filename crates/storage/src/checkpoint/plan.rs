@@ -19,7 +19,7 @@ use crate::{
     table::{MergeQuota, TableWork},
 };
 
-/// Longer zero ranges are split, which bounds the space that one of them may allocate.
+/// Longer ranges that stay allocated are split, which bounds the space that one step may need.
 const MAX_ZERO_BLOCKS: u64 = 1 << 18;
 /// With a larger set of unpunched blocks, the checkpoint punches the new ones itself. Any set of
 /// a volume of 250 GB fits.
@@ -156,8 +156,10 @@ impl Checkpoint {
                 written.for_each(|(&block, _)| deferred_blocks.remove_range(block..block + 1));
                 continue;
             }
-            for start in blocks.clone().step_by(MAX_ZERO_BLOCKS as usize) {
-                let range = locate_blocks(file, start..blocks.end.min(start + MAX_ZERO_BLOCKS));
+            // One step punches a hole of any length, such as the new part of a grown image.
+            let step_blocks = if keep_allocated { MAX_ZERO_BLOCKS } else { blocks.end };
+            for start in blocks.clone().step_by(step_blocks as usize) {
+                let range = locate_blocks(file, start..blocks.end.min(start + step_blocks));
                 let zero = Operation::ZeroPrefix { file, ranges: vec![range], keep_allocated };
                 self.add_operation(Stage::ZeroRanges, zero);
             }

@@ -71,6 +71,15 @@ impl Step {
         }
     }
 
+    /// Returns the part of its cost that one submission incurs. A zero range returns after a short
+    /// time, however long it is.
+    pub fn get_paced_bytes(&self) -> u64 {
+        match self.work {
+            Work::Operation(Operation::ZeroPrefix { .. }) => self.get_in_flight_bytes(),
+            _ => self.cost_bytes,
+        }
+    }
+
     /// Returns what remains of a step that has completed with `result`, with its share of the cost.
     pub fn build_remainder(&self, mut result: Bytes) -> Option<Self> {
         let Work::Operation(Operation::ZeroPrefix { file, ref ranges, keep_allocated }) = self.work
@@ -79,10 +88,10 @@ impl Step {
         };
         let [range] = &ranges[..] else { unreachable!("a checkpoint zeroes one range at a time") };
         let remainder = Some(result.get_u64_le()..range.end).filter(|it| !it.is_empty())?;
-        let cost_bytes =
-            self.cost_bytes * (remainder.end - remainder.start) / (range.end - range.start);
+        let cost_bytes = u128::from(self.cost_bytes) * u128::from(remainder.end - remainder.start)
+            / u128::from(range.end - range.start);
         let zero = Operation::ZeroPrefix { file, ranges: vec![remainder], keep_allocated };
-        Some(Self { work: Work::Operation(zero), cost_bytes })
+        Some(Self { work: Work::Operation(zero), cost_bytes: cost_bytes as u64 })
     }
 
     pub fn is_sync(&self) -> bool {

@@ -216,6 +216,7 @@ impl Engine {
         if state.bytes_outside_image >= self.config.get_early_checkpoint_bytes() {
             self.is_checkpoint_requested |=
                 state.frozen.as_ref().is_none_or(|it| it.files.block_count < end_block);
+            self.running.iter_mut().for_each(|running| running.is_awaited = true);
         }
         false
     }

@@ -40,6 +40,8 @@ pub struct CheckpointPacer {
     /// The node has done I/O for a resync since the last sample.
     has_resync_io: bool,
     resync_pause_end: Duration,
+    /// The fill level has started the last checkpoint, so its time is unrelated to other nodes'.
+    pub is_staggered: bool,
 }
 
 /// The limit on the steps of a checkpoint.
@@ -79,14 +81,16 @@ impl CheckpointPacer {
         }
     }
 
-    /// `lag` is below `MAX_PACED_LAG`.
-    pub fn choose_rate(&self, lag: u64) -> Rate {
-        let (resync_pause_end, backoff) = (self.resync_pause_end, self.backoff);
+    /// `lag` is below `MAX_PACED_LAG`. The checkpoint yields only until `yield_end`, and not to a
+    /// resync if it `is_awaited` by one.
+    pub fn choose_rate(&self, lag: u64, yield_end: Duration, is_awaited: bool) -> Rate {
+        let resync_pause_end = if is_awaited { Duration::ZERO } else { self.resync_pause_end };
+        let backoff = if self.last_sample.0 < yield_end { self.backoff } else { 0.0 };
         let headroom = 1.0 - lag as f64 / MAX_PACED_LAG as f64;
         let (pause_end, fill_rate, share) = match lag {
             0 => (self.pause_end.max(resync_pause_end), self.fill_rate, 1.0 - backoff),
             _ => (self.pause_end, self.fill_rate * MIN_RATE_FRACTION / headroom, 1.0),
         };
-        Rate { pause_end, fill_rate, share }
+        Rate { pause_end: pause_end.min(yield_end), fill_rate, share }
     }
 }

@@ -1,13 +1,13 @@
 //! When checkpoints start, how fast they run, and when writers must wait for them.
 //!
-//! Changes collect in the active overlays. When those are half full, a checkpoint freezes and applies
+//! Changes collect in the active overlays. When those are a quarter full, a checkpoint freezes and applies
 //! them while new ones fill. It runs in proportion to that fill, at the rate of `pacing.rs`, and may
-//! spend the other half on pauses. Beyond that, appends are admitted in proportion to its progress,
+//! spend the rest on pauses. Beyond that, appends are admitted in proportion to its progress,
 //! so overload slows writers evenly too.
 //!
 //! Invariant: whenever an append is refused for lack of progress, the checkpoint is behind schedule.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use mirrorvol_core::store::{LogIndex, StoreHealth};
 
@@ -24,8 +24,13 @@ use crate::{
     table::MergeQuota,
 };
 
-/// The lowest fill level at which a checkpoint starts.
-const MIN_START_FILL: u64 = FULL / 2;
+/// The fill level at which a checkpoint starts, unless the log or the overlay is small.
+const START_FILL: RangeInclusive<u64> = FULL / 4..=FULL / 2;
+/// Within that range it waits for this much for each replica, whose stamp and sync cost as much as
+/// a tenth of it.
+const START_BYTES_PER_REPLICA: u64 = 1 << 20;
+/// The least that a checkpoint with a random start covers.
+const MIN_STAGGERED_BYTES: u64 = 512 << 10;
 /// How far the fill level may run ahead of a checkpoint's schedule before writers wait.
 const MAX_LAG: u64 = FULL * 20 / 100;
 /// The lag at which a checkpoint runs at full speed, and a resync gets only its credit.
@@ -41,6 +46,8 @@ const MAX_NEW_REPLICA_BYTES: u64 = 4 << 20;
 
 /// A checkpoint starts at most this many `idle_timeout`s after a trim.
 const TRIM_DELAY_MULTIPLE: u32 = 3;
+/// A checkpoint yields for at most this many `idle_timeout`s.
+const YIELD_TIME_MULTIPLE: u32 = 6;
 
 /// While no checkpoint can finish, the last `log_bytes` over this are kept for deletions.
 const DELETION_LOG_DIVISOR: u64 = 32;
@@ -68,6 +75,11 @@ pub(super) struct RunningCheckpoint {
     slack_fill: u64,
     /// The growth of the fill level during which it should run.
     target_fill: u64,
+    /// It yields to nothing from the earliest of these on. `continue_checkpoint` sets `yield_end`.
+    trim_deadline: Option<Duration>,
+    yield_end: Option<Duration>,
+    /// A resync logs its blocks until this checkpoint or the next has created an image.
+    pub is_awaited: bool,
     /// When its last step was due, and that step's cost.
     last_step: (Duration, u64),
     /// Set while it waits for nothing but the time of its next step.
@@ -134,11 +146,28 @@ impl Engine {
         memory_level.max(log_level).max(reserved_level)
     }
 
+    fn convert_to_fill(&self, bytes: u64) -> u64 {
+        bytes * FULL / (self.config.overlay_bytes / 2).min(self.config.get_checkpoint_log_bytes())
+    }
+
     /// Returns the fill level at which a checkpoint starts. A small log or overlay has no slack.
     fn get_start_fill(&self) -> u64 {
-        let full_bytes =
-            (self.config.overlay_bytes / 2).min(self.config.get_checkpoint_log_bytes());
-        (self.config.min_checkpoint_bytes * FULL / full_bytes).clamp(MIN_START_FILL, FULL)
+        let replica_bytes = self.replicas.states.len() as u64 * START_BYTES_PER_REPLICA;
+        let min_fill =
+            self.convert_to_fill(replica_bytes).clamp(*START_FILL.start(), *START_FILL.end());
+        self.convert_to_fill(self.config.min_checkpoint_bytes).clamp(min_fill, FULL)
+    }
+
+    /// Nodes whose writes began together would also checkpoint together. So the first checkpoint
+    /// that the fill level starts comes at a random point, from a quarter of the usual level on.
+    fn has_start_fill(&self) -> bool {
+        let (fill_level, start_fill) = (self.get_fill_level(), self.get_start_fill());
+        let min_fill = (start_fill / 4).max(self.convert_to_fill(MIN_STAGGERED_BYTES));
+        fill_level >= start_fill
+            || !self.pacer.is_staggered && fill_level >= min_fill && {
+                let random = self.hasher.compute_digest(&self.next_checkpoint_number.to_le_bytes());
+                fill_level >= min_fill + random as u64 % (start_fill - min_fill)
+            }
     }
 
     pub(super) fn handle_step(&mut self, step: Step, result: OperationResult, now: Duration) {
@@ -197,7 +226,7 @@ impl Engine {
                 self.config.log_bytes
             ));
         } else if self.running.is_none()
-            && (self.get_fill_level() >= self.get_start_fill()
+            && (self.has_start_fill()
                 || self.replicas.new_replica_bytes >= MAX_NEW_REPLICA_BYTES
                 || is_idle
                 || self.is_checkpoint_requested
@@ -214,17 +243,19 @@ impl Engine {
 
     pub(super) fn begin_checkpoint(&mut self) {
         self.close_install_batches();
+        self.pacer.is_staggered = self.has_start_fill();
         // After a crash one checkpoint covers the log of two, which leaves less room.
         let target_fill = MAX_TOTAL_FILL.saturating_sub(self.get_fill_level()).min(FULL);
         // Installs take twice the bandwidth until a checkpoint has created their image.
-        let target_fill = match std::mem::take(&mut self.is_checkpoint_requested) {
+        let is_awaited = std::mem::take(&mut self.is_checkpoint_requested);
+        let target_fill = match is_awaited {
             true => target_fill.min(MAX_LAG + 2 * self.get_fill_level()),
             false => target_fill,
         };
         let end_fill = target_fill.saturating_sub(MAX_LAG);
         // A small checkpoint may still have much work on tables and trims.
-        let target_fill =
-            end_fill.min(self.get_fill_level().max(MIN_START_FILL) * (FULL - MAX_LAG) / FULL);
+        let work_fill = self.get_fill_level().max(self.get_start_fill().min(*START_FILL.end()));
+        let target_fill = end_fill.min(work_fill * (FULL - MAX_LAG) / FULL);
         let stamp = Stamp { number: self.next_checkpoint_number, cursor: self.log.close_entries() };
         let anchor = self.log.append_anchor();
         let watermark =
@@ -252,6 +283,9 @@ impl Engine {
             overlay_bytes: std::mem::take(&mut self.replicas.active_bytes),
             slack_fill: end_fill - target_fill,
             target_fill,
+            trim_deadline: self.trim_deadline,
+            yield_end: None,
+            is_awaited,
             last_step: (Duration::ZERO, 0),
             deadline: None,
         });
@@ -267,6 +301,7 @@ impl Engine {
         self.retry_deadline.take_if(|deadline| *deadline <= now);
         let Some(mut running) = self.running.take() else { return };
         running.deadline = None;
+        running.yield_end.get_or_insert(now + self.config.idle_timeout * YIELD_TIME_MULTIPLE);
         if self.can_continue(&running) {
             let Pace { window_bytes, bytes_per_second, pause_end } = self.choose_pace(&running);
             let get_due_time = |(time, cost_bytes): (Duration, u64)| {
@@ -279,7 +314,7 @@ impl Engine {
                 && let Some(step) = running.checkpoint.poll_step(window_bytes)
             {
                 let time = get_due_time(running.last_step).max(now.saturating_sub(MAX_STEP_CREDIT));
-                running.last_step = (time, step.cost_bytes);
+                running.last_step = (time, step.get_paced_bytes());
                 self.start_step(step);
             }
             if !running.checkpoint.has_steps_in_flight() {
@@ -378,7 +413,11 @@ impl Engine {
         if lag >= MAX_PACED_LAG {
             return Pace { window_bytes, ..unlimited };
         }
-        let Rate { pause_end, fill_rate, share } = self.pacer.choose_rate(lag);
+        // Only written bytes raise the lag, so light writes alone would never end the pauses.
+        let yield_ends = [running.yield_end, running.trim_deadline, self.trim_deadline];
+        let yield_end = yield_ends.into_iter().flatten().min().unwrap_or_default();
+        let Rate { pause_end, fill_rate, share } =
+            self.pacer.choose_rate(lag, yield_end, running.is_awaited);
         let cost_bytes = running.checkpoint.get_total_cost_bytes() as f64;
         let bytes_per_second = (fill_rate * cost_bytes / running.target_fill as f64)
             .max(self.config.min_apply_bytes_per_second as f64);

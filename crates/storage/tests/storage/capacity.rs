@@ -1,5 +1,7 @@
 //! Backpressure, a full file system, and the cost of idle and large replicas.
 
+use std::time::Duration;
+
 use mirrorvol_core::{
     bitmap::{BlockSet, Changes, MAX_ADOPTED_BYTES, PeerDirtySet, REGION_BLOCKS, RegionSet},
     block::{BLOCK_BYTES, Extent, MAX_MESSAGE_BLOCKS, MAX_VOLUME_BYTES},
@@ -179,9 +181,10 @@ fn finish_checkpoints(store: &mut TestStore, count: u64) {
 
 #[test]
 fn first_checkpoint_of_a_replica_starts_early() {
-    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(64 << 20), 1);
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(256 << 20), 1);
     store.create_replica(VOLUME, 64);
-    for _ in 0..48 {
+    // The fill level would start one from 6 MiB on.
+    for _ in 0..23 {
         store.write_blocks(VOLUME, 0..64);
         store.complete_operations();
     }
@@ -194,19 +197,30 @@ fn checkpoint_keeps_step_with_writers_and_finishes_without_them() {
     const FROZEN_BYTES: u64 = OVERLAY_BYTES / 4;
     const ACTIVE_BYTES: u64 = OVERLAY_BYTES / 2;
     const WRITE_BYTES: u64 = MAX_MESSAGE_BLOCKS * BLOCK_BYTES as u64;
-    let config =
-        StorageConfig { overlay_bytes: OVERLAY_BYTES, log_bytes: 96 << 20, ..Default::default() };
+    let config = StorageConfig {
+        overlay_bytes: OVERLAY_BYTES,
+        log_bytes: 96 << 20,
+        min_checkpoint_bytes: FROZEN_BYTES,
+        ..Default::default()
+    };
     let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
     store.create_replica(VOLUME, OVERLAY_BYTES / BLOCK_BYTES as u64);
-    store.write_blocks(VOLUME, 0..1);
+    // Only the first checkpoint starts at a random fill level.
+    let extent = Extent::from_range(0..MAX_MESSAGE_BLOCKS);
+    for _ in 0..FROZEN_BYTES / WRITE_BYTES {
+        let blocks = store.generate_blocks(VOLUME, &[extent], 0);
+        store.append_write(VOLUME, extent, Content::Data(blocks));
+    }
     store.complete_operations();
     finish_checkpoints(&mut store, 1);
-    let start_time = store.now;
+    store.now += Duration::from_secs(3600);
+    store.complete_operations();
+    let (start_time, old_bytes) = (store.now, store.engine.get_statistics().applied_bytes);
     for index in 0..(FROZEN_BYTES + ACTIVE_BYTES * 3 / 4) / WRITE_BYTES {
         store.write_blocks(VOLUME, index * MAX_MESSAGE_BLOCKS..(index + 1) * MAX_MESSAGE_BLOCKS);
         store.complete_operations();
         let written_bytes = ((index + 1) * WRITE_BYTES).saturating_sub(FROZEN_BYTES);
-        let applied_bytes = store.engine.get_statistics().applied_bytes;
+        let applied_bytes = store.engine.get_statistics().applied_bytes - old_bytes;
         // No time passes, so these writes are one burst, which the checkpoint follows at a distance.
         let scheduled_bytes =
             written_bytes.saturating_sub(ACTIVE_BYTES * (40 + 12) / 100) * 100 / 80;

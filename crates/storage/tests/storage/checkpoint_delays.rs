@@ -64,9 +64,7 @@ fn is_trim_freed_after_growth(size_bytes: u64) -> bool {
     store.is_trim_freed()
 }
 
-/// Known issue: the checkpoint paces the zeroing of the new range, although that is a hole.
 #[test]
-#[should_panic(expected = "the growth delays the freeing")]
 fn trim_frees_its_space_after_a_large_growth_of_another_volume() {
     assert!(is_trim_freed_after_growth(1 << 30));
     assert!(is_trim_freed_after_growth(4 << 40), "the growth delays the freeing");
@@ -83,9 +81,7 @@ fn is_trim_freed_beside_writer(commit_time: Duration) -> bool {
     store.is_trim_freed()
 }
 
-/// Known issue: each commit of over 5 ms renews the checkpoint's pause.
 #[test]
-#[should_panic(expected = "slow commits delay the freeing")]
 fn trim_frees_its_space_beside_a_light_writer_on_a_disk_with_slow_commits() {
     assert!(is_trim_freed_beside_writer(Duration::from_millis(1)));
     assert!(

@@ -304,7 +304,10 @@ fn measure_scattered_installs(operation_time: Duration) -> (u64, usize) {
     let (start_time, mut installed_count, mut sync_count, mut max_count) = (store.now, 0, 0, 0);
     while installed_count < 4000 || !store.engine.poll_install_durability(VOLUME) {
         while installed_count < ((store.now - start_time).as_micros() as u64 / 500).min(4000) {
-            install_blocks(&mut store, Extent::from_block(2 * installed_count), 0);
+            let extents = vec![Extent::from_block(2 * installed_count)];
+            let blocks = store.generate_blocks(VOLUME, &extents, 0);
+            // The model would keep a copy of its state for each.
+            store.engine.append_record(VOLUME, ReplicaRecord::Install { extents, blocks });
             installed_count += 1;
         }
         store.drive();

@@ -1,9 +1,11 @@
-//! A checkpoint follows the mean rate of the writes, not their bursts, and yields to slow commits.
+//! A checkpoint follows the mean rate of the writes, not their bursts, and yields to slow commits
+//! and to resyncs.
 
 use std::time::Duration;
 
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent},
+    format::Format,
     id::VolumeId,
     replica::ReplicaRecord,
     store::Store,
@@ -131,30 +133,104 @@ fn installs_get_a_share_of_the_writes_while_a_checkpoint_is_behind_its_schedule(
     );
 }
 
-/// Returns the log bytes that steady writes use before the first image write of a checkpoint.
-fn measure_checkpoint_start_bytes(log_bytes: u64) -> u64 {
+/// Returns the log bytes that steady writes use before the first image write of each of the first
+/// two checkpoints that they start.
+fn measure_checkpoint_start_bytes(log_bytes: u64, seed: u64) -> [u64; 2] {
     let config = StorageConfig { log_bytes, ..StorageConfig::default() };
-    let mut store = TestStore::open(SimulatedDisk::new(1), config, 1);
+    let mut store = TestStore::open(SimulatedDisk::new(seed), config, seed);
     store.create_replica(VOLUME, WRITE_BLOCKS);
     store.write_blocks(VOLUME, 0..1);
     // The first checkpoint of a replica starts early in any case.
-    while store.engine.get_statistics().checkpoint_count == 0 {
-        run_interval(&mut store, 0);
-    }
-    let old_statistics = store.engine.get_statistics();
-    while store.engine.get_statistics().applied_bytes == old_statistics.applied_bytes {
-        store.write_blocks(VOLUME, 0..WRITE_BLOCKS);
-        store.now += Duration::from_millis(20);
-        store.complete_operations();
-    }
-    store.engine.get_statistics().committed_bytes - old_statistics.committed_bytes
+    [1, 2].map(|checkpoint_count| {
+        while store.engine.get_statistics().checkpoint_count < checkpoint_count {
+            run_interval(&mut store, 0);
+        }
+        let old_statistics = store.engine.get_statistics();
+        while store.engine.get_statistics().applied_bytes == old_statistics.applied_bytes {
+            store.write_blocks(VOLUME, 0..WRITE_BLOCKS);
+            store.now += Duration::from_millis(20);
+            store.complete_operations();
+        }
+        store.engine.get_statistics().committed_bytes - old_statistics.committed_bytes
+    })
 }
 
 #[test]
 fn checkpoint_starts_early_only_if_it_is_large() {
     // A full checkpoint covers three eighths of the log.
-    for (log_mib, expected_mib) in [(8, 3), (32, 8), (64, 12)] {
-        let start_mib = measure_checkpoint_start_bytes(log_mib << 20) >> 20;
-        assert_eq!(start_mib, expected_mib, "log_mib={log_mib}");
+    for (log_mib, expected_mib) in [(8, 3), (32, 8), (128, 12)] {
+        let [_, start_bytes] = measure_checkpoint_start_bytes(log_mib << 20, 1);
+        assert_eq!(start_bytes >> 20, expected_mib, "log_mib={log_mib}");
+    }
+}
+
+#[test]
+fn nodes_with_equal_writes_start_their_checkpoints_at_different_times() {
+    let mut node_counts = [0; 3];
+    for seed in 0..30 {
+        let [first_bytes, usual_bytes] = measure_checkpoint_start_bytes(8 << 20, seed);
+        let quarter = (4 * first_bytes / usual_bytes).clamp(1, 3);
+        node_counts[quarter as usize - 1] += 1;
+    }
+    assert!(node_counts.iter().all(|&count| count >= 4), "{node_counts:?}");
+}
+
+/// Returns the image writes of each of 400 intervals. `start_interval` runs before the first 200.
+fn run_beside_resync(
+    mut store: TestStore,
+    mut start_interval: impl FnMut(&mut TestStore),
+) -> Vec<u64> {
+    let run_interval = |index| {
+        if index < 200 {
+            start_interval(&mut store);
+        }
+        let old_bytes = store.engine.get_statistics().direct_bytes;
+        let applied_bytes = run_interval(&mut store, 4);
+        assert!(store.engine.has_capacity() && store.engine.is_on_schedule(), "index={index}");
+        applied_bytes - (store.engine.get_statistics().direct_bytes - old_bytes)
+    };
+    (0..400).map(run_interval).collect()
+}
+
+/// The writes of 10 s fill two fifths of an overlay.
+#[track_caller]
+fn assert_checkpoints_were_deferred(applied_bytes: &[u64]) {
+    assert_eq!(applied_bytes[1..100].iter().sum::<u64>(), 0);
+    assert!(applied_bytes[..200].iter().sum::<u64>() > 0, "the deferral has no limit");
+    let written_bytes = 20 * 4 * WRITE_BLOCKS * BLOCK_LENGTH;
+    let sums = Vec::from_iter(applied_bytes.chunks(20).map(|it| it.iter().sum::<u64>()));
+    assert!(sums.iter().all(|&sum| sum <= 2 * written_bytes), "{sums:?} for {written_bytes}");
+}
+
+#[test]
+fn source_of_a_resync_defers_its_checkpoint_and_then_catches_up_without_a_burst() {
+    let applied_bytes =
+        run_beside_resync(create_busy_store(), |store| store.engine.defer_checkpoints());
+    assert_checkpoints_were_deferred(&applied_bytes);
+}
+
+#[test]
+fn target_of_a_resync_defers_its_checkpoint_and_then_catches_up_without_a_burst() {
+    let mut store = create_busy_store();
+    store.config.active_format.raise(Format::NEWEST);
+    let stream_start = store.get_state()[&VOLUME].replica.stream_sequence;
+    store.append_record(VOLUME, ReplicaRecord::BeginResync { stream_start, generation: None });
+    let applied_bytes = run_beside_resync(store, |store| {
+        let extents = vec![Extent::from_block(store.random.u64(0..WRITE_BLOCKS << 16))];
+        let blocks = store.generate_blocks(VOLUME, &extents, 0);
+        store.append_record(VOLUME, ReplicaRecord::Install { extents, blocks });
+    });
+    assert_checkpoints_were_deferred(&applied_bytes);
+}
+
+#[test]
+fn endless_resync_does_not_stop_the_checkpoint_of_an_idle_node() {
+    let mut store = create_busy_store();
+    let (checkpoint_count, start_time) =
+        (store.engine.get_statistics().checkpoint_count, store.now);
+    while store.engine.get_statistics().checkpoint_count == checkpoint_count {
+        assert!(store.now < start_time + Duration::from_secs(120));
+        store.engine.defer_checkpoints();
+        run_interval(&mut store, 0);
     }
 }
