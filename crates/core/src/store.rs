@@ -4,6 +4,8 @@ pub mod space;
 
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use self::space::ReservationPurpose;
 use crate::{
     bitmap::BlockSet,
@@ -20,6 +22,13 @@ use crate::{
 /// if the earlier content was another and was not zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogIndex(pub u64);
+
+/// The data of a write that is already in the store's memory, with its digest for the log.
+#[derive(Clone, Hash)]
+pub struct StagedBlocks {
+    pub data: Bytes,
+    pub digest: u128,
+}
 
 /// Chosen by the caller, and returned with the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,6 +75,9 @@ pub trait Store {
 
     /// Returns whether there is log space and memory for a few more records of the largest size.
     fn has_capacity(&self) -> bool;
+
+    /// A record with these blocks is then appended without a copy or a pass over its bytes.
+    fn set_staged_blocks(&mut self, _staged: Option<StagedBlocks>) {}
 
     /// Returns whether `Install` records can be appended without soon using up `has_capacity`,
     /// which would stall foreground writes. It becomes true without further appends.

@@ -57,6 +57,8 @@ pub(crate) struct NodeState {
     requests: RequestSource,
     polling_policy: PollingPolicy,
     stage_timer: WriteStageTimer,
+    /// The writes of the present batch that the node has queued.
+    queued_write_count: u64,
     /// The origin of the times that the node and the engine see.
     origin: Instant,
     /// When the driver's timer fires.
@@ -85,6 +87,7 @@ impl NodeState {
             requests,
             polling_policy: PollingPolicy::default(),
             stage_timer: WriteStageTimer::default(),
+            queued_write_count: 0,
             origin: Instant::now(),
             timer_deadline: Duration::ZERO,
             publication: PublicationSchedule::default(),
@@ -141,13 +144,13 @@ impl NodeState {
             }
             let was_backpressured = !self.node.can_accept();
             self.node.advance(now);
+            for index in 0..self.node.get_write_waits().len() {
+                self.record_accepted_writes(1, now - self.node.get_write_waits()[index], now);
+            }
             self.dispatch_actions(&mut step.wakers);
             let has_progressed = self.node.get_store_mut().drive_batch(&mut step.disk, now);
             let has_resumed = was_backpressured && self.node.can_accept();
-            if has_resumed {
-                // The waiting requests would otherwise take all capacity from the resyncs.
-                self.node.advance(now);
-            } else if !has_progressed {
+            if !has_resumed && !has_progressed {
                 break;
             }
         }
@@ -166,27 +169,28 @@ impl NodeState {
             Input::Opened(connection, replies) => {
                 self.clients.insert(connection, replies.into());
             }
-            Input::Request(connection, request, staged) => {
-                self.node.get_store_mut().set_staged_blocks(staged);
-                self.node.handle_request(connection, request, now);
+            Input::Request(connection, request) => {
+                let is_queued_write = self.node.handle_request(connection, request, now);
+                self.queued_write_count += u64::from(is_queued_write);
             }
             Input::Reply(connection, reply) => wakers.extend(self.send_reply(connection, *reply)),
             Input::BatchEnd(write_count, time) => {
-                let store = self.node.get_store();
-                // A failed store would keep the batch for ever.
-                if !matches!(store.get_health(), StoreHealth::Failed(_)) {
-                    self.stage_timer.record_accepted_batch(
-                        write_count,
-                        time - self.origin,
-                        store.get_appended_index(),
-                        now,
-                    );
-                }
+                let accepted_count = write_count - std::mem::take(&mut self.queued_write_count);
+                self.record_accepted_writes(accepted_count, time - self.origin, now);
             }
             Input::Closed(connection) => {
                 self.clients.remove(&connection);
                 self.node.handle_connection_closed(connection);
             }
+        }
+    }
+
+    fn record_accepted_writes(&mut self, write_count: u64, receive_time: Duration, now: Duration) {
+        let store = self.node.get_store();
+        // A failed store would keep the batch for ever.
+        if write_count > 0 && !matches!(store.get_health(), StoreHealth::Failed(_)) {
+            let last_index = store.get_appended_index();
+            self.stage_timer.record_accepted_batch(write_count, receive_time, last_index, now);
         }
     }
 

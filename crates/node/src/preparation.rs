@@ -10,12 +10,12 @@ use mirrorvol_core::{
     node::{CheckedRequest, WriteVerifier},
     replica::{Content, Write},
 };
-use mirrorvol_storage::{BlockStager, StagedBlocks};
+use mirrorvol_storage::BlockStager;
 use parking_lot::Mutex;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every request is checked")]
 pub(crate) enum PreparedRequest {
-    Checked(CheckedRequest, Option<StagedBlocks>),
+    Checked(CheckedRequest),
     Admin {
         id: u64,
         body: AdminRequest,
@@ -69,7 +69,11 @@ impl RequestPreparer {
         }
         match request {
             Request::Admin { id, body } => PreparedRequest::Admin { id, body },
-            request => PreparedRequest::Checked(self.verifier.check_request(request), staged),
+            request => {
+                let mut checked = self.verifier.check_request(request);
+                checked.staged = staged;
+                PreparedRequest::Checked(checked)
+            }
         }
     }
 }

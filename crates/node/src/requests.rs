@@ -16,7 +16,7 @@ use mirrorvol_core::{
     node::{CheckedRequest, ConnectionId},
 };
 use mirrorvol_metadata::Witness;
-use mirrorvol_storage::{PinnedDirectory, StagedBlocks};
+use mirrorvol_storage::PinnedDirectory;
 use mirrorvol_wire::{Credentials, ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
@@ -30,7 +30,7 @@ const MAX_PENDING_DELETION_COUNT: usize = 1024;
 #[allow(clippy::large_enum_variant, reason = "nearly every input is a request")]
 pub(crate) enum Input {
     Opened(ConnectionId, ReplySender),
-    Request(ConnectionId, CheckedRequest, Option<StagedBlocks>),
+    Request(ConnectionId, CheckedRequest),
     /// The reply to a request that must not reach the node.
     Reply(ConnectionId, Box<Reply>),
     Closed(ConnectionId),
@@ -81,8 +81,8 @@ impl RequestSource {
         loop {
             let connection = self.batch.0;
             let input = match self.batch.1.next() {
-                Some(PreparedRequest::Checked(request, staged)) => {
-                    Some(Input::Request(connection, request, staged))
+                Some(PreparedRequest::Checked(request)) => {
+                    Some(Input::Request(connection, request))
                 }
                 Some(PreparedRequest::Admin { id, body }) => {
                     self.route_admin_request(connection, id, body)
@@ -149,7 +149,7 @@ impl RequestSource {
                 let result = Ok(AdminReply::Revocations(answer));
                 Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
             }
-            body => Some(Input::Request(connection, Request::Admin { id, body }.into(), None)),
+            body => Some(Input::Request(connection, Request::Admin { id, body }.into())),
         }
     }
 
@@ -182,7 +182,7 @@ impl RequestSource {
         // A task, because the check holds the witness's lock and backpressure stops `poll_input`.
         let check = tokio::spawn(async move { witness.confirm_metadata().await });
         let deletion = check.map(move |outcome| match outcome {
-            Ok(Ok(())) => Input::Request(connection, Request::Admin { id, body }.into(), None),
+            Ok(Ok(())) => Input::Request(connection, Request::Admin { id, body }.into()),
             Ok(Err(error)) => refuse_deletion(connection, id, &error.to_string()),
             Err(error) => refuse_deletion(connection, id, &error.to_string()),
         });

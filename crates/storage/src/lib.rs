@@ -34,5 +34,5 @@ pub use format::NodeIdentity;
 pub use recovery::{Fault, OpenError, RecoveryReport};
 #[cfg(feature = "simulation")]
 pub use simulated::SimulatedDisk;
-pub use staging::{BlockStager, StagedBlocks};
+pub use staging::BlockStager;
 pub use traffic::{DiskTraffic, FileTraffic};

@@ -2,18 +2,12 @@
 //! for the log. The thread that received the write does it while the bytes are in its cache.
 
 use bytes::{Bytes, BytesMut};
-use mirrorvol_core::block::BlockHasher;
+use mirrorvol_core::{block::BlockHasher, store::StagedBlocks};
 
 use crate::{arena::SharedArena, buffer::PAGE_BYTES};
 
 /// A thread locks the arena once for this many bytes.
 const RESERVATION_BYTES: usize = 256 << 10;
-
-/// Blocks in the engine's arena.
-pub struct StagedBlocks {
-    pub(crate) data: Bytes,
-    pub(crate) digest: u128,
-}
 
 /// Each thread has a clone.
 #[derive(Clone)]

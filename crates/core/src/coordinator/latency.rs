@@ -89,6 +89,20 @@ impl HealthReporter {
         }
     }
 
+    /// The node at `index` is neither silent nor hung, so only a verdict of slowness can eject it.
+    pub fn record_node_progress(&mut self, volume: &mut OwnedVolume, index: usize) {
+        let (now, shared_queue_start) =
+            (volume.context.get_time(), find_shared_commit_start(volume));
+        let Some(open) = volume.sessions[index].get_open_mut() else { return };
+        open.deferral_time = now;
+        open.timers.commit.reset_lag();
+        open.timers.confirmation.reset_lag();
+        let queue_start = open.timers.get_bulk_commit_start();
+        open.timers.last_answer =
+            Some(Answer { time: now, queue_start, shared_queue_start, is_notice: true });
+        self.is_due = true;
+    }
+
     /// Times a reply of the session at `index`, and ends that replica's stall if it has caught up.
     pub fn record_reply(
         &mut self,
@@ -156,7 +170,8 @@ fn record_answer(volume: &mut OwnedVolume, index: usize, reply: TimedRequest) {
         _ => return,
     };
     let time = volume.context.get_time();
-    open.timers.last_answer = Some(Answer { time, queue_start, shared_queue_start });
+    open.timers.last_answer =
+        Some(Answer { time, queue_start, shared_queue_start, is_notice: false });
 }
 
 /// Returns since when every follower has had a write outstanding.

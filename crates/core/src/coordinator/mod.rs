@@ -407,7 +407,13 @@ impl Coordinator {
             (_, OwnerReply::Closed(error)) => return self.handle_refusal(index, error.clone()),
             (_, &OwnerReply::Space { is_low, is_exhausted }) => {
                 let session = &mut self.volume.sessions[index];
+                let is_repeated =
+                    (session.is_space_low, session.is_space_exhausted) == (is_low, is_exhausted);
                 (session.is_space_low, session.is_space_exhausted) = (is_low, is_exhausted);
+                if is_repeated {
+                    self.restart_timeouts(index);
+                    self.health_reporter.record_node_progress(&mut self.volume, index);
+                }
                 return Ok(());
             }
             (_, OwnerReply::Stopping) => {
@@ -470,6 +476,9 @@ impl Coordinator {
                 )?;
             }
             OwnerReply::Reserved { id, grants } => {
+                if grants.is_none() {
+                    self.restart_timeouts(index);
+                }
                 self.io.handle_reserved(self.volume.sessions[index].id, id, grants)?;
             }
             OwnerReply::SourceCorrupt { extents, is_lost } => {
@@ -508,6 +517,13 @@ impl Coordinator {
             reply => resync::handle_resync_reply(&mut self.volume, index, reply)?,
         }
         Ok(())
+    }
+
+    /// The requests of the session at `index` wait in a node whose disk makes progress.
+    fn restart_timeouts(&mut self, index: usize) {
+        if self.volume.is_awaited(&self.volume.sessions[index]) {
+            self.io.restart_timeouts(self.volume.context.get_time());
+        }
     }
 
     fn handle_refusal(&mut self, index: usize, error: NodeError) -> Result<(), SessionFailure> {

@@ -81,7 +81,7 @@ pub struct RemoteReplica {
     /// The last read round that a `Confirm` was sent for.
     pub expected_round: u64,
     pub confirmed_round: u64,
-    /// When the node last reported that a scrub waits for its scheduler.
+    /// When the node last reported that a request waits for its turn, while its disk works.
     pub deferral_time: Duration,
     pub backlog: Backlog,
     pub timers: RequestTimers,

@@ -43,6 +43,10 @@ impl<T: Copy + PartialEq> StallTimer<T> {
         }
     }
 
+    pub fn reset_lag(&mut self) {
+        self.lag = Lag::default();
+    }
+
     pub fn get_wait_start(&self) -> Option<Duration> {
         self.wait.map(|(_, start)| start)
     }

@@ -79,6 +79,8 @@ pub struct Answer {
     /// Since when a load has waited that any other replica would not have served sooner, as far as
     /// the volume can tell.
     pub shared_queue_start: Option<Duration>,
+    /// The node has only reported that it works on other volumes' requests.
+    pub is_notice: bool,
 }
 
 /// What one volume has observed of one node since its previous report.

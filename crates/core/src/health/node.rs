@@ -117,7 +117,10 @@ impl NodeState {
         if self.busy_end == now + SATURATION_BACKLOG {
             self.saturation_end = now + SATURATION_TIME;
         }
-        if let Some(Answer { time, queue_start, shared_queue_start }) = report.answer {
+        if let Some(Answer { time, queue_start, shared_queue_start, is_notice }) = report.answer {
+            if is_notice {
+                self.shared_queue_delay.extend_busy_period(time);
+            }
             self.queue_delay.record_steady_answer(queue_start, time);
             self.shared_queue_delay.record_answer(shared_queue_start, time);
             self.pings.record_answer(time);

@@ -40,6 +40,13 @@ impl QueueDelay {
         }
     }
 
+    /// Precedes `record_answer` if the node was busy since its last answer, with one long commit.
+    pub fn extend_busy_period(&mut self, now: Duration) {
+        if now <= self.last_answer_time + MAX_DELAY {
+            self.last_answer_time = self.last_answer_time.max(now);
+        }
+    }
+
     /// Like `record_answer`, and ignores a wait of which one pause of the node makes up half.
     pub fn record_steady_answer(&mut self, queue_start: Option<Duration>, now: Duration) {
         let gap = now.saturating_sub(self.last_answer_time);

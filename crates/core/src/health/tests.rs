@@ -82,7 +82,12 @@ fn node_with_a_bulk_queue_is_slow_only_if_its_peers_answer_in_time() {
             let (kind, start_time) = (RequestKind::Commit, step * 20 * MILLISECOND);
             let time = start_time + latency;
             let samples = &[LatencySample { kind, start_time, latency, peer_latency }];
-            let answer = Answer { time, queue_start: Some(start_time), shared_queue_start: None };
+            let answer = Answer {
+                time,
+                queue_start: Some(start_time),
+                shared_queue_start: None,
+                is_notice: false,
+            };
             let report = NodeReport { samples, answer: Some(answer), ..NodeReport::default() };
             health.assess_node(&"node".parse().unwrap(), &report, time);
         }

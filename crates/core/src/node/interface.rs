@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub pacing: Pacing,
     /// The most resyncs that copy blocks to this node at once.
     pub resync_slot_count: usize,
+    /// The memory for requests that wait for the disk. Beyond it the node stops reading its sockets.
+    pub max_queued_bytes: u64,
     /// The Unix time at which the node's clock is zero. Only the timing of probes depends on it.
     pub unix_time_origin: Duration,
 }
@@ -37,7 +39,12 @@ pub struct NodeConfig {
 impl Default for NodeConfig {
     fn default() -> Self {
         let pacing = Pacing::Feedback { latency_target: DEFAULT_LATENCY_TARGET };
-        Self { pacing, resync_slot_count: 4, unix_time_origin: Duration::ZERO }
+        Self {
+            pacing,
+            resync_slot_count: 4,
+            max_queued_bytes: 256 << 20,
+            unix_time_origin: Duration::ZERO,
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 //! - A replica marked as resyncing serves no reads and is no resync source.
 
 mod admin;
+mod admission;
 mod contention;
 mod context;
 mod deferral;
@@ -26,6 +27,7 @@ pub use interface::*;
 pub use verifier::{CheckedRequest, WriteVerifier};
 
 use self::{
+    admission::{Admission, ReceivedRequest},
     contention::ContentionDetector,
     context::{Context, DurableAction, OwnerAddress},
     deferral::DeferredRequests,
@@ -47,6 +49,10 @@ use crate::{
 #[derive(Clone, Hash)]
 pub struct Node<S> {
     context: Context<S>,
+    admission: Admission,
+    max_queued_bytes: u64,
+    /// For how long each write was queued that the last `advance` has run.
+    write_waits: Vec<Duration>,
     sessions: Sessions,
     reads: Reads,
     resyncs: Resyncs,
@@ -63,6 +69,9 @@ impl<S: Store> Node<S> {
     pub fn new(config: NodeConfig, name: Name, incarnation: Incarnation, store: S) -> Self {
         Self {
             context: Context::new(name, incarnation, store, Scheduler::new(&config)),
+            admission: Admission::default(),
+            max_queued_bytes: config.max_queued_bytes,
+            write_waits: Vec::new(),
             sessions: Sessions::default(),
             reads: Reads::default(),
             resyncs: Resyncs::new(config.resync_slot_count),
@@ -108,8 +117,19 @@ impl<S: Store> Node<S> {
         }
     }
 
-    /// Returns whether `handle_request` may be called. A failed store refuses requests at once.
+    /// Returns for how long each write was queued that the last `advance` has run.
+    pub fn get_write_waits(&self) -> &[Duration] {
+        &self.write_waits
+    }
+
+    /// Returns whether `handle_request` may be called.
     pub fn can_accept(&self) -> bool {
+        let queued_bytes = self.admission.get_queued_bytes();
+        queued_bytes < self.max_queued_bytes || (queued_bytes == 0 && self.can_run_request())
+    }
+
+    /// A failed store refuses requests at once.
+    fn can_run_request(&self) -> bool {
         self.context.check_disk().is_err()
             || (self.context.store.has_capacity() && self.reads.has_capacity())
     }
@@ -119,14 +139,50 @@ impl<S: Store> Node<S> {
         self.context.has_unconfirmed_write() || self.reads.is_running()
     }
 
+    /// Returns whether the request is a write that has to wait. `get_write_waits` reports it later.
     pub fn handle_request(
         &mut self,
         connection: ConnectionId,
         request: impl Into<CheckedRequest>,
         now: Duration,
-    ) {
-        let CheckedRequest { request, verified_key } = request.into();
+    ) -> bool {
         self.context.advance_time(now);
+        let (checked, arrival_time) = (request.into(), self.context.get_time());
+        let request = ReceivedRequest { connection, checked, arrival_time };
+        if self.reads.has_capacity()
+            && self.admission.can_skip_queue(&request, self.can_run_request())
+        {
+            self.run_received_request(request);
+            return false;
+        }
+        let is_write = request.is_write();
+        self.admission.queue_request(request);
+        is_write
+    }
+
+    /// Returns whether it has run any.
+    fn run_queued_requests(&mut self) -> bool {
+        let (now, mut has_run) = (self.context.get_time(), false);
+        for owner in self.admission.record_commits(self.context.store.get_durable_index(), now) {
+            self.space.repeat_announcement(&mut self.context, &self.sessions, owner);
+        }
+        while self.can_run_request()
+            && let Some(request) =
+                self.admission.poll_request(self.context.check_disk().is_err(), now)
+        {
+            self.write_waits.extend(request.is_write().then(|| now - request.arrival_time));
+            self.run_received_request(request);
+            self.forget_closed_connections();
+            has_run = true;
+        }
+        has_run
+    }
+
+    fn run_received_request(&mut self, received: ReceivedRequest) {
+        let (commit_cost, connection) = (received.get_commit_cost(), received.connection);
+        let CheckedRequest { request, verified_key, staged } = received.checked;
+        let old_index = self.context.store.get_appended_index();
+        self.context.store.set_staged_blocks(staged);
         match request {
             Request::Owner { volume, session, body } => {
                 let owner = OwnerAddress { volume, session, connection };
@@ -138,6 +194,10 @@ impl<S: Store> Node<S> {
                 self.reads.queue_background(&mut self.context, job, priority, min_sequence);
             }
             Request::Admin { id, body } => self.handle_admin_request(connection, id, body),
+        }
+        let index = self.context.store.get_appended_index();
+        if let Some((owner, cost_bytes)) = commit_cost.filter(|_| index > old_index) {
+            self.admission.record_append(owner, cost_bytes, index, self.context.get_time());
         }
     }
 
@@ -152,14 +212,22 @@ impl<S: Store> Node<S> {
     }
 
     pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
-        self.close_sessions(|session| session.get_owner().connection == connection, None);
-        self.reads.forget_connection(connection);
+        self.admission.close_connection(connection);
+        self.forget_closed_connections();
+    }
+
+    fn forget_closed_connections(&mut self) {
+        while let Some(connection) = self.admission.poll_closed_connection() {
+            self.close_sessions(|session| session.get_owner().connection == connection, None);
+            self.reads.forget_connection(connection);
+        }
     }
 
     /// Does all work that the inputs and the store's progress permit.
     pub fn advance(&mut self, now: Duration) {
         self.context.advance_time(now);
         self.context.clear_deadline();
+        self.write_waits.clear();
         self.handle_health_change();
         self.context.scheduler.update_rate(self.context.get_time());
         loop {
@@ -171,8 +239,10 @@ impl<S: Store> Node<S> {
             }
             self.resyncs.start_operations(&mut self.context);
             self.reads.start_background(&mut self.context, &self.sessions);
+            // The waiting requests come last, or they would take all capacity from the resyncs.
+            let has_run_requests = self.run_queued_requests();
             // No wake-up follows for a read from memory, or for records that are already durable.
-            if !self.finish_reads() && !self.context.has_durable_action() {
+            if !self.finish_reads() && !has_run_requests && !self.context.has_durable_action() {
                 break;
             }
         }

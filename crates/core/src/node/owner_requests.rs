@@ -93,7 +93,7 @@ impl<S: Store> Node<S> {
     }
 
     pub(super) fn run_deferred_requests(&mut self) {
-        while self.can_accept()
+        while self.can_run_request()
             && let Some(request) = self.deferred.poll_request(&mut self.context)
         {
             let volume = request.owner.volume;

@@ -59,6 +59,19 @@ impl SpaceAdmission {
         }
     }
 
+    /// Repeats what `owner` was last told, which shows it that the disk works. A session that is not
+    /// open yet has been told of no shortage.
+    pub fn repeat_announcement(
+        &self,
+        context: &mut Context<impl Store>,
+        sessions: &Sessions,
+        owner: OwnerAddress,
+    ) {
+        let is_open = sessions.is_open(owner);
+        let (is_low, is_exhausted) = (is_open && self.is_low, is_open && self.is_exhausted);
+        context.reply_to_owner(owner, OwnerReply::Space { is_low, is_exhausted });
+    }
+
     /// Returns whether the replica would refuse the next write that its owner has sequenced.
     pub fn is_full(&self, context: &Context<impl Store>, volume: VolumeId) -> bool {
         context.check_space().is_err()

@@ -13,20 +13,23 @@ use crate::{
     id::VolumeId,
     message::{OwnerRequest, Request},
     replica::{Content, Write},
+    store::StagedBlocks,
 };
 
 /// Sessions that end without a `Close` leave their keys behind. At this count all are dropped.
 const MAX_KEY_COUNT: usize = 16 << 10;
 
+#[derive(Clone, Hash)]
 pub struct CheckedRequest {
     pub(super) request: Request,
     /// The request is a write whose blocks match their checksums under this key.
     pub(super) verified_key: Option<ChecksumKey>,
+    pub staged: Option<StagedBlocks>,
 }
 
 impl From<Request> for CheckedRequest {
     fn from(request: Request) -> Self {
-        Self { request, verified_key: None }
+        Self { request, verified_key: None, staged: None }
     }
 }
 
@@ -57,7 +60,7 @@ impl WriteVerifier {
             }
             _ => {}
         }
-        CheckedRequest { request, verified_key }
+        CheckedRequest { request, verified_key, staged: None }
     }
 }
 

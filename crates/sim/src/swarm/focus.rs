@@ -35,6 +35,8 @@ pub enum Focus {
     SlowTargets,
     /// Reverts and imports, with crashes, full disks, corruption, promotions and restores of etcd.
     Reverts,
+    /// Requests that wait in the nodes' queues, during takeovers, crashes and reconnections.
+    Queues,
 }
 
 impl Focus {
@@ -76,6 +78,9 @@ impl Focus {
                     Resize,
                 ],
             ),
+            Self::Queues => {
+                (&[SlowNode, Takeover], &[CrashOwner, KillNode, Reconnect, StallLink, SplitOwners])
+            }
             Self::Witnesses => (
                 &[RestoreMetadata, DrainNode, RestoreDisk],
                 &[ForcePromote, RestartMetadata, CutPowerEverywhere, KillNode, WipeDisk],
@@ -111,6 +116,10 @@ impl Focus {
         }
         if self == Self::SlowTargets {
             config.coordinator.max_target_lag_count = rng.u64(1..=8);
+        }
+        if self == Self::Queues {
+            config.node.max_queued_bytes = 16 << rng.u32(10..=20);
+            profile.queue_depth = profile.queue_depth.max(6);
         }
         if self == Self::Majority {
             for (record, _) in &mut config.volumes {

@@ -20,9 +20,8 @@ use mirrorvol_storage::StorageConfig;
 
 use crate::script::{A, B, C, SECOND, Script, expect_no_violation};
 
-/// Each of `volume_count` volumes gets one write of 256 KiB, and each disk commits one such write
-/// every 2 s. Returns how many writes fail.
-fn count_failed_writes(volume_count: usize) -> usize {
+/// Each volume has a gateway of its own, and each disk commits 256 KiB in `commit_time`.
+fn start_volumes(volume_count: usize, commit_time: Duration) -> Script {
     let create_volume = |index| {
         let record = create_record(index, MAX_MESSAGE_BLOCKS * BLOCK_LENGTH, 2, &[A, B, C]);
         (record, Layout::new(0..MAX_MESSAGE_BLOCKS))
@@ -51,30 +50,72 @@ fn count_failed_writes(volume_count: usize) -> usize {
     (0..volume_count).for_each(|it| expect_no_violation(script.simulation.start_owner(it, None)));
     script.run_for(5 * SECOND);
     for node in [A, B, C] {
-        script.inject_fault(Fault::SetNodeDelay(node, NodeDelay::from_disk(2 * SECOND)));
+        script.inject_fault(Fault::SetNodeDelay(node, NodeDelay::from_disk(commit_time)));
     }
-    for host in 0..volume_count {
-        let sectors = 0..MAX_MESSAGE_BLOCKS * BLOCK_SECTORS;
-        script.submit_operation(host, Operation { kind: OperationKind::Write, sectors });
-    }
+    script
+}
+
+fn submit_bulk_write(script: &mut Script, host: usize) {
+    let sectors = 0..MAX_MESSAGE_BLOCKS * BLOCK_SECTORS;
+    script.submit_operation(host, Operation { kind: OperationKind::Write, sectors });
+}
+
+/// Runs for `duration`. Returns the host of each request that has ended, and whether it succeeded.
+fn collect_results(script: &mut Script, duration: Duration) -> Vec<(usize, bool)> {
+    script.run_for(duration);
+    let notifications = script.simulation.take_notifications().into_iter();
+    Vec::from_iter(notifications.filter_map(|(host, notification)| match notification {
+        Notification::Completed { result, .. } => Some((host, result.is_ok())),
+        _ => None,
+    }))
+}
+
+/// Each of `volume_count` volumes gets one write of 256 KiB, and each disk commits one such write
+/// every 2 s. Returns how many writes fail.
+fn count_failed_writes(volume_count: usize) -> usize {
+    let mut script = start_volumes(volume_count, 2 * SECOND);
+    (0..volume_count).for_each(|host| submit_bulk_write(&mut script, host));
     let mut results = Vec::new();
     while results.len() < volume_count {
         assert!(script.simulation.get_time() < 600 * SECOND, "only {results:?} have ended");
-        script.run_for(SECOND);
-        for (_, notification) in script.simulation.take_notifications() {
-            if let Notification::Completed { result, .. } = notification {
-                results.push(result);
-            }
-        }
+        results.extend(collect_results(&mut script, SECOND));
     }
-    results.iter().filter(|result| result.is_err()).count()
+    results.iter().filter(|(_, is_ok)| !is_ok).count()
 }
 
-/// Known issue: only the progress of its own volume restarts a request's timeout, and a node admits
-/// writes by its memory instead of its disk's rate.
 #[test]
-#[should_panic(expected = "overload has failed writes")]
 fn write_that_queues_behind_those_of_other_volumes_does_not_time_out() {
     assert_eq!(count_failed_writes(4), 0);
     assert_eq!(count_failed_writes(40), 0, "overload has failed writes");
+}
+
+#[test]
+fn queued_writes_time_out_once_the_disks_hang() {
+    let mut script = start_volumes(40, 2 * SECOND);
+    (0..40).for_each(|host| submit_bulk_write(&mut script, host));
+    let completed_count = collect_results(&mut script, 20 * SECOND).len();
+    [A, B, C].into_iter().for_each(|node| script.inject_fault(Fault::SetDiskHung(node, true)));
+    let results = collect_results(&mut script, CoordinatorConfig::default().io_timeout + SECOND);
+    assert_eq!(results.iter().filter(|(_, is_ok)| !is_ok).count(), 40 - completed_count);
+}
+
+/// The disks need 16 s for the writes that the other volumes keep outstanding.
+#[test]
+fn quiet_volume_passes_the_bulk_writes_of_others_and_no_replica_is_ejected() {
+    let mut script = start_volumes(21, SECOND / 10);
+    let get_head_ids = |script: &Script| {
+        Vec::from_iter((0..21).map(|it| script.simulation.cluster.get_record(it).get_head_id()))
+    };
+    let head_ids = get_head_ids(&script);
+    (0..160).for_each(|index| submit_bulk_write(&mut script, 1 + index % 20));
+    for round in 0..12 {
+        script.submit_operation(0, Operation::from_block(OperationKind::Write, 0));
+        let results = collect_results(&mut script, SECOND);
+        assert!(round < 3 || results.contains(&(0, true)), "round={round}");
+        for (host, is_ok) in results.into_iter().filter(|&(host, _)| host > 0) {
+            assert!(is_ok, "host={host}");
+            submit_bulk_write(&mut script, host);
+        }
+    }
+    assert_eq!(get_head_ids(&script), head_ids);
 }

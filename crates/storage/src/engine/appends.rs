@@ -3,16 +3,11 @@
 use mirrorvol_core::{block::Extent, replica::ReplicaRecord};
 
 use super::Engine;
-use crate::{BlockStager, StagedBlocks, format::log_entry::LogEntry};
+use crate::{BlockStager, format::log_entry::LogEntry};
 
 impl Engine {
     pub fn create_stager(&self) -> BlockStager {
         BlockStager::new(self.replicas.arena.clone(), self.hasher.clone())
-    }
-
-    /// A record with these blocks is then appended without a copy or a pass over its bytes.
-    pub fn set_staged_blocks(&mut self, staged: Option<StagedBlocks>) {
-        self.log.open_batch.staged = staged;
     }
 
     pub(super) fn append_entry(&mut self, entry: LogEntry) {

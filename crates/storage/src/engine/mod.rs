@@ -26,7 +26,7 @@ use mirrorvol_core::{
     id::{DiskId, VolumeId},
     replica::{Replica, ReplicaRecord, Write},
     store::{
-        LogIndex, ReadResult, ReadToken, Store, StoreHealth,
+        LogIndex, ReadResult, ReadToken, StagedBlocks, Store, StoreHealth,
         space::{ReservationPurpose, is_margin_reached},
     },
 };
@@ -445,6 +445,10 @@ impl Store for Engine {
 
     fn has_capacity(&self) -> bool {
         self.can_admit_record()
+    }
+
+    fn set_staged_blocks(&mut self, staged: Option<StagedBlocks>) {
+        self.log.open_batch.staged = staged;
     }
 
     fn has_background_capacity(&self) -> bool {

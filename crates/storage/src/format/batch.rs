@@ -6,6 +6,7 @@ use bytes::Bytes;
 use mirrorvol_core::{
     block::{BlockHasher, Blocks},
     replica::ReplicaRecord,
+    store::StagedBlocks,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +17,7 @@ use super::{
     log_entry::LogEntry,
     stored::StoredEntry,
 };
-use crate::{
-    StagedBlocks,
-    buffer::{PAGE_BYTES, copy_to_pages},
-};
+use crate::buffer::{PAGE_BYTES, copy_to_pages};
 
 const BATCH_MAGIC: &Magic = b"MVOLBTCH";
 /// The header's frame is padded to this size, so that it can be verified without the entries.

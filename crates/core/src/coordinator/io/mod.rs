@@ -230,6 +230,10 @@ impl Io {
         self.discard_orphaned_parts();
     }
 
+    pub fn restart_timeouts(&mut self, now: std::time::Duration) {
+        self.requests.restart_timeouts(now);
+    }
+
     pub fn expire_requests(&mut self, volume: &mut VolumeAccess) {
         if self.requests.expire_requests(volume.get_context()) {
             self.discard_layer_orphans(volume);

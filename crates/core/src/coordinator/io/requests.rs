@@ -1,7 +1,8 @@
 //! Client requests: splitting into parts, timeouts and completion.
 //!
 //! Overload must not fail a request, so its timeout restarts whenever a part of it or of an earlier
-//! request succeeds. Later requests do not count, or they could keep a blocked one waiting for ever.
+//! request succeeds, or a node that the volume waits for reports progress on other volumes. Later
+//! requests do not count, or they could keep a blocked one waiting for ever.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -35,6 +36,8 @@ pub struct Requests {
     next_serial: Serial,
     pending: BTreeMap<Serial, PendingRequest>,
     own_results: BTreeMap<Serial, Result<IoReply, IoError>>,
+    /// No timeout started before this time.
+    restart_time: Duration,
 }
 
 impl Requests {
@@ -56,6 +59,10 @@ impl Requests {
 
     pub fn note_progress(&mut self, serial: Serial, now: Duration) {
         self.pending.entry(serial).and_modify(|request| request.progress_time = now);
+    }
+
+    pub fn restart_timeouts(&mut self, now: Duration) {
+        self.restart_time = now;
     }
 
     pub fn note_issue(&mut self, serial: Serial, now: Duration) {
@@ -152,7 +159,7 @@ impl Requests {
     pub fn expire_requests(&mut self, context: &mut Context) -> bool {
         let (now, timeout) = (context.get_time(), context.config.io_timeout);
         let started = self.pending.iter().take_while(|(_, it)| it.start_time + timeout <= now);
-        let (mut serials, mut success_time) = (Vec::new(), Duration::ZERO);
+        let (mut serials, mut success_time) = (Vec::new(), self.restart_time);
         for (&serial, request) in started {
             success_time = success_time.max(request.success_time);
             if request.progress_time.max(success_time) + timeout <= now {

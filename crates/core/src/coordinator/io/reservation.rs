@@ -268,7 +268,8 @@ impl Reservations {
     pub fn expire_answers(&mut self, volume: &mut VolumeAccess) {
         let Some(batch) = self.batch.as_mut().filter(|batch| !batch.is_decided) else { return };
         let now = volume.get_time();
-        let elapsed = (now - std::mem::replace(&mut batch.last_tick, now)).min(MAX_TICK_DURATION);
+        let last_tick = std::mem::replace(&mut batch.last_tick, now);
+        let elapsed = (now - last_tick).min(MAX_TICK_DURATION);
         let is_ready = |it: ReplicaView| it.is_writable_follower() && !batch.is_awaited(&it);
         if !volume.list_replicas().any(is_ready) {
             return;
@@ -278,7 +279,8 @@ impl Reservations {
                 (answer, volume.find_replica(*session))
                 && must_ask(&replica, batch.has_preallocation)
             {
-                *stalled += elapsed;
+                let is_working = replica.get_deferral_time() > Some(last_tick);
+                *stalled = if is_working { Duration::ZERO } else { *stalled + elapsed };
                 let timeout = replica.get_awaited_timeout();
                 if *stalled >= timeout {
                     volume.fail_session(replica.get_index(), SessionFailure::Lagged(timeout));
