@@ -1,8 +1,12 @@
 //! Resyncs that depend on one rule of the bitmaps. The oracle fails any audit mismatch.
 
-use mirrorvol_core::counter::Sequence;
+use mirrorvol_core::{
+    bitmap::REGION_BLOCKS,
+    counter::Sequence,
+    message::{PeerRequest, Request},
+};
 use mirrorvol_sim::{
-    cluster::Process,
+    cluster::{Message, Process},
     content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
     simulation::{DISK_BYTES, Fault},
@@ -109,4 +113,25 @@ fn replica_from_before_a_promotion_is_compared_in_all_regions() {
     script.start_nodes(&[C]);
     script.assert_converged(&[(BLOCKS[0], stamp)]);
     assert_eq!(script.get_count("resync: by bitmap, audited"), 0);
+}
+
+/// The last block is the only one that differs, and follows the first pull of zeros in its group.
+#[test]
+fn resync_does_not_pull_the_scattered_trims_of_holes() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    for block in (1..BLOCKS[3]).step_by(2) {
+        let kind = OperationKind::WriteZeros { keep_allocated: false };
+        let id = script.submit_operation(script.host, Operation::from_block(kind, block));
+        assert!(script.wait_for_acknowledgement(id));
+    }
+    let stamp = script.write_block(BLOCKS[3]);
+    let skipped_blocks = 2 * REGION_BLOCKS..BLOCKS[3];
+    script.hold_messages(move |_, message| {
+        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { extents }, .. })
+            if extents.iter().any(|extent| skipped_blocks.contains(&extent.first_block)))
+    });
+    script.start_nodes(&[C]);
+    script.wait_until_in_sync(&[A, B, C]);
+    script.assert_converged(&[(BLOCKS[3], stamp)]);
 }

@@ -17,6 +17,7 @@ use crate::{
     block::{
         BLOCK_BYTES, BlockHasher, Blocks, Checksum, Extent, MAX_MESSAGE_BLOCKS, iterate_blocks,
     },
+    digest::GROUP_BLOCKS,
     id::Name,
     message::{NodeError, OwnerReply, PeerReply, PeerRequest},
     node::{
@@ -56,6 +57,8 @@ pub struct Pulls {
     streamed_blocks: BlockSet,
     /// Disjoint from `streamed_blocks`.
     unrequested_blocks: BlockSet,
+    /// Only the bitmaps have asked for these. A comparison finds any that differ.
+    optional_blocks: BlockSet,
     /// No source knows their checksums, and the bitmaps do not prove the target's copies current.
     unproven_blocks: BlockSet,
     /// This attempt has replaced their checksums without their data.
@@ -86,6 +89,7 @@ impl Pulls {
             hasher: BlockHasher::new(volume.checksum_key),
             streamed_blocks: BlockSet::default(),
             unrequested_blocks: BlockSet::default(),
+            optional_blocks: BlockSet::default(),
             unproven_blocks: BlockSet::default(),
             invalidated_blocks: BlockSet::default(),
             running: BTreeMap::new(),
@@ -167,6 +171,7 @@ impl Pulls {
         let is_needed = !self.streamed_blocks.contains(block);
         if is_needed {
             self.unrequested_blocks.insert_range(block..block + 1);
+            self.optional_blocks.remove_range(block..block + 1);
         }
         is_needed
     }
@@ -174,6 +179,7 @@ impl Pulls {
     pub fn queue_blocks(&mut self, blocks: &BlockSet) {
         self.unrequested_blocks.insert_all(blocks);
         self.unrequested_blocks.remove_all(&self.streamed_blocks);
+        self.optional_blocks.remove_all(blocks);
     }
 
     /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
@@ -184,6 +190,18 @@ impl Pulls {
                 self.unrequested_blocks.remove_range(run.to_range());
             }
         }
+        self.optional_blocks = blocks.clone();
+    }
+
+    /// Leaves the missed blocks in the group of `block` to the comparison.
+    fn skip_missed_group(&mut self, block: u64) {
+        let first_block = block / GROUP_BLOCKS * GROUP_BLOCKS;
+        let group = first_block..first_block + GROUP_BLOCKS;
+        for run in self.optional_blocks.iterate_ranges(group.clone()) {
+            self.finished_block_count += self.unrequested_blocks.count_in_range(run.clone());
+            self.unrequested_blocks.remove_range(run);
+        }
+        self.optional_blocks.remove_range(group);
     }
 
     pub fn start_pull(
@@ -281,6 +299,13 @@ impl Pulls {
             pull.ok_or_else(report_malformed_reply)?;
 
         context.scheduler.refund_zero_blocks(&blocks);
+        // These were trims. The target may have holes there already, which only a comparison shows.
+        if blocks.data.is_empty()
+            && let Some(last) = extents.last().map(|extent| extent.get_end() - 1)
+            && self.optional_blocks.contains(last)
+        {
+            self.skip_missed_group(last);
+        }
         corrupt_blocks.extend(blocks.find_mismatches(&self.hasher, iterate_blocks(&extents)));
         extents.iter().for_each(|extent| self.unproven_blocks.remove_range(extent.to_range()));
         let mut missing =
