@@ -14,6 +14,7 @@ use crate::{
     digest::DigestLevel,
     format::Gated,
     id::{DiskId, InstanceId, Name, OwnerId, VolumeId},
+    latency_counts::LatencyCounts,
     lineage::{Generation, GenerationId, Lineage, Member, Position},
     lost_blocks::UnmarkedConflicts,
     record::ResyncProgress,
@@ -191,6 +192,8 @@ pub enum OwnerRequest {
         id: u64,
     },
     Close,
+    /// The recent writes to all of this owner's volumes with resyncs. It gets no reply.
+    ReportLatencies(Gated<LatencyCounts, 7>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

@@ -26,6 +26,7 @@ use mirrorvol_core::{
         may_send_swap, select_swap_preparation, shows_rollback,
     },
     record::{OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
+    resync_latencies::ResyncLatencies,
     saved_acked_position::SavedAckedPosition,
 };
 use mirrorvol_metadata::{Client, Error as MetadataError};
@@ -39,6 +40,7 @@ use tokio::{
 use crate::{
     OwnerPool, ParentReader, VolumeStatus,
     client::Requests,
+    latency_reporter::LatencyReporter,
     metrics::RequestSample,
     pool::PoolState,
     saved_acked_positions::SavedAckedPositions,
@@ -83,6 +85,7 @@ pub struct DriverState {
     samples: Vec<RequestSample>,
     link_wakers: Vec<Waker>,
     meter: VolumeMeter,
+    latency_reporter: LatencyReporter,
     polling_policy: PollingPolicy,
 }
 
@@ -108,6 +111,7 @@ impl Driver {
             samples: Vec::new(),
             link_wakers: Vec::new(),
             meter: VolumeMeter::default(),
+            latency_reporter: LatencyReporter::default(),
             polling_policy: PollingPolicy::default(),
         };
         let record = Arc::new(state.coordinator.get_record().clone());
@@ -231,10 +235,22 @@ impl Driver {
 
         let (mut events, acked_positions) =
             (Vec::new(), self.pool.process.saved_acked_positions.as_deref());
+        let latencies = &self.pool.process.resync_latencies;
         while let Some(action) = state.poll_action(now) {
             match action {
                 Action::Send { node, request } => {
-                    state.link_wakers.extend(self.pool.links.send_without_waking(&node, request));
+                    let format = &self.pool.process.config.active_format;
+                    let report = state.latency_reporter.poll_report(
+                        latencies,
+                        format,
+                        (&node, &request),
+                        now,
+                    );
+                    for request in [request].into_iter().chain(report) {
+                        state
+                            .link_wakers
+                            .extend(self.pool.links.send_without_waking(&node, request));
+                    }
                 }
                 Action::Complete { id, result, issue_time } => {
                     acked_positions
@@ -269,6 +285,7 @@ impl Driver {
         state.timer.set_deadline(state.coordinator.get_deadline(), !state.requests.is_busy(), now);
         state.polling_policy.record_state(state.requests.is_busy(), now);
         state.meter.record_requests(&state.samples);
+        state.record_latencies(latencies, now);
         self.pool
             .process
             .slow_nodes
@@ -457,6 +474,18 @@ async fn delay_if_outdated(error: &MetadataError) {
 }
 
 impl DriverState {
+    /// A bulk writer's latencies do not count, since its rate causes them.
+    fn record_latencies(&mut self, latencies: &Mutex<ResyncLatencies>, now: Duration) {
+        let samples =
+            if self.coordinator.is_write_rate_limited() { &[] } else { &self.samples[..] };
+        self.latency_reporter.record_requests(
+            latencies,
+            samples,
+            self.coordinator.has_resync(),
+            now,
+        );
+    }
+
     fn poll_action(&mut self, now: Duration) -> Option<Action> {
         self.coordinator.poll_action().or_else(|| {
             let has_new_requests = self.requests.poll_proof(&mut self.coordinator, now);

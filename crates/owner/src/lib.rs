@@ -8,6 +8,7 @@ mod client;
 mod driver;
 mod ended_owners;
 mod events;
+mod latency_reporter;
 mod metrics;
 mod parent_cache;
 mod parent_reader;

@@ -9,6 +9,7 @@ use mirrorvol_core::{
     coordinator::CoordinatorConfig,
     id::{Incarnation, Name},
     record::OwnerKind,
+    resync_latencies::ResyncLatencies,
 };
 use mirrorvol_metadata::{AddressResolver, Client, GatewayLoad};
 use parking_lot::Mutex;
@@ -47,6 +48,8 @@ pub struct OwnerProcess {
     pub(crate) parent_cache: ParentCache,
     pub(crate) resolver: AddressResolver,
     pub(crate) reconnector: Arc<Reconnector>,
+    /// Locked after a driver.
+    pub(crate) resync_latencies: Mutex<ResyncLatencies>,
     pub(crate) slow_nodes: SlowNodes,
     pub(crate) snapshot_cache: SnapshotCache,
     /// `None` for a controller, which acknowledges no client's write.
@@ -75,6 +78,7 @@ impl OwnerProcess {
                 active_format: metadata.get_active_format().clone(),
                 ..config
             },
+            resync_latencies: Mutex::default(),
             drivers: Mutex::default(),
             ended_owners: Mutex::default(),
             resolver: AddressResolver::new(&metadata),

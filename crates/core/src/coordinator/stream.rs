@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::{Coordinator, replica::Role};
 use crate::{
     id::join_names,
     lineage::GenerationId,
@@ -48,5 +49,17 @@ impl Stream {
 
     pub fn describe_sources(&self) -> String {
         join_names(self.sources.iter().map(|source| &source.node))
+    }
+}
+
+impl Coordinator {
+    /// Returns whether a replica receives a stream.
+    pub fn has_resync(&self) -> bool {
+        self.volume.sessions.iter().any(|it| matches!(it.get_role(), Some(Role::Resyncing(_))))
+    }
+
+    /// Returns whether the writes wait for the rate of a bulk writer.
+    pub fn is_write_rate_limited(&mut self) -> bool {
+        self.io.get_bulk_pacer().get_rate(self.volume.context.get_time()).is_some()
     }
 }

@@ -99,6 +99,8 @@ define_features! {
     UnalignedRecords = 7, "atomic unaligned writes of 256 KiB";
     /// A long list of snapshots has its own key in etcd, beside its volume's record.
     SeparateSnapshotLists = 7, "separate lists of snapshots";
+    /// A gateway tells the nodes the latencies of all its volumes with resyncs.
+    LatencyReports = 7, "reports of latencies during resyncs";
     /// Gateways and controllers compare their revocation lists with those of the nodes.
     RevocationExchange = 7, "revocations without etcd";
     /// A clone's record shows that its copy can restart without the cursor.

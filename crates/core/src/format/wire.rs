@@ -24,6 +24,7 @@ use crate::{
     block::Blocks,
     digest::DigestLevel,
     id::Name,
+    latency_counts::LatencyCounts,
     lost_blocks::UnmarkedConflicts,
     message::{
         AdminReply, AdminRequest, IntactReadOptions, NodeError, OwnerReply, OwnerRequest,
@@ -110,6 +111,11 @@ define_stored_enum!(StoredOwnerRequest for OwnerRequest {
     CheckFence { id: u64 },
     Close,
     SetSettings(value: Box<Gated<StoredSettings>>),
+    ReportLatencies(value: Gated<StoredLatencyCounts, 7>),
+});
+
+define_stored_struct!(StoredLatencyCounts for LatencyCounts {
+    counts: Vec<u32>,
 });
 
 define_stored_struct!(StoredResyncSource for ResyncSource {

@@ -126,6 +126,10 @@ impl<S: Store> Node<S> {
             OwnerRequest::Heartbeat => {
                 self.sessions.note_heartbeat(volume, self.context.get_time())
             }
+            OwnerRequest::ReportLatencies(latencies) => {
+                let now = self.context.get_time();
+                self.context.scheduler.record_reported_latencies(&latencies, now)
+            }
             OwnerRequest::Close => {
                 // The session's last `Advance` is final evidence, so it is not deferred for long.
                 self.context.store.limit_deferral();

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod feedback;
+mod pacer;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -15,11 +16,12 @@ use std::{
     time::Duration,
 };
 
-use self::feedback::{Feedback, MIN_RATE};
 pub use self::queue::PriorityQueue;
+use self::{feedback::MIN_RATE, pacer::Pacer};
 use super::{DEFAULT_LATENCY_TARGET, NodeConfig, Pacing};
 use crate::{
     block::{BLOCK_BYTES, Blocks, CHECKSUM_BYTES, Extent, MAX_MESSAGE_BLOCKS},
+    latency_counts::LatencyCounts,
     message::{MIN_BULK_BYTES_PER_SECOND, Priority, RegionChecksums},
 };
 
@@ -31,16 +33,15 @@ const TABLE_COST_DIVISOR: u64 = 32;
 pub const DIGEST_COST: u64 = BLOCK_BYTES as u64;
 /// The node is idle if it has seen no foreground request for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_REPORTED_WRITE_COUNT: u64 = 64;
 /// Unused rate accumulates for this long, which covers the resolution of timers.
 const BURST_SECONDS: f64 = 0.005;
 /// At the present rate, the work in flight takes this share of the latency target.
-const IN_FLIGHT_SHARE: f64 = 0.75;
+const IN_FLIGHT_SHARE: f64 = 0.4;
 /// The same time for a fixed rate, which must be reached whatever the round trip.
 const FIXED_IN_FLIGHT_SECONDS: f64 = 0.03;
 /// A source reads once what its target writes, indexes and checkpoints. So the target's rate is the
 /// limit, unless the source's foreground latency is the higher one.
-const SOURCE_COST_DIVISOR: u64 = 2;
+const SOURCE_COST_DIVISOR: u64 = 4;
 const MAX_IN_FLIGHT_COST: u64 = 16 << 20;
 /// Urgent work is exempt from the rate. Its cost delays other work for at most this long.
 const MAX_URGENT_DELAY_SECONDS: f64 = 0.1;
@@ -88,10 +89,10 @@ pub fn compute_cost(extents: &[Extent], is_table_read: bool) -> u64 {
 
 #[derive(Clone)]
 pub struct Scheduler {
-    feedback: Feedback,
+    pacer: Pacer,
     /// Chooses the rate of each volume whose bulk writes delay other volumes.
-    bulk_feedback: Feedback,
-    /// Replaces the rate that `feedback` chooses.
+    bulk_pacer: Pacer,
+    /// Replaces the rate that `pacer` chooses.
     fixed_rate: Option<f64>,
     in_flight_seconds: f64,
     /// The cost that may start now. It is negative after a start that exceeded it.
@@ -122,8 +123,8 @@ impl Scheduler {
             }
         };
         Self {
-            feedback: Feedback::new(latency_target, config.unix_time_origin, MAX_ALLOWANCE),
-            bulk_feedback: Feedback::new(
+            pacer: Pacer::new(latency_target, config.unix_time_origin, MAX_ALLOWANCE),
+            bulk_pacer: Pacer::new(
                 latency_target.mul_f64(BULK_TARGET_SHARE),
                 config.unix_time_origin,
                 MAX_BULK_ALLOWANCE,
@@ -146,49 +147,48 @@ impl Scheduler {
 
     /// Returns the cost per second that applies under foreground load.
     pub fn get_rate(&self) -> f64 {
-        self.fixed_rate.unwrap_or(self.feedback.get_rate())
+        self.fixed_rate.unwrap_or(self.pacer.get_rate())
     }
 
     /// Returns `None` if only the bound on bytes in flight applies.
     fn get_rate_limit(&self, now: Duration) -> Option<f64> {
         let is_idle = self.last_sample.is_none_or(|time| now >= time + IDLE_TIMEOUT);
-        self.fixed_rate.or((!is_idle).then(|| self.feedback.get_rate()))
+        self.fixed_rate.or((!is_idle).then(|| self.pacer.get_rate()))
     }
 
     pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.last_sample = Some(now);
-        self.feedback.record_latency(latency);
-        self.bulk_feedback.record_latency(latency);
+        self.pacer.record_latency(latency);
+        self.bulk_pacer.record_latency(latency);
+    }
+
+    pub fn record_reported_latencies(&mut self, latencies: &LatencyCounts, now: Duration) {
+        self.pacer.record_report(latencies, now);
     }
 
     /// Notes the time that a foreground request has spent in this node.
     pub fn record_local_latency(&mut self, latency: Duration) {
-        self.feedback.record_local_latency(latency);
-        self.bulk_feedback.record_local_latency(latency);
+        self.pacer.record_local_latency(latency);
+        self.bulk_pacer.record_local_latency(latency);
     }
 
     /// Returns the bytes per second that each bulk writer may have.
     pub fn record_bulk_write(&mut self, data_bytes: usize, now: Duration) -> u64 {
-        self.bulk_feedback.record_demand(false, now);
-        self.bulk_feedback.record_background_cost((data_bytes as f64 / BULK_BYTES_PER_COST) as u64);
-        (self.bulk_feedback.get_rate() * BULK_BYTES_PER_COST) as u64
+        self.bulk_pacer.record_demand(now);
+        self.bulk_pacer.record_background_cost((data_bytes as f64 / BULK_BYTES_PER_COST) as u64);
+        (self.bulk_pacer.get_rate() * BULK_BYTES_PER_COST) as u64
     }
 
-    /// An owner reports only the longest latency of the `write_count` writes that it has
-    /// acknowledged since its last report. The others arrived later, and waited for the same commit.
     pub fn record_write_latencies(&mut self, longest: Duration, write_count: u64, now: Duration) {
-        let write_count = write_count.clamp(1, MAX_REPORTED_WRITE_COUNT) as u32;
-        for index in 1..=write_count {
-            self.record_latency(longest * index / write_count, now);
-        }
-        self.feedback.record_owner_latency(longest);
-        self.bulk_feedback.record_owner_latency(longest);
+        self.last_sample = Some(now);
+        self.pacer.record_write_latencies(longest, write_count);
+        self.bulk_pacer.record_write_latencies(longest, write_count);
     }
 
     /// Returns whether the foreground latency holds a resync or an export near the minimum rate.
     pub fn is_throttled(&self, now: Duration) -> bool {
         self.fixed_rate.is_none()
-            && self.feedback.is_throttled()
+            && self.pacer.is_throttled()
             && self.last_delay_time.is_some_and(|time| now < time + IDLE_TIMEOUT)
     }
 
@@ -207,8 +207,8 @@ impl Scheduler {
         let refill = (now - self.last_refill).as_secs_f64() * rate;
         self.credit = (self.credit + refill).min(rate * BURST_SECONDS);
         self.last_refill = now;
-        self.feedback.adjust_rate(now);
-        self.bulk_feedback.adjust_rate(now);
+        self.pacer.adjust_rate(now);
+        self.bulk_pacer.adjust_rate(now);
     }
 
     pub fn get_batch_blocks(&self, now: Duration) -> u64 {
@@ -263,9 +263,9 @@ impl Scheduler {
             Direction::Incoming => in_flight + self.unfinished_install_bytes,
             Direction::Outgoing => in_flight,
         };
-        let window = (rate * self.in_flight_seconds).max(self.feedback.get_min_window());
+        let window = (rate * self.in_flight_seconds).max(self.pacer.get_min_window());
         let can_start = self.credit >= 0.0 && in_flight as f64 <= window;
-        self.feedback.record_demand(!can_start, now);
+        self.pacer.record_demand(now);
         if !can_start && priority == Priority::Normal {
             self.last_delay_time = Some(now);
         }
@@ -293,14 +293,14 @@ impl Scheduler {
 
     fn charge_cost(&mut self, cost: u64) {
         self.credit = (self.credit - cost as f64).max(-(MAX_IN_FLIGHT_COST as f64));
-        self.feedback.record_background_cost(cost);
+        self.pacer.record_background_cost(cost);
     }
 
     /// Gives back the rate that was charged for the data of the zero blocks in `blocks`.
     pub fn refund_zero_blocks(&mut self, blocks: &Blocks) {
         let cost = blocks.checksums.get_count() * BLOCK_BYTES - blocks.data.len();
         self.credit += cost as f64;
-        self.feedback.refund_background_cost(cost as u64);
+        self.pacer.refund_background_cost(cost as u64);
     }
 
     pub fn return_permit(&mut self, permit: Permit) {

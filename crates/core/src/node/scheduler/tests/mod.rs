@@ -13,6 +13,75 @@ fn measure_resync(conditions: Conditions, seed: u64) -> (f64, Measurement) {
     (healthy_p99_ms, model.run_load(25.0, conditions, true))
 }
 
+/// A few volumes have most of the writes, and a third of those arrive in batches.
+const BURSTY_GUESTS: Conditions = Conditions {
+    disk_rate: 900.0 * MIB,
+    foreground_rate: 240.0 * MIB,
+    volume_skew: 0.9,
+    batch_share: 0.3,
+    burst_share: 0.3,
+    base_p99_ms: 2.5,
+    commit_share: 0.5,
+    install_delay: Duration::from_millis(50),
+    ..Conditions::FAST_DISK
+};
+
+/// Returns the measurements of eight racks that return with `total_mib` to copy.
+fn measure_returns(conditions: Conditions, total_mib: f64) -> impl Iterator<Item = Measurement> {
+    (0..8).map(move |seed| {
+        let mut model = Model::new(TARGET_COUNT, seed);
+        model.run_load(2.0 + seed as f64 / 2.0, conditions, false);
+        model.restart_targets();
+        model.limit_resyncs(total_mib * MIB, conditions);
+        model.run_load(60.0, conditions, true)
+    })
+}
+
+#[test]
+fn resync_beside_bursty_guests_ends_within_the_latency_target() {
+    for resync in measure_returns(BURSTY_GUESTS, 2000.0) {
+        assert!(resync.p99_ms < 10.0 && resync.seconds < 40.0, "{resync:?}");
+    }
+}
+
+/// The stalls of an overshoot must not count as the guests' own.
+#[test]
+fn resync_beside_bursty_guests_on_a_throttled_disk_ends_near_the_latency_target() {
+    let conditions = Conditions {
+        disk_rate: 430.0 * MIB,
+        device_rate: 1000.0 * MIB,
+        slice_seconds: Some(0.1),
+        bucket_seconds: 0.1,
+        ..BURSTY_GUESTS
+    };
+    for resync in measure_returns(conditions, 2400.0) {
+        assert!(resync.p99_ms < 12.0 && resync.seconds < 35.0, "{resync:?}");
+    }
+}
+
+/// The first target's writes are a tenth of the reports.
+#[test]
+fn target_with_a_slow_disk_gets_a_lower_rate_than_the_others() {
+    let conditions = Conditions {
+        disk_rate: 9000.0 * MIB,
+        first_disk_share: Some(0.15),
+        batch_share: 0.0,
+        volume_skew: 0.0,
+        ..BURSTY_GUESTS
+    };
+    let (_, resync) = measure_resync(conditions, 0);
+    let mean_mib_per_second = resync.total_mib_per_second / TARGET_COUNT as f64;
+    assert!(resync.p99_ms < 10.0, "{resync:?}");
+    assert!(mean_mib_per_second > 3.0 * resync.min_mib_per_second, "{resync:?}");
+}
+
+#[test]
+fn own_writes_decide_without_reports() {
+    let conditions = Conditions { has_reports: false, ..Conditions::THROTTLED_DISK };
+    let (_, resync) = measure_resync(conditions, 0);
+    assert!(resync.p99_ms < 10.0 && resync.total_mib_per_second > 50.0, "{resync:?}");
+}
+
 #[test]
 fn rate_is_found_within_a_second() {
     for writes_per_second in [170.0, 2000.0] {
