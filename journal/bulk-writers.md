@@ -70,3 +70,29 @@ One run of each case of `scripts/measure-rack-outage`, with volumes of 64 MiB on
 | `snapshots` | 13.4; 18.9 | 9.1; 9.5 |
 
 The last two are the worst that remain. Bulk reads have no pacer, and the storm took three cores of the gateways. The resync with snapshots had not finished after 8 s.
+
+## Bursts of ordinary guests
+
+The cases `bursty` and `bursty-bulk` of `scripts/measure-rack-outage` showed that the rate hit the wrong volumes. One write of 256 KiB made a guest a bulk writer, so 44% of all writes were on such volumes.
+Their rate fell to 16 MiB/s in every probe, and whenever the p99 was near the target for any reason. A guest that bursts at a higher rate then only queues.
+
+A temporary trace timed each write in the gateway and the nodes. The runs had 30 nodes on one loop device and 12 cores, beside other work on the machine. Cells have the mean wait in ms of the writes around the p99.
+
+| writes | before sequencing | to the node | for a commit slot | device | back |
+| --- | --- | --- | --- | --- | --- |
+| `bursty`, up to 16 KiB | 0.05 | 3.8 | 0.9 | 4.7 | 1.7 |
+| `bursty`, 16 to 256 KiB | **24.6** | 2.1 | 0.3 | 1.8 | 0.5 |
+| `bursty`, up to 16 KiB, in a run whose rate fell further | **60.3** | 2.8 | 0.1 | 1.0 | 0.7 |
+| `bursty-bulk`, 256 KiB and more | **959** | 1.7 | 0.05 | 1.5 | 0.3 |
+
+Small writes waited too, because only the first of them could pass the paced parts. If it overlapped one, all later ones waited.
+
+| option | result |
+| --- | --- |
+| A higher threshold for bulk writers | Not built. A slow disk is saturated below any threshold that a hot guest stays under |
+| A higher minimum rate | Not built. The throttled disk above needs rates of 32 to 45 MiB/s |
+| **The rate applies only while large writes are outstanding for over two thirds of the time** | Chosen. A writer without a limit of its own always meets that, and so does any heavy writer on a saturated disk |
+
+Every other contended volume has a limit of 512 KiB in flight, and a burst of 1 MiB without spacing. The owner now decides that when it sequences a part, so a report also applies to the requests that already wait.
+
+A write passes all waiting requests that it does not overlap, including those that wait for the fetch of a partial block. The segments of one long command count as one request, which they did not before.

@@ -60,6 +60,6 @@ impl Coordinator {
 
     /// Returns whether the writes wait for the rate of a bulk writer.
     pub fn is_write_rate_limited(&mut self) -> bool {
-        self.io.get_bulk_pacer().get_rate(self.volume.context.get_time()).is_some()
+        self.io.get_bulk_pacer().is_rate_limited(self.volume.context.get_time())
     }
 }

@@ -354,7 +354,7 @@ fn silent_rack_is_ejected_soon_although_overload_tolerates_long_lags() {
 
 #[test]
 fn bulk_writer_keeps_to_the_rate_that_its_nodes_report_and_ejects_none() {
-    let shape = Shape { writes_per_second: 60.0, ..ONE_VOLUME };
+    let shape = Shape { writes_per_second: 400.0, ..ONE_VOLUME };
     let mut fleet = Fleet::start(shape, create_quiet_latency(), 0);
     fleet.bulk_rate = Some(30 << 20);
     fleet.run_for(SECOND / 4);

@@ -6,6 +6,7 @@ use mirrorvol_core::{
     block::MAX_ATOMIC_WRITE_BYTES,
     coordinator::{IoReply, RequestId},
     format::{ActiveFormat, Format},
+    message::OwnerRequest,
 };
 use mirrorvol_sim::{
     content::{BLOCK_SECTORS, SECTOR_BYTES, Stamp},
@@ -13,15 +14,24 @@ use mirrorvol_sim::{
     violation::Check,
 };
 
-use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, expect_no_violation};
+use crate::script::{
+    A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, expect_no_violation, get_owner_request,
+};
 
 const ATOMIC_SECTORS: u64 = MAX_ATOMIC_WRITE_BYTES / SECTOR_BYTES;
 const LONG_RUN_SECTORS: Range<u64> = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
 
 impl Script {
-    /// The simulator paces the writes with odd tags.
+    /// The simulator paces all writes from a request with an odd tag until the next request.
     fn submit_with_pacing(&mut self, operation: Operation, is_paced: bool) -> RequestId {
         while self.write_block(BLOCKS[1]).0.is_multiple_of(2) != is_paced {}
+        self.submit_operation(self.host, operation)
+    }
+
+    /// Follows a paced request. The owner does not run between the read with the even tag and `operation`.
+    pub fn continue_with_pacing(&mut self, operation: Operation) -> RequestId {
+        let read = Operation::from_block(OperationKind::Read, BLOCKS[3]);
+        self.simulation.cluster.submit_operation(self.host, 0, read);
         self.submit_operation(self.host, operation)
     }
 
@@ -83,10 +93,48 @@ fn write_passes_a_partly_sequenced_paced_one_only_if_they_do_not_overlap() {
         let operation = Operation { kind: OperationKind::Write, sectors: LONG_RUN_SECTORS };
         let long_id = script.submit_with_pacing(operation, true);
         script.limit_records(3);
-        let short_id = script.submit_write(block);
+        let short_id =
+            script.continue_with_pacing(Operation::from_block(OperationKind::Write, block));
         let answered_id = if should_pass { short_id } else { long_id };
         assert!(script.wait_for_acknowledgement(answered_id), "block={block}");
     }
+}
+
+/// The client would repeat the whole command over the answered write.
+#[test]
+fn write_passes_the_segments_of_a_command_only_if_it_overlaps_none() {
+    for (block, should_pass) in [(0, false), (BLOCKS[2], true)] {
+        let mut script = Script::start(1);
+        let create_segment = |index: u64| {
+            let sectors =
+                index * ATOMIC_SECTORS..LONG_RUN_SECTORS.end.min((index + 1) * ATOMIC_SECTORS);
+            Operation { kind: OperationKind::Write, sectors }
+        };
+        script.limit_records(3);
+        script.submit_operation(script.host, create_segment(0));
+        script.submit_operation(script.host, create_segment(1));
+        // Its partial block needs a fetch.
+        let mut last_segment = create_segment(2);
+        last_segment.sectors.end -= 1;
+        let last_id = script.submit_operation(script.host, last_segment);
+        let short_id = script.submit_write(block);
+        let answered_id = if should_pass { short_id } else { last_id };
+        assert!(script.wait_for_acknowledgement(answered_id), "block={block}");
+    }
+}
+
+#[test]
+fn write_passes_a_partial_one_that_waits_for_its_block() {
+    let mut script = Script::start(1);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]), Some(OwnerRequest::Read { .. }))
+    });
+    script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors: 1..2 });
+    let (sequence, id) = (script.get_summary(A).sequence, script.submit_write(BLOCKS[1]));
+    script.submit_write(0);
+    script.run_for(SECOND / 100);
+    assert_eq!(script.get_summary(A).sequence - sequence, 1);
+    assert_eq!(script.get_stored_stamp(A, BLOCKS[1]), Stamp::from_request(id));
 }
 
 #[test]

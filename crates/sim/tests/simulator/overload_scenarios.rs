@@ -109,7 +109,7 @@ fn does_small_write_pass_paced_parts(block: u64) -> bool {
     let sectors = 0..LONG_RUN_BLOCKS * BLOCK_SECTORS;
     let bulk_id =
         script.submit_operation(script.host, Operation { kind: OperationKind::Write, sectors });
-    let small_id = script.submit_write(block);
+    let small_id = script.continue_with_pacing(Operation::from_block(OperationKind::Write, block));
     assert!([small_id, bulk_id].into_iter().all(|id| script.wait_for_acknowledgement(id)));
     last_write.take().unwrap().block_count > 1
 }

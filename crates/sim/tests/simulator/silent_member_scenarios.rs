@@ -43,7 +43,10 @@ fn start_partial_write(is_majority: bool) -> (Script, Stamp, RequestId) {
 #[test]
 fn partial_write_that_needs_a_paused_member_does_not_block_later_writes() {
     for is_majority in [false, true] {
-        let (mut script, stamp, _) = start_partial_write(is_majority);
+        let (mut script, stamp, id) = start_partial_write(is_majority);
+        // An earlier write to another block would pass it, and would get C ejected instead.
+        let reply = expect_no_violation(script.simulation.wait_for_reply(id));
+        assert!(matches!(reply, Some(Err(_))), "reply={reply:?}");
         let later_stamp = script.write_block(BLOCKS[1]);
         script.inject_fault(Fault::SetPaused(Process::Node(C), false));
         script.wait_until("the loss", |script| {

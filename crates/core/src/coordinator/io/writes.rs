@@ -2,9 +2,9 @@
 //!
 //! A request of up to `MAX_ATOMIC_WRITE_BYTES` changes its blocks in one log record.
 //!
-//! Writes are sequenced in the order of their arrival, except that a client's write passes the paced
-//! parts of client requests that it does not overlap. So no request is answered before an earlier one
-//! that overlaps it, which the next owner would repeat over it.
+//! Writes are sequenced in the order of their arrival, except that a client's write passes client
+//! requests that wait for the pacer or for a fetch, unless it overlaps them. So no request is answered
+//! before an earlier one that overlaps it, which the next owner would repeat over it.
 //!
 //! A block that a waiting write covers only
 //! partly is pinned: its content is fetched once, and every later write to it updates the pin. So
@@ -32,6 +32,7 @@ use crate::{
         volume_access::VolumeAccess,
         window::{Origin, Serial},
     },
+    counter::Sequence,
     format::Feature,
     id::Name,
     message::{MAX_RESERVED_BLOCKS, MIN_PACED_WRITE_BYTES},
@@ -43,6 +44,10 @@ const MAX_ZERO_BLOCKS: u64 = MAX_RESERVED_BLOCKS;
 /// Callers of `start_repair` defer their work at this count. Only the inspections that are already
 /// running can exceed it.
 pub const MAX_REPAIR_COUNT: usize = 1024;
+/// The longest write of NBD. Linux guests send shorter ones.
+const MAX_COMMAND_BLOCKS: u64 = (32 << 20) / BLOCK_LENGTH;
+/// Bounds the search for a write that may pass the earlier ones to this many scans of the queue.
+const MAX_PASSING_CANDIDATES: usize = 16;
 
 static ATOMIC_ZEROS: [u8; MAX_ATOMIC_WRITE_BYTES as usize] = [0; _];
 
@@ -51,9 +56,10 @@ struct WaitingWrite {
     origin: Origin,
     extent: Extent,
     payload: Payload,
-    /// Set for a part of a bulk write under contention, which waits for `BulkPacer`. It has the blocks
-    /// of the whole request, including those of the parts that are sequenced.
-    paced_request: Option<Extent>,
+    /// The blocks of the request and of its earlier segments, including those of the parts that are sequenced.
+    request_extent: Extent,
+    /// It is a part of a large write, which waits for `BulkPacer`.
+    is_paced: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -91,6 +97,10 @@ impl Allocation<'_> {
 }
 
 impl WaitingWrite {
+    fn new(origin: Origin, extent: Extent, payload: Payload) -> Self {
+        Self { origin, extent, payload, request_extent: extent, is_paced: false }
+    }
+
     /// Zeros in a partly covered block leave it a hole, or else it was allocated before.
     fn get_allocation(&self) -> Option<Allocation<'_>> {
         let Origin::Client(serial) = self.origin else { return None };
@@ -134,9 +144,21 @@ enum PinContent {
 #[derive(Clone, Default, Hash)]
 pub struct Writes {
     waiting: VecDeque<WaitingWrite>,
+    last_request_extent: Option<Extent>,
     pins: BTreeMap<u64, Pin>,
     repairs: BTreeSet<u64>,
     pub pacer: BulkPacer,
+    /// The sequence and the bytes of each paced part in the window.
+    paced_parts: VecDeque<(Sequence, usize)>,
+}
+
+/// Requires a window that is not full.
+fn can_enter_window(write: &WaitingWrite, volume: &VolumeAccess) -> bool {
+    let conflicts = &volume.get_record().status.lost_blocks.format_4_conflicts;
+    (matches!(write.payload, Payload::Zeros { .. })
+        || volume.get_window().can_add_data(write.extent.block_count))
+        // A successor would mark these blocks again.
+        && conflicts.count_in_range(write.extent.to_range()) == 0
 }
 
 /// Returns `None` for a mark, after which the block has no valid content.
@@ -270,17 +292,35 @@ impl Writes {
         serial: Serial,
         request: IoRequest,
     ) -> usize {
-        match request {
+        let first_index = self.waiting.len();
+        let request_extent = self.join_segments(cover_bytes(&request.get_bytes()));
+        self.last_request_extent = Some(request_extent);
+        let part_count = match request {
             IoRequest::Write { offset_bytes, data } => {
-                let is_paced = data.len() >= MIN_PACED_WRITE_BYTES
-                    && self.pacer.get_rate(volume.get_time()).is_some();
+                let is_paced = data.len() >= MIN_PACED_WRITE_BYTES;
                 self.queue_write(volume, reads, serial, offset_bytes, data, is_paced)
             }
             IoRequest::WriteZeros { keep_allocated, .. } => {
                 self.queue_zeros(volume, reads, serial, request.get_bytes(), keep_allocated)
             }
             _ => unreachable!("{request:?} is not a write"),
+        };
+        self.waiting.range_mut(first_index..).for_each(|part| part.request_extent = request_extent);
+        part_count
+    }
+
+    /// Returns `extent` with the earlier segments of its command. A frontend cuts a long command into
+    /// requests at multiples of `MAX_MESSAGE_BLOCKS`, and a client repeats an unanswered one whole.
+    fn join_segments(&self, extent: Extent) -> Extent {
+        if !extent.first_block.is_multiple_of(MAX_MESSAGE_BLOCKS) {
+            return extent;
         }
+        let waiting = self.waiting.iter().rev().map(|write| write.request_extent);
+        let mut earlier = self.last_request_extent.into_iter().chain(waiting);
+        earlier.find(|it| it.get_end() == extent.first_block).map_or(extent, |previous| {
+            let limit = extent.first_block.saturating_sub(MAX_COMMAND_BLOCKS);
+            Extent::from_range(previous.first_block.max(limit)..extent.get_end())
+        })
     }
 
     fn queue_write(
@@ -293,7 +333,6 @@ impl Writes {
         is_paced: bool,
     ) -> usize {
         let bytes = offset_bytes..offset_bytes + data.len() as u64;
-        let paced_request = is_paced.then(|| cover_bytes(&bytes));
         let is_one_record = data.len() as u64 <= MAX_ATOMIC_WRITE_BYTES
             && volume.get_context().config.active_format.is_enabled(Feature::UnalignedRecords);
         split_bytes(bytes, if is_one_record { MAX_WRITE_BLOCKS } else { MAX_MESSAGE_BLOCKS })
@@ -309,7 +348,7 @@ impl Writes {
                 }
                 let payload = Payload::Data { offset_bytes, data };
                 let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
-                let write = WaitingWrite { origin, extent, payload, paced_request };
+                let write = WaitingWrite { is_paced, ..WaitingWrite::new(origin, extent, payload) };
                 self.push_waiting(volume, reads, write, &[]);
             })
             .count()
@@ -342,8 +381,7 @@ impl Writes {
         for part in split_bytes(whole_blocks, MAX_ZERO_BLOCKS) {
             let (origin, extent) = (Origin::Client(serial), cover_bytes(&part));
             let payload = Payload::Zeros { keep_allocated };
-            let write = WaitingWrite { origin, extent, payload, paced_request: None };
-            self.push_waiting(volume, reads, write, &[]);
+            self.push_waiting(volume, reads, WaitingWrite::new(origin, extent, payload), &[]);
             part_count += 1;
         }
         part_count
@@ -360,8 +398,7 @@ impl Writes {
         let extent = Extent::from_block(block);
         if volume.get_record().volume.contains_extent(extent) && self.repairs.insert(block) {
             let payload = Payload::Data { offset_bytes: 0, data: Bytes::new() };
-            let write =
-                WaitingWrite { origin: Origin::Repair, extent, payload, paced_request: None };
+            let write = WaitingWrite::new(Origin::Repair, extent, payload);
             self.push_waiting(volume, reads, write, &excluded_nodes);
         }
     }
@@ -408,21 +445,24 @@ impl Writes {
         self.waiting.rotate_left(self.waiting.iter().take_while(is_fetching).count());
     }
 
-    /// Returns whether the first waiting write can be sequenced. While a paced part is not due, a
-    /// write that may pass it becomes the first.
+    /// Returns whether the first waiting write can be sequenced. While it waits for the pacer or for
+    /// a fetch, a write that may pass it becomes the first.
     pub fn poll_next_write(&mut self, volume: &mut VolumeAccess, requests: &Requests) -> bool {
-        let Some(next) = self.waiting.front() else { return false };
-        let is_window_empty = volume.get_window().is_empty();
-        let part_time = self.pacer.get_part_time(!is_window_empty);
-        if next.paced_request.is_none() || part_time <= volume.get_time() {
-            return self.is_ready(next, volume);
+        let (now, acked_sequence) = (volume.get_time(), volume.get_window().get_acked_sequence());
+        while self.paced_parts.pop_front_if(|part| part.0 <= acked_sequence).is_some() {}
+        let is_next_paced = self.waiting.front().is_some_and(|write| write.is_paced);
+        self.pacer.record_activity(is_next_paced || !self.paced_parts.is_empty(), now);
+        if self.waiting.is_empty() || volume.get_window().is_full() {
+            return false;
         }
-        let index = self.find_passing_write(requests);
-        let Some(index) = index.filter(|&it| self.is_ready(&self.waiting[it], volume)) else {
-            // Otherwise the next acknowledgement is the clock, which bounds the parts in flight.
-            if is_window_empty {
-                volume.get_context().schedule_control(part_time);
-            }
+        let in_flight_bytes = self.paced_parts.iter().map(|part| part.1).sum();
+        let part_time = self.pacer.get_part_time(in_flight_bytes, now);
+        // Otherwise the next acknowledgement is the clock, which bounds the parts in flight.
+        if now < part_time && in_flight_bytes == 0 {
+            volume.get_context().schedule_control(part_time);
+        }
+        let index = self.find_next_write(part_time <= now, requests);
+        let Some(index) = index.filter(|&it| can_enter_window(&self.waiting[it], volume)) else {
             return false;
         };
         let write = self.waiting.remove(index).expect("the index is that of a waiting write");
@@ -430,36 +470,33 @@ impl Writes {
         true
     }
 
-    /// Returns the index of the first write that is not paced, if it may precede the earlier ones.
+    /// Returns the index of the first write that waits for nothing and may precede the earlier ones.
     /// Snapshots rely on the position of the owner's own writes among all others.
-    fn find_passing_write(&self, requests: &Requests) -> Option<usize> {
-        let index = self.waiting.iter().position(|write| write.paced_request.is_none())?;
+    fn find_next_write(&self, is_part_due: bool, requests: &Requests) -> Option<usize> {
         let is_of_client = |write: &WaitingWrite| matches!(write.origin, Origin::Client(serial) if requests.is_of_client(serial));
-        let (write, mut earlier) = (&self.waiting[index], self.waiting.range(..index));
-        let is_disjoint = |it: &WaitingWrite| {
-            it.paced_request.is_some_and(|extent| !extent.overlaps(write.extent))
+        let is_ready = |(_, write): &(usize, &WaitingWrite)| {
+            (is_part_due || !write.is_paced)
+                && write.list_partial_blocks().all(|block| self.get_pinned_block(block).is_some())
         };
-        (is_of_client(write) && earlier.all(|it| is_of_client(it) && is_disjoint(it)))
-            .then_some(index)
-    }
-
-    /// Returns whether `write` has its blocks, and the window has room for it.
-    fn is_ready(&self, write: &WaitingWrite, volume: &VolumeAccess) -> bool {
-        let conflicts = &volume.get_record().status.lost_blocks.format_4_conflicts;
-        write.list_partial_blocks().all(|block| self.get_pinned_block(block).is_some())
-            && !volume.get_window().is_full()
-            && (matches!(write.payload, Payload::Zeros { .. })
-                || volume.get_window().can_add_data(write.extent.block_count))
-            // A successor would mark these blocks again.
-            && conflicts.count_in_range(write.extent.to_range()) == 0
+        let may_pass = |&(index, write): &(usize, &WaitingWrite)| {
+            let mut earlier = self.waiting.range(..index);
+            index == 0
+                || (earlier.clone().all(|it| !it.request_extent.overlaps(write.request_extent))
+                    && is_of_client(write)
+                    && earlier.all(is_of_client))
+        };
+        let candidates = self.waiting.iter().enumerate().filter(is_ready);
+        candidates.take(MAX_PASSING_CANDIDATES).find(may_pass).map(|(index, _)| index)
     }
 
     /// Gives the first waiting write the next sequence. Requires `poll_next_write`.
     pub fn sequence_next(&mut self, volume: &VolumeAccess, reads: &mut Reads) -> (Write, Origin) {
         let next = self.waiting.pop_front().expect("the queue has a first write");
-        if next.paced_request.is_some() {
-            self.pacer
-                .record_part(next.extent.block_count as usize * BLOCK_BYTES, volume.get_time());
+        let sequence = volume.get_window().get_issued_sequence().get_next();
+        if next.is_paced {
+            let part_bytes = next.extent.block_count as usize * BLOCK_BYTES;
+            self.pacer.record_part(part_bytes, volume.get_time());
+            self.paced_parts.push_back((sequence, part_bytes));
         }
         let content = match &next.payload {
             Payload::Data { offset_bytes, data } => {
@@ -470,7 +507,6 @@ impl Writes {
         };
         self.unpin_blocks(&next, reads);
         self.postpone_repairs();
-        let sequence = volume.get_window().get_issued_sequence().get_next();
         (Write { sequence, extent: next.extent, content }, next.origin)
     }
 }
