@@ -63,8 +63,6 @@ pub struct RecordUpdate {
 impl RecordUpdate {
     fn new(view: &View, previous: &VolumeRecord, plan: Reassignment) -> Self {
         let Reassignment { assignments, reasons, unverified_nodes } = plan;
-        let has_shared_rack = has_shared_rack(view, &assignments);
-        let racks = list_racks(view, &assignments);
         let is_subset =
             assignments.iter().all(|entry| previous.membership.assignments.contains(entry));
         let members =
@@ -72,7 +70,8 @@ impl RecordUpdate {
         let removed = members.filter(|&node| assignments.iter().all(|it| it.node != *node));
         let mut record = VolumeRecord { version: previous.version + 1, ..previous.clone() };
         record.membership.removed_members.extend(removed.cloned());
-        record.membership = Membership { assignments, has_shared_rack, racks, ..record.membership };
+        record.membership.assignments = assignments;
+        update_racks(view, &mut record.membership);
         record.require_witnesses(previous);
         if let Some(scrub) = record.specification.surplus_scrub.as_mut().filter(|_| !is_subset) {
             scrub.nodes.retain(|node| {
@@ -84,6 +83,13 @@ impl RecordUpdate {
         }
         Self { expected_revision: view.volumes[&record.name].revision, record, reasons }
     }
+}
+
+/// Must accompany each change of the assignments, since an owner counts every node as its own rack
+/// without it.
+pub fn update_racks(view: &View, membership: &mut Membership) {
+    membership.has_shared_rack = has_shared_rack(view, &membership.assignments);
+    membership.racks = list_racks(view, &membership.assignments);
 }
 
 fn has_shared_rack(view: &View, assignments: &[Assignment]) -> bool {

@@ -22,6 +22,7 @@ use mirrorvol_metadata::{Client, Error, NodeRecord, WriteOutcome, run_in_attempt
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
     lineage::Answer,
+    planner::update_racks,
     rebalance::count_planned_moves,
     rebuild_names::plan_renames,
     rebuild_plan::{FleetSurvey, RebuildStep, assume_fences, compute_min_epoch, plan_rebuild},
@@ -146,7 +147,11 @@ async fn attempt_rebuild(
     if request.is_dry_run {
         assume_fences(&mut survey);
     }
-    let (steps, unchanged_count) = plan_rebuild(&survey);
+    let (mut steps, unchanged_count) = plan_rebuild(&survey);
+    for (_, record) in steps.iter_mut().filter(|it| it.result.is_ok()).flat_map(|it| &mut it.write)
+    {
+        update_racks(&context.watcher.read_state().view, &mut record.membership);
+    }
     // It precedes the writes that make the volumes usable again.
     if !request.is_dry_run && (survey.is_outdated || steps.iter().any(|it| it.write.is_some())) {
         context.metadata.mark_requests_lost().await?;

@@ -12,7 +12,11 @@ use mirrorvol_api::{NodeState, NodeStatus};
 
 use crate::{
     fleet::{SLOW_RESYNC, VOLUME, list_nodes},
-    harness::{MIB, ReplicaState, TestCluster, Topology, rollback::NO_EJECTION, wait_until},
+    formats::mixed_versions::read_key,
+    harness::{
+        MIB, ReplicaState, TestCluster, Topology, rollback::NO_EJECTION, scenario, wait_until,
+    },
+    metadata_loss::rebuild_metadata,
 };
 
 const TWO_PER_RACK: Topology =
@@ -306,6 +310,20 @@ fn move_node_to_rack(cluster: &TestCluster, node: &str, rack: &str) {
         let has_joined = |it: &NodeStatus| (it.name.as_str(), it.rack.as_str()) == (node, rack);
         query_nodes(cluster).into_iter().find(has_joined).ok_or(())
     });
+}
+
+/// An owner may acquire the first version of the record, before any planner has seen it.
+#[test]
+fn rebuilt_record_has_the_racks_of_nodes_that_share_one() {
+    let cluster = TestCluster::start_with_volume(&[]);
+    cluster.write_detached(0..MIB);
+    move_node_to_rack(&cluster, "node-1-0", "rack-0");
+    rebuild_metadata(&cluster, None);
+    let key = "/mirrorvol/entries/volumes/".to_owned() + scenario::VOLUME;
+    let revision = format!("--rev={}", read_key(&cluster, &key)["kvs"][0]["create_revision"]);
+    let value = cluster.run_etcdctl("etcd-0", &["get", &key, &revision, "--hex"]);
+    let expected = String::from_iter("rack-0".bytes().map(|byte| format!("\\x{byte:02x}")));
+    scenario::assert_contains(&value, &expected);
 }
 
 #[test]
