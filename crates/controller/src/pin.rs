@@ -113,6 +113,11 @@ pub fn check_resolved_snapshot(name: &Name, id: Option<SnapshotId>) -> Result<()
     }
 }
 
+/// Returns the snapshot that an earlier attempt of the request has named.
+pub fn find_resumed_snapshot() -> Option<SnapshotId> {
+    find_attempt().filter(|it| it.is_resumed())?.get_record().targets.snapshot_id
+}
+
 /// Returns false for an attachment that the snapshot got after the request's first attempt.
 pub fn is_resolved_attachment(id: AttachmentId) -> bool {
     find_attempt().is_none_or(|it| it.get_record().targets.attachment_ids.contains(&id))

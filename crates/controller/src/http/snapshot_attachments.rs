@@ -33,7 +33,7 @@ use super::{
 use crate::{
     context::Context,
     failure::Failure,
-    pin::{check_resolved_snapshot, is_resolved_attachment},
+    pin::{check_resolved_snapshot, is_later_attachment, is_resolved_attachment},
 };
 
 /// Bounds a gateway's listening sockets. Concurrent requests may exceed it by their number.
@@ -144,7 +144,8 @@ pub async fn end_gateway_attachments(
     context: &Arc<Context>,
     gateway: &Name,
 ) -> Result<usize, Failure> {
-    let sockets = context.metadata.list_snapshot_sockets(Some(gateway)).await?;
+    let mut sockets = context.metadata.list_snapshot_sockets(Some(gateway)).await?;
+    sockets.retain(|stored| !is_later_attachment(stored.value.target.attachment.id));
     let is_down = || !context.watcher.read_state().view.gateways.contains_key(gateway);
     end_attachments(context, &sockets, is_down).await?;
     Ok(sockets.len())

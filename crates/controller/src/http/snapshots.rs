@@ -43,7 +43,7 @@ use crate::{
     actor::{edit_effects, run_until_client_exit},
     context::Context,
     failure::Failure,
-    pin::check_resolved_snapshot,
+    pin::{check_resolved_snapshot, find_resumed_snapshot},
 };
 
 /// Follows an owner's refusal of a request.
@@ -296,6 +296,14 @@ async fn resolve_deletion(
     };
     let list = context.update_volume(volume, withdraw).await?.record.snapshots;
     if !is_pending(&list) {
+        // An owner may have executed the request of an earlier attempt after its withdrawal.
+        if let (Err(_), Some(id)) = (list.find_snapshot(name), find_resumed_snapshot()) {
+            if list.is_provisional {
+                return Err(describe_timeout(volume));
+            }
+            remove_attachments(context, |it| it.volume == *volume && it.snapshot_id == id).await?;
+            return Ok(None);
+        }
         return Ok(Some(list.find_snapshot(name)?.id));
     }
     let find_outcome = |VolumeRecord { snapshots, .. }: &VolumeRecord| {

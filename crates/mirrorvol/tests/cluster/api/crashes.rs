@@ -481,9 +481,13 @@ fn resumed_evacuation_spares_an_attachment_that_followed_its_first_attempt() {
     let evacuation = api.add_prefixed_key(evacuation);
     interrupt_request(&evacuation);
     api.execute(build_attachment("later"));
+    api.execute(build_snapshot("later"));
+    let (path, body) = ("/snapshots/daily/attachments", json!({"gateway": "gateway-0"}));
+    api.execute(Request::for_volume("POST", "later", path, body));
 
     assert_eq!(api.send_until_final(&evacuation).status, 200);
     let ids = read_attachment_ids(&api, "later");
     assert_ne!(ids, json!([]), "the resumed evacuation has ended a later attachment");
     assert_eq!(read_attachment_ids(&api, "earlier"), json!([]));
+    assert_ne!(api.query("/v1/volumes/later/snapshots/daily")["attachments"], json!([]));
 }

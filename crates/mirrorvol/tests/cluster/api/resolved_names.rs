@@ -77,6 +77,24 @@ fn resumed_requests_spare_a_later_snapshot_and_its_attachment() {
     assert_eq!(list_fields(&api.query("/v1/volumes"), "/revert"), [Value::Null]);
 }
 
+/// As after an attempt whose request the owner has executed although it was withdrawn.
+#[test]
+fn resumed_deletion_succeeds_once_its_snapshot_is_gone() {
+    let cluster = TestCluster::start(Topology::default());
+    let (interrupt_request, api) =
+        (install_interrupter(&cluster), Api::new(&cluster, "controller-0"));
+    let build_deletion = || Request::for_volume("DELETE", "vm", "/snapshots/daily", Value::Null);
+    cluster.create_volume("vm", MIB);
+    api.execute(Request::for_volume("POST", "vm", "/snapshots", json!({"name": "daily"})));
+    let deletion = api.add_prefixed_key(build_deletion());
+    interrupt_request(&deletion);
+    api.execute(build_deletion());
+
+    assert_eq!(api.send_until_final(&deletion).status, 200);
+    let response = api.send_until_final(&api.add_prefixed_key(build_deletion()));
+    assert_eq!(response.get_error(), (404, "not_found"));
+}
+
 #[test]
 fn resumed_removals_spare_a_node_with_another_disk() {
     let cluster = TestCluster::start(Topology::default());
