@@ -3,7 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     block::{BlockHasher, Extent},
@@ -22,6 +26,8 @@ use crate::{context::Context, failure::Failure};
 
 /// The most nodes that one operation queries at a time.
 pub const MAX_CONCURRENT_NODES: usize = 64;
+/// The most replicas of one node that it queries at a time.
+pub const MAX_CONCURRENT_REPLICAS: usize = 8;
 
 pub async fn call_node(
     context: &Context,
@@ -73,6 +79,22 @@ pub async fn query_replicas(
 ) -> BTreeMap<Name, Answer> {
     let answers = join_all(nodes.iter().map(|node| query_replica(context, node, volume))).await;
     nodes.into_iter().zip(answers).collect()
+}
+
+/// Returns those of `volumes` of which `node` has a replica.
+pub async fn query_node_replicas(
+    context: &Context,
+    node: &Name,
+    volumes: Vec<VolumeId>,
+) -> Result<Vec<ReplicaDetails>, Failure> {
+    let answers = stream::iter(volumes).map(|id| query_replica(context, node, id));
+    let replicas =
+        answers.buffered(MAX_CONCURRENT_REPLICAS).filter_map(async |answer| match answer {
+            Answer::Replica(details) => Some(Ok(*details)),
+            Answer::Missing => None,
+            Answer::Unreachable(_) => Some(Err(reject_reply(node))),
+        });
+    replicas.try_collect().await
 }
 
 /// Returns `None` if the block is corrupt.

@@ -77,7 +77,7 @@ impl NodeState {
         status: Arc<Status>,
         data_dir: PinnedDirectory,
     ) -> Self {
-        let shared = Self {
+        let mut shared = Self {
             node,
             links,
             witness,
@@ -248,9 +248,10 @@ impl NodeState {
         None
     }
 
-    fn publish_status(&self) {
+    fn publish_status(&mut self) {
         let engine = self.node.get_store();
         let replica_count = engine.list_replicas().count();
+        self.publication.replica_count = replica_count as u32;
         let previous = self.status.replace_snapshot(Snapshot {
             node: self.node.get_statistics(),
             engine: engine.get_statistics(),

@@ -9,6 +9,9 @@ use std::time::Duration;
 const MAX_DELAY: Duration = Duration::from_millis(20);
 /// Bounds the cost for a synchronous client, after each of whose requests the node is idle.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
+/// A publication visits every replica, for up to 0.7 us each. So that no write pays for idle ones,
+/// both times above are at least this much for each replica.
+const INTERVAL_PER_REPLICA: Duration = Duration::from_micros(50);
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Publication {
@@ -24,14 +27,17 @@ pub(crate) struct PublicationSchedule {
     /// The end of `MAX_DELAY` for the oldest unpublished step.
     deadline: Option<Duration>,
     next_idle_time: Duration,
+    /// As of the last publication.
+    pub replica_count: u32,
 }
 
 impl PublicationSchedule {
     /// Must follow every step. `is_busy` says that a request waits for a running disk operation.
     pub fn poll_publication(&mut self, is_busy: bool, now: Duration) -> Publication {
-        let deadline = *self.deadline.get_or_insert(now + MAX_DELAY);
+        let interval = MIN_INTERVAL.max(INTERVAL_PER_REPLICA * self.replica_count);
+        let deadline = *self.deadline.get_or_insert(now + MAX_DELAY.max(interval));
         if now >= deadline || (!is_busy && now >= self.next_idle_time) {
-            *self = Self { deadline: None, next_idle_time: now + MIN_INTERVAL };
+            (self.deadline, self.next_idle_time) = (None, now + interval);
             return Publication::Due;
         }
         Publication::Deferred { deadline: (!is_busy).then_some(deadline) }
@@ -54,6 +60,16 @@ mod tests {
             assert_eq!(poll_at(&mut schedule, true, start), expected);
             assert_eq!(poll_at(&mut schedule, false, start + 200), Publication::Due);
         }
+    }
+
+    #[test]
+    fn publications_visit_no_more_replicas_each_second_on_a_node_with_many() {
+        let [few_visits, many_visits] = [20, 20_000].map(|replica_count| {
+            let mut schedule = PublicationSchedule { replica_count, ..Default::default() };
+            let steps = (0..100_000).map(|step| poll_at(&mut schedule, step % 2 == 1, 100 * step));
+            steps.filter(|it| *it == Publication::Due).count() as u32 * replica_count
+        });
+        assert!(many_visits > 0 && many_visits <= few_visits, "{many_visits} and {few_visits}");
     }
 
     #[test]

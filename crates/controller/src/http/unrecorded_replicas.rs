@@ -7,13 +7,12 @@ use mirrorvol_core::{
     id::{Name, VolumeId},
     message::ReplicaDetails,
 };
-use mirrorvol_policy::lineage::Answer;
 use tokio::time::timeout;
 
 use crate::{
     context::Context,
     failure::Failure,
-    replicas::{MAX_CONCURRENT_NODES, list_replicas, query_replica, reject_reply},
+    replicas::{MAX_CONCURRENT_NODES, list_replicas, query_node_replicas},
     tombstone::{Tombstone, check_deletion},
 };
 
@@ -57,12 +56,10 @@ async fn survey_node(
     known_ids: &BTreeSet<VolumeId>,
 ) -> Result<Vec<ReplicaDetails>, Failure> {
     let mut replicas = Vec::new();
-    for id in list_replicas(context, node).await?.into_iter().filter(|it| !known_ids.contains(it)) {
-        let details = match query_replica(context, node, id).await {
-            Answer::Replica(details) => details,
-            Answer::Missing => continue,
-            Answer::Unreachable(_) => return Err(reject_reply(node)),
-        };
+    let mut volumes = list_replicas(context, node).await?;
+    volumes.retain(|id| !known_ids.contains(id));
+    for details in query_node_replicas(context, node, volumes).await? {
+        let id = details.volume.id;
         // The volume may be newer than `known_ids`. A deletion replaces its record by the tombstone.
         let stored = context.metadata.read_record(&details.label.name).await?;
         let is_known = stored.is_some_and(|it| it.record.volume.id == id)
@@ -70,7 +67,7 @@ async fn survey_node(
                 Some(tombstone) => check_deletion(context, tombstone.value, &details).await?,
                 None => false,
             };
-        replicas.extend((!is_known).then_some(*details));
+        replicas.extend((!is_known).then_some(details));
     }
     Ok(replicas)
 }

@@ -39,6 +39,9 @@ use crate::{
 const RELEASE_OVERHEAD_BYTES: u64 = 64 << 10;
 /// The backlog of one table page has at least its digest and one checksum.
 const MIN_BACKLOG_BYTES_PER_PAGE: u64 = 2 * CHECKSUM_BYTES as u64;
+/// A measurement includes this many replicas in turn besides the changed ones, since each takes two
+/// system calls.
+const MAX_UNCHANGED_COUNT: usize = 256;
 const WRITE_PURPOSES: [ReservationPurpose; 2] =
     [ReservationPurpose::Write, ReservationPurpose::Resend];
 
@@ -49,6 +52,10 @@ pub(crate) struct Space {
     used_bytes: BTreeMap<VolumeId, u64>,
     /// The `volumes` of the running `Operation::ResizeReserve`.
     measured_volumes: Vec<VolumeId>,
+    /// The checkpoint that had last changed each replica's files at their last measurement.
+    measured_checkpoints: BTreeMap<VolumeId, Option<u64>>,
+    /// The position of the next unchanged replica to measure.
+    measurement_cursor: usize,
 }
 
 impl Space {
@@ -77,8 +84,31 @@ impl Space {
         if let Some(length) = ledger.poll_resize(0, Duration::ZERO) {
             ledger.handle_measurement(resize_reserve(Some(length))?);
         }
-        let (reservations, measured_volumes) = Default::default();
-        Ok(Self { ledger, reservations, used_bytes, measured_volumes })
+        let (reservations, measured_volumes, measured_checkpoints, measurement_cursor) =
+            Default::default();
+        Ok(Self {
+            ledger,
+            reservations,
+            used_bytes,
+            measured_volumes,
+            measured_checkpoints,
+            measurement_cursor,
+        })
+    }
+
+    fn choose_measured_volumes(&mut self, replicas: &ReplicaMap) {
+        let count = replicas.states.len().max(1);
+        self.measurement_cursor = (self.measurement_cursor + MAX_UNCHANGED_COUNT) % count;
+        for (index, (&volume, state)) in replicas.states.iter().enumerate() {
+            let number = state.stored.files.map(|files| files.stamp.number);
+            if self.measured_checkpoints.insert(volume, number) != Some(number)
+                || state.iterate_overlays().any(|overlay| !overlay.is_empty())
+                || state.has_unsynced_punches
+                || (index + count - self.measurement_cursor) % count < MAX_UNCHANGED_COUNT
+            {
+                self.measured_volumes.push(volume);
+            }
+        }
     }
 
     /// Returns the largest table backlog that the free space permits. Merging a backlog allocates
@@ -138,6 +168,7 @@ impl Space {
 
     pub(super) fn remove_replica(&mut self, volume: VolumeId) {
         self.used_bytes.remove(&volume);
+        self.measured_checkpoints.remove(&volume);
         for purpose in WRITE_PURPOSES.into_iter().chain(ReservationPurpose::INSTALLS) {
             self.cancel_reservation(volume, purpose);
         }
@@ -249,12 +280,12 @@ impl Engine {
 
     /// Decides reservations, and starts the resize or the measurement that is due.
     pub(super) fn maintain_reserve(&mut self, now: Duration) {
-        let Space { ledger, reservations, measured_volumes, .. } = &mut self.space;
+        let Space { ledger, reservations, .. } = &mut self.space;
         ledger.set_retention(self.replicas.states.len(), self.replicas.retention.get_total_bytes());
         let requested_bytes = reservations.decide_all(ledger);
         if let Some(length) = ledger.poll_resize(requested_bytes, now) {
-            *measured_volumes = self.replicas.states.keys().copied().collect();
-            let (length, volumes) = (Some(length), measured_volumes.clone());
+            self.space.choose_measured_volumes(&self.replicas);
+            let (length, volumes) = (Some(length), self.space.measured_volumes.clone());
             self.submit_operation(Operation::ResizeReserve { length, volumes }, Purpose::Reserve);
         }
     }
@@ -263,7 +294,11 @@ impl Engine {
         match result.map(SpaceMeasurement::from_bytes) {
             Ok(mut measurement) => {
                 let volumes = self.space.measured_volumes.drain(..);
-                self.space.used_bytes = volumes.zip(measurement.used_bytes.drain(..)).collect();
+                let results = volumes.zip(measurement.used_bytes.drain(..));
+                // A deletion has ended the measurement of its replica.
+                let is_awaited =
+                    |(volume, _): &(_, _)| self.space.measured_checkpoints.contains_key(volume);
+                self.space.used_bytes.extend(results.filter(is_awaited));
                 self.space.ledger.handle_measurement(measurement);
             }
             Err(error) => {

@@ -562,3 +562,29 @@ fn checkpoint_zeroes_a_bounded_range_although_it_needs_no_space() {
     }
     assert!(part_counts.values().all(|count| count * PART_BLOCKS <= 1 << 18), "{part_counts:?}");
 }
+
+#[test]
+fn measurement_includes_each_changed_replica_and_few_of_the_idle_ones() {
+    const REPLICA_COUNT: u64 = 1000;
+    let mut store = TestStore::open(SimulatedDisk::new(1), build_default_config(16 << 20), 1);
+    (0..REPLICA_COUNT).for_each(|index| store.create_replica(VolumeId(index), 8));
+    store.run_checkpoint();
+    for volume in [0, 300, 600, 900].map(VolumeId) {
+        store.write_blocks(volume, 0..8);
+        store.run_checkpoint();
+        assert!(store.engine.get_used_bytes(volume) >= 8 * BLOCK_BYTES as u64, "{volume}");
+    }
+    let mut measured_volumes = std::collections::BTreeSet::new();
+    for _ in 0..4 {
+        store.engine.request_space_measurement();
+        store.drive();
+        for operation in store.disk.list_pending_operations() {
+            if let Operation::ResizeReserve { volumes, .. } = operation {
+                assert!(volumes.len() <= 256, "{} replicas", volumes.len());
+                measured_volumes.extend(volumes.iter().copied());
+            }
+        }
+        store.complete_operations();
+    }
+    assert_eq!(measured_volumes.len() as u64, REPLICA_COUNT);
+}
