@@ -70,7 +70,15 @@ impl GroupReader<'_> {
             digests.get_entry(region.into()) != Checksum::ZERO
                 || edits.0[&region].iter().any(|&(_, checksum)| checksum != Checksum::ZERO)
         };
-        let regions: Vec<_> = edits.0.keys().copied().filter(may_change).collect();
+        let (regions, zero_regions): (Vec<_>, Vec<_>) =
+            edits.0.keys().partition(|it| may_change(it));
+        // The digests may be from the cache while the stored page is wrong. With an entry in the
+        // backlog, such a region no longer depends on that page.
+        if self.group.digest_page.is_some() {
+            let unlisted =
+                zero_regions.into_iter().filter(|&it| self.group.find_region(it).is_none());
+            change.regions.extend(unlisted.map(|it| BacklogRegion::new(it, true, Checksum::ZERO)));
+        }
         for batch in regions.chunks(MAX_BATCH_PAGES) {
             let kept: Vec<_> = batch.iter().copied().filter(|it| !is_cleared(it)).collect();
             let mut pages = self.load_pages(&merged.page, &kept, false).await.into_iter();
@@ -88,6 +96,7 @@ impl GroupReader<'_> {
                 }
             }
         }
+        change.regions.sort_unstable_by_key(|it| it.region);
         change.digest = digests.compute_digest(hasher, DigestLevel::Group);
         GroupUpdate { change, digests, rebuilt_pages }
     }

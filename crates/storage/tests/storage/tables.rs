@@ -183,10 +183,7 @@ fn wrong_page_of_checksums_or_digests_is_rebuilt_and_replaced() {
     }
 }
 
-/// Known issue: the cached digests show that the region is zero, so the trim stores nothing. The block
-/// then fails like its untrimmed neighbours, until it is written or trimmed again.
 #[test]
-#[should_panic(expected = "the trimmed block depends on the damaged digests")]
 fn trim_of_a_zero_region_outlasts_earlier_damage_to_the_cached_digests() {
     let mut store = create_store(2);
     store.write_blocks(VOLUME, 0..6);
