@@ -122,6 +122,18 @@ impl IndexSet {
         });
     }
 
+    /// Replaces the set with its symmetric difference from `other`.
+    pub fn toggle_all(&mut self, other: &Self) {
+        for (&key, toggled) in &other.0 {
+            let chunk = match self.0.remove(&key) {
+                None => toggled.clone(),
+                Some(chunk) if Arc::ptr_eq(&chunk, toggled) => continue,
+                Some(chunk) => Arc::new(&*chunk ^ &**toggled),
+            };
+            self.0.extend((!chunk.is_empty()).then_some((key, chunk)));
+        }
+    }
+
     /// Keeps only the indexes that `other` contains.
     pub fn retain_all(&mut self, other: &Self) {
         self.0.retain(|key, chunk| {
@@ -290,7 +302,7 @@ mod tests {
                 let (other_set, other_bitmap) = pairs[random.usize(..3)].clone();
                 let (set, bitmap) = &mut pairs[random.usize(..3)];
                 let range = generate_range(&mut random);
-                match random.u8(..12) {
+                match random.u8(..14) {
                     0..6 => {
                         _ = (
                             set.insert_range(range.clone()),
@@ -306,6 +318,12 @@ mod tests {
                     8 => _ = (set.insert_all(&other_set), *bitmap |= &other_bitmap),
                     9 => _ = (set.remove_all(&other_set), *bitmap -= &other_bitmap),
                     10 => _ = (set.retain_all(&other_set), *bitmap &= &other_bitmap),
+                    11..13 => {
+                        _ = (
+                            set.toggle_all(&other_set),
+                            *bitmap = (&*bitmap | &other_bitmap) - (&*bitmap & &other_bitmap),
+                        )
+                    }
                     _ => _ = set.compress_to(0),
                 }
                 let range = generate_range(&mut random);

@@ -107,6 +107,8 @@ define_features! {
     CompleteZeroMarks = 7, "restarts of a clone's copy";
     /// An attachment lists the sources of a migration whose dirty page logs QEMU may not have read.
     UnreadLogs = 7, "records of unread dirty page logs";
+    /// A checkpoint stores a large bitmap as its difference from a base, which it rarely rewrites.
+    BitmapBases = 7, "incremental bitmaps in checkpoints";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -18,7 +18,7 @@ use mirrorvol_core::id::VolumeId;
 
 use self::step::{MIN_OPERATION_COST_BYTES, build_block_write, iterate_costs};
 pub use self::{
-    frames::{FrameWriter, SlotLineages},
+    frames::{FrameHistory, FrameWriter},
     step::{Step, Work},
 };
 use crate::{

@@ -42,7 +42,7 @@ use self::{
     scheduling::RunningCheckpoint,
 };
 use crate::{
-    checkpoint::{SlotLineages, Step},
+    checkpoint::{FrameHistory, Step},
     config::StorageConfig,
     disk::{Completion, Disk, DiskBatch, DiskError, FileId, Operation},
     format::{DiskLabel, log_entry::LogEntry},
@@ -114,7 +114,7 @@ pub struct Engine {
     pacer: CheckpointPacer,
     next_checkpoint_number: u64,
     next_checkpoint_slot: u8,
-    slot_lineages: [SlotLineages; 2],
+    frame_history: FrameHistory,
     reads: BTreeMap<u64, RunningRead>,
     next_read_number: u64,
     completed_reads: VecDeque<(ReadToken, ReadResult)>,
@@ -165,7 +165,7 @@ impl Engine {
             pacer: CheckpointPacer::default(),
             next_checkpoint_number: state.next_checkpoint_number,
             next_checkpoint_slot: state.next_checkpoint_slot,
-            slot_lineages: Default::default(),
+            frame_history: FrameHistory::default(),
             reads: BTreeMap::new(),
             next_read_number: 0,
             completed_reads: VecDeque::new(),

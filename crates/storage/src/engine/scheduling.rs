@@ -265,7 +265,8 @@ impl Engine {
         let frames = FrameWriter::new(
             header,
             slot,
-            std::mem::take(&mut self.slot_lineages[usize::from(slot)]),
+            std::mem::take(&mut self.frame_history),
+            &self.config.active_format,
         );
         let mut checkpoint = Checkpoint::new(frames, &watermark, self.seek_cost_bytes);
         let quota = self.choose_merge_quota();
@@ -433,7 +434,7 @@ impl Engine {
     fn finish_checkpoint(&mut self) {
         let Some(running) = self.running.take() else { return };
         let frames = running.checkpoint.frames;
-        self.slot_lineages[usize::from(frames.slot)] = frames.new_lineages;
+        self.frame_history = frames.history;
         for state in self.replicas.states.values_mut() {
             if let Some(frozen) = state.frozen.take() {
                 state.stored.files = Some(frozen.files);

@@ -12,7 +12,9 @@ use crate::buffer::copy_to_pages;
 pub const FORMAT_VERSION: u32 = 4;
 /// The version of a log batch with an entry of an unlogged install.
 pub const UNLOGGED_INSTALL_VERSION: u32 = 5;
-pub const MAX_READABLE_VERSION: u32 = UNLOGGED_INSTALL_VERSION;
+/// The version of the header of a checkpoint with a base frame.
+pub const BASE_FRAME_VERSION: u32 = 6;
+pub const MAX_READABLE_VERSION: u32 = BASE_FRAME_VERSION;
 /// Digest (16), magic (8), version (4) and payload length (4), all little-endian.
 pub const FRAME_HEADER_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 16;
@@ -58,8 +60,17 @@ pub fn encode_frame(
 /// Returns a frame in whole pages, and its digest. Fields are named, so that a later release can
 /// add some.
 pub fn encode_value(hasher: &BlockHasher, magic: &Magic, value: &impl Serialize) -> (Bytes, u128) {
+    encode_versioned_value(hasher, magic, FORMAT_VERSION, value)
+}
+
+pub fn encode_versioned_value(
+    hasher: &BlockHasher,
+    magic: &Magic,
+    version: u32,
+    value: &impl Serialize,
+) -> (Bytes, u128) {
     let payload = rmp_serde::to_vec_named(value).expect("stored types have an encoding");
-    let (frame, digest) = encode_frame(hasher, magic, FORMAT_VERSION, &payload);
+    let (frame, digest) = encode_frame(hasher, magic, version, &payload);
     (copy_to_pages(&[&frame]), digest)
 }
 

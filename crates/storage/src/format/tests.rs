@@ -99,7 +99,9 @@ fn checkpoint_decoder_accepts_no_changed_checkpoint() {
         DiskLabel { identity, disk_id: DiskId(2), digest_key: ChecksumKey(3), log_bytes: 4096 };
     let replicas = vec![StoredReplica::from(build_entries().0); 2];
     let mut header = CheckpointHeader::new(label, Stamp::default());
-    let frames: Vec<_> = replicas.iter().map(|replica| header.add_replica(replica).1).collect();
+    let (frames, digests): (Vec<_>, Vec<_>) =
+        replicas.iter().map(StoredReplica::encode_frame).unzip();
+    frames.iter().zip(digests).for_each(|(pages, digest)| header.add_frame(pages.len(), digest));
     let file = [header.encode_header(), frames.concat().into()].concat();
     check_mutations(&file, (header, replicas), |bytes| {
         let header = CheckpointHeader::decode_header(bytes)?;

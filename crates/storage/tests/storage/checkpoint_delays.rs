@@ -167,9 +167,7 @@ fn measure_checkpoint_bytes(changed_count: u64) -> u64 {
     written_bytes
 }
 
-/// Known issue: each checkpoint stores each bitmap whole.
 #[test]
-#[should_panic(expected = "the checkpoint rewrites the unchanged bitmap")]
 fn cost_of_a_checkpoint_does_not_grow_with_the_unchanged_bitmap_of_a_degraded_volume() {
     let [small_bytes, large_bytes] = [100, 1_000_000].map(measure_checkpoint_bytes);
     assert!(small_bytes > 0 && large_bytes > 0);

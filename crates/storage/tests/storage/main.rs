@@ -1,6 +1,7 @@
 //! Tests of the storage engine against a reference model, on simulated and real disks.
 
 mod backends;
+mod bitmaps;
 mod capacity;
 mod checkpoint_delays;
 mod conformance;
