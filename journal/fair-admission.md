@@ -37,3 +37,14 @@ Only a commit counts: a node with a hung disk still completes measurements of it
 
 The `queues` profile runs nodes with the queue. In the other seeded profiles requests wait in their links as before, so their stored seeds still reach what they were chosen for. Scripted scenarios use the default.
 With a queue of 32 KiB in all profiles, two seeds failed that do not seem to depend on it: `stale-metadata` 240, in which a wiped member voids a takeover's final position, and `general` 412, which stays unavailable after a rebuild under `majority`.
+
+## Result
+
+A debug build on a loaded machine, with three throttled disks, one run of 70 s each. Each bulk guest keeps eight writes of 256 KiB outstanding.
+
+| bulk guests; each disk's rate | failed requests; lost links; ejections | the quiet guest's p50; p99; maximum |
+| --- | --- | --- |
+| 60; 3 MiB/s | 0; 0; 0 | 0.64; 1.4; 3.0 s |
+| 200; 10 MiB/s, which exceeds the queue's 256 MiB | 0; 0; 0 | 0.33; 0.81; 5.9 s |
+
+The quiet write still waits while a checkpoint holds all writers back. Beyond 256 MiB the backlog stands in the links again, and a link whose own queue of 256 MiB overflows fails.

@@ -108,3 +108,13 @@ The controller assigned 99 and 98 replacements in those same racks, on nodes who
 
 The earlier 503 ms of `cluster status` were measured beside 2,700 processes. A controller with only their entries needs 130 to 156 ms of CPU time, 4 times that of 900 nodes.
 `volume list` needed 343 and 2,566 ms, because each page of 250 assessed every later volume. It now assesses only its page, and needs 221 and 930 ms. Each page still scans the names, to count the matches.
+
+## Ninety nodes, with the fair queue and the rule for noisy fleets
+
+### Questions
+
+A local cluster has no stolen time and no disk of its own for each node, so it cannot answer these. Ninety nodes are the fewest on which one slow node degrades only a few percent of the volumes.
+
+1. How far do the worst nodes' lags lie above the median node's, and which threshold keeps at most 2% of the volumes degraded without a fault? What does that cost in latency?
+2. Do 90% of a returning rack's nodes reach full redundancy within twice the limit, and if not, what holds them back?
+3. What breaks first under more load, and does it break as a delay, or as errors and ejections?

@@ -72,6 +72,34 @@ impl BlockedTime {
     }
 }
 
+/// Averages the lags over time, so a pause counts by its length although it gives few samples.
+#[derive(Clone, Copy, Default)]
+pub struct MeanLags {
+    pub short_term: Duration,
+    pub long_term: Duration,
+    last_end_time: Duration,
+}
+
+impl MeanLags {
+    const SHORT_TIME_CONSTANT: Duration = Duration::from_secs(1);
+    const LONG_TIME_CONSTANT: Duration = Duration::from_secs(8);
+    /// A sample of a nearly idle node stands for this time, or for its latency if that is longer.
+    const MAX_INTERVAL: Duration = Duration::from_millis(100);
+
+    pub fn record_sample(&mut self, sample: LatencySample) {
+        let interval = sample.get_end_time().saturating_sub(self.last_end_time);
+        self.last_end_time += interval;
+        let interval = interval.min(sample.latency.max(Self::MAX_INTERVAL));
+        for (mean, time_constant) in [
+            (&mut self.short_term, Self::SHORT_TIME_CONSTANT),
+            (&mut self.long_term, Self::LONG_TIME_CONSTANT),
+        ] {
+            let weight = interval.div_duration_f64(interval + time_constant);
+            *mean = mean.mul_f64(1.0 - weight) + sample.get_lag().mul_f64(weight);
+        }
+    }
+}
+
 /// Estimates the 99th percentile of the lags: there its steps up and down cancel.
 #[derive(Default)]
 pub struct TailLag {

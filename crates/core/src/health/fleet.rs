@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use super::{HealthEvent, budget::Budget, shared_wait::SharedWait, widespread_lag::WidespreadLag};
+use super::{
+    HealthEvent, budget::Budget, noise::FleetNoise, shared_wait::SharedWait,
+    widespread_lag::WidespreadLag,
+};
 use crate::id::Name;
 
 /// The base timeout is this multiple of the median node's p99 lag, and at least this multiple of
@@ -50,6 +53,7 @@ pub struct FleetState {
     stall_budgets: [Budget; 2],
     pub widespread_lag: WidespreadLag,
     pub shared_wait: SharedWait,
+    pub noise: FleetNoise,
     pub slow_budget: Budget,
     pub events: Vec<HealthEvent>,
     pub pings: Vec<Name>,
@@ -70,6 +74,7 @@ impl FleetState {
             stall_budgets: [STALL_REFILL_INTERVAL; 2].map(Budget::new),
             widespread_lag: WidespreadLag::default(),
             shared_wait: SharedWait::default(),
+            noise: FleetNoise::default(),
             slow_budget: Budget::new(SLOW_REFILL_INTERVAL),
             events: Vec::new(),
             pings: Vec::new(),

@@ -6,7 +6,7 @@
 //! | verdict | begins when | ends with |
 //! | --- | --- | --- |
 //! | stalled | one request lags for the stall timeout | the first timely commit |
-//! | slow | most requests lag, or pauses recur | a hold time without such lags |
+//! | slow | most requests lag, or pauses recur; in a noisy fleet, only with an outlier's mean lag | a hold time without such lags |
 //!
 //! Invariants:
 //! - A node's own lags never raise its thresholds, except through the `Budget` that all nodes share,
@@ -17,6 +17,7 @@ mod budget;
 mod evidence;
 mod fleet;
 mod node;
+mod noise;
 mod pings;
 mod queue_delay;
 mod shared_wait;
@@ -203,6 +204,8 @@ impl Health {
         let states = || self.nodes.values();
         self.fleet.median_p99_lag = find_median(states().map(NodeState::estimate_p99_lag));
         self.fleet.median_blocked_score = find_median(states().map(|it| it.get_blocked_score(now)));
+        let mean_lags = states().map(NodeState::get_long_term_lag).collect();
+        self.fleet.noise.record_lags(mean_lags, self.fleet.min_timeout, now);
         let max_slow_count = self.nodes.len().div_ceil(NODES_PER_SLOW_NODE);
         self.fleet.free_slow_count = max_slow_count.saturating_sub(self.list_slow_nodes().count());
     }

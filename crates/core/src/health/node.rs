@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     Answer, Assessment, HealthEvent, LatencySample, NodeReport, RequestKind,
-    evidence::{BlockedTime, LateShare, TailLag},
+    evidence::{BlockedTime, LateShare, MeanLags, TailLag},
     fleet::{FleetState, LOADED_MULTIPLE, TIMEOUT_MULTIPLE},
     pings::{MAX_SILENCE_TIMEOUT, Pings},
     queue_delay::QueueDelay,
@@ -54,6 +54,7 @@ pub struct NodeState {
     flap_count: u32,
     flap_end: Duration,
     late_shares: [LateShare; RequestKind::COUNT],
+    mean_lags: [MeanLags; RequestKind::COUNT],
     blocked_time: BlockedTime,
     tail_lag: TailLag,
     mean_peer_latency: Duration,
@@ -87,6 +88,10 @@ impl NodeState {
     /// The mean latency follows a change of load much sooner than a percentile does.
     pub fn estimate_p99_lag(&self) -> Duration {
         self.tail_lag.get_estimate().max(self.mean_peer_latency * 2)
+    }
+
+    pub fn get_long_term_lag(&self) -> Duration {
+        self.mean_lags[RequestKind::Commit as usize].long_term
     }
 
     pub fn get_blocked_score(&self, now: Duration) -> f32 {
@@ -245,7 +250,9 @@ impl NodeState {
         // Under saturation the whole queue forms at whichever node is marginally the slowest.
         let is_loaded = !is_slow && now < self.saturation_end.max(self.resync_end);
         let lag = sample.get_lag() / if is_loaded { LOADED_MULTIPLE } else { 1 };
-        let max_score = fleet.slow_budget.get_multiple(now) as f32;
+        // In a noisy fleet the mean lag is the further evidence, so noise delays no outlier's verdict.
+        let outlier_lag = fleet.noise.get_outlier_lag(fleet.median_p99_lag, now);
+        let max_score = outlier_lag.map_or(fleet.slow_budget.get_multiple(now) as f32, |_| 1.0);
         let (min_late_score, min_blocked_score) = match is_slow || now < self.flap_end {
             true => (SUSPECT_LATE_SCORE, SUSPECT_BLOCKED_SCORE),
             false => (max_score, max_score),
@@ -274,7 +281,11 @@ impl NodeState {
         let is_blocking = is_pause
             && self.blocked_time.record_pause(sample, fleet.get_unusual_lag() * 4, max_score)
                 >= min_blocked_score + 2.0 * fleet.median_blocked_score;
-        is_late.then_some(late_score >= min_late_score || is_blocking)
+        let mean_lags = &mut self.mean_lags[sample.kind as usize];
+        mean_lags.record_sample(sample);
+        // A slow node stays so down to half of the lag that made it slow.
+        let is_outlier = Some(mean_lags.short_term * (1 + u32::from(is_slow))) >= outlier_lag;
+        (is_late && is_outlier).then_some(late_score >= min_late_score || is_blocking)
     }
 
     fn mark_slow(

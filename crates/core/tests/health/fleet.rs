@@ -1,5 +1,7 @@
 //! One gateway's coordinators and `Health` in simulated time. Nodes and etcd only have latencies.
 
+mod noisy;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
