@@ -16,7 +16,11 @@ So a majority that still has the gateway's head shows that no command has succee
 
 A confirmation counts for 1 s, so that reads need no second round trip, and the command waits that long. This assumes that the gateway's monotonic clock runs, which a suspended machine's does not.
 
-**The cost is that every later generation counts as a revocation.** A reader fails after `io_timeout` if its gateway alone is cut off from etcd while the volume changes its owner or members, or if etcd and a majority of the members are down.
-A gateway may ask a node only for reads, whose replies show a generation's id and no content of it, so a mark needs a new message and a new field on the replicas. `reader_of_a_gateway_without_etcd_outlasts_an_unrelated_generation` is the expected failure.
+**Every later generation counts as a revocation.** At first, a reader therefore failed if its gateway alone was cut off from etcd while the volume changed its owner or members.
+The obvious fix was a mark on the revoking generation, which needs a new field on the replicas. But a generation can only be committed where etcd works, so from format 7 on the gateway asks the members to read its entry in etcd. That needs one message and no state.
+Each renewal through a node stalls the reader for 100 ms, in which the gateway's own ways are tried.
 
-Two gaps remain. A majority of the members that shares the gateway's partition keeps confirming after the volume was repaired without them. And a gateway that returns only after a rebuild of etcd stores the attachments that it still serves again.
+A reader still fails if etcd and a majority of the members are down. Its gateway sees the same as in a partition with one member, behind which an evacuation has succeeded.
+A gateway with a majority of the members sees the same as in an outage of etcd, so there [the command fails instead](bugs/former-members-serve-evacuated-reader.md).
+
+One gap remains: a gateway that returns only after a rebuild of etcd stores the attachments that it still serves again.

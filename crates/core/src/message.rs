@@ -13,7 +13,7 @@ use crate::{
     counter::{Epoch, Sequence},
     digest::DigestLevel,
     format::Gated,
-    id::{DiskId, InstanceId, Name, OwnerId, VolumeId},
+    id::{DiskId, InstanceId, Name, OwnerId, SnapshotId, VolumeId},
     latency_counts::LatencyCounts,
     lineage::{Generation, GenerationId, Lineage, Member, Position},
     lost_blocks::UnmarkedConflicts,
@@ -417,6 +417,8 @@ pub enum AdminRequest {
     ListKnownNodes,
     /// Lets a process without the metadata store learn of revocations.
     ExchangeRevocations(Gated<RevocationOffer, 7>),
+    /// Asks whether the metadata store has this key's attachment of this snapshot.
+    QuerySnapshotAttachment(Gated<(Name, SnapshotId), 7>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -471,6 +473,8 @@ pub enum AdminReply {
         disk_id: DiskId,
     },
     Revocations(Gated<RevocationOffer, 7>),
+    /// False also if the node has got no answer from the metadata store.
+    SnapshotAttachmentStored(Gated<bool, 7>),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

@@ -4,6 +4,7 @@
 //! `version` changes, so a change interrupts no client.
 
 use crate::{
+    attachment::ListEntry,
     clones::{CloneParent, CloneState},
     format::{ActiveFormat, Feature, FeatureDisabled, Gated},
     id::{Name, OwnerId},
@@ -29,6 +30,8 @@ pub struct VolumeSettings {
     pub limits: IoLimits,
     /// Of a clone. It never changes.
     pub parent: Option<CloneParent>,
+    /// The explicit attachments that the label's list lacks.
+    pub readers: Vec<Gated<ListEntry, 7>>,
 }
 
 impl VolumeLabel {
@@ -74,8 +77,9 @@ impl VolumeRecord {
 
     pub fn build_settings(&self) -> Option<Box<Gated<VolumeSettings>>> {
         let parent = self.clone_state.as_ref().map(|state| state.parent.clone());
-        let build_settings =
-            |properties| VolumeSettings { properties, limits: self.specification.limits, parent };
+        let (limits, readers) =
+            (self.specification.limits, self.attachments.build_unlisted_readers());
+        let build_settings = |properties| VolumeSettings { properties, limits, parent, readers };
         Some(self.specification.properties.clone()?.map(build_settings).into())
     }
 

@@ -358,10 +358,18 @@ impl DirtyLogs {
 
     /// Ends the attachment of a guest that was refused, so that it never reaches the volume.
     pub async fn end_attachment(self) {
-        let id = self.attached.attachment.id;
+        let (id, metadata) = (self.attached.attachment.id, &self.gateway.metadata);
+        let end_attachment = |record: &mut VolumeRecord| {
+            // Equal versions of the settings must have equal readers.
+            if record.attachments.find_by_id(id).is_some_and(|it| it.is_unlisted.is_some()) {
+                record.edit_properties(metadata.get_active_format()).ok();
+            }
+            record.attachments.end_refused_attachment(id);
+            Ok::<_, Error>(())
+        };
         while self.record.is_some()
             && !self.attached.removal.is_cancelled()
-            && self.update_attachments(|it| it.end_refused_attachment(id)).await.is_err()
+            && metadata.update_record(&self.attached.volume, end_attachment).await.is_err()
         {
             sleep(RETRY_DELAY).await;
         }

@@ -93,6 +93,19 @@ impl Entry for SnapshotAttachments {
 }
 
 impl Client {
+    /// Returns whether the socket with `key` is attached to `snapshot_id`, in an etcd that has lost nothing.
+    pub async fn has_snapshot_attachment(
+        &self,
+        key: &Name,
+        snapshot_id: SnapshotId,
+    ) -> Result<bool, Error> {
+        let stored = self.get_entry::<SnapshotSocket>(key).await?;
+        self.check_cluster().await?;
+        Ok(stored.is_some_and(|it| {
+            !it.value.is_detached() && it.value.target.snapshot_id == snapshot_id
+        }))
+    }
+
     /// Returns the sockets of `gateway`, or of all gateways.
     pub async fn list_snapshot_sockets(
         &self,

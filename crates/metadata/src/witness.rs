@@ -165,6 +165,10 @@ impl Witness {
         Self { shared, _task: AbortOnDropHandle::new(task) }
     }
 
+    pub fn get_client(&self) -> &Client {
+        &self.shared.client
+    }
+
     /// Call this when a replica is created, so that an etcd without its volume is detected.
     pub fn request_advance(&self) {
         self.shared.replica_creation.notify_one();

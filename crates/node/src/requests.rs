@@ -12,14 +12,16 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use mirrorvol_core::{
+    format::Gated,
+    id::{Name, SnapshotId},
     message::{AdminReply, AdminRequest, NodeError, Reply, Request},
     node::{CheckedRequest, ConnectionId},
 };
-use mirrorvol_metadata::Witness;
+use mirrorvol_metadata::{SnapshotSocket, Witness};
 use mirrorvol_storage::PinnedDirectory;
 use mirrorvol_wire::{Credentials, ListenerEvent, ReplySender, Role};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
     discarded_writes::list_saved_files, known_nodes::KnownNodes, preparation::PreparedRequest,
@@ -149,8 +151,36 @@ impl RequestSource {
                 let result = Ok(AdminReply::Revocations(answer));
                 Some(Input::Reply(connection, Reply::Admin { id, result }.into()))
             }
+            AdminRequest::QuerySnapshotAttachment(query) => {
+                self.start_attachment_query(connection, id, query)
+            }
             body => Some(Input::Request(connection, Request::Admin { id, body }.into())),
         }
+    }
+
+    /// Returns the answer if the query cannot start.
+    fn start_attachment_query(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        query: Gated<(Name, SnapshotId), 7>,
+    ) -> Option<Input> {
+        let (client, (key, snapshot_id)) = (self.witness.get_client().clone(), (*query).clone());
+        let build_reply = move |is_stored| {
+            let result = Ok(AdminReply::SnapshotAttachmentStored(query.map(|_| is_stored)));
+            Input::Reply(connection, Reply::Admin { id, result }.into())
+        };
+        // The other half is left for deletions.
+        if self.pending_inputs.len() >= MAX_PENDING_DELETION_COUNT / 2 {
+            return Some(build_reply(false));
+        }
+        let read = tokio::spawn(async move {
+            let read = client.has_snapshot_attachment(&key, snapshot_id);
+            timeout(SnapshotSocket::LEASE_DURATION, read).await
+        });
+        let reply = read.map(|outcome| build_reply(matches!(outcome, Ok(Ok(Ok(true))))));
+        self.pending_inputs.push_back(reply.boxed());
+        None
     }
 
     fn start_file_listing(&mut self, connection: ConnectionId, id: u64) {

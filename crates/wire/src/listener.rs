@@ -282,7 +282,10 @@ fn is_permitted(role: Role, request: &Request) -> bool {
     match request {
         Request::Owner { .. }
         | Request::Admin {
-            body: AdminRequest::ReadIntact { .. } | AdminRequest::ExchangeRevocations(_),
+            body:
+                AdminRequest::ReadIntact { .. }
+                | AdminRequest::ExchangeRevocations(_)
+                | AdminRequest::QuerySnapshotAttachment(_),
             ..
         } => {
             matches!(role, Role::Gateway | Role::Controller)

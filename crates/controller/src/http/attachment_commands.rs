@@ -3,6 +3,8 @@
 //! A takeover's first swap writes the new list, and the replicas store it with that takeover's fence.
 //! The command succeeds once that is as durable as a write. No gateway has to confirm anything.
 //! It changes nothing if the takeover could stop a client that stays attached.
+//!
+//! A reader on the gateway that serves the volume needs no takeover, while that gateway answers.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +13,7 @@ use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
     attachment::{Attachment, AttachmentList, Command, CommandError},
     coordinator::CloseReason,
-    id::{Name, join_names},
+    id::{AttachmentId, Name, join_names},
     lineage::Generation,
     message::{AdminRequest, ReplicaDetails},
     record::{Availability, Owner, VolumeRecord},
@@ -20,7 +22,10 @@ use mirrorvol_metadata::{SnapshotSocket, find_attempt, run_in_attempt};
 use mirrorvol_policy::lineage::Answer;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{key_history::compute_history_id, volume_state::wait_for_record};
+use super::{
+    key_history::compute_history_id, replica_settings::wait_for_stored_settings,
+    volume_state::wait_for_record,
+};
 use crate::{
     actor::edit_effects,
     context::Context,
@@ -32,6 +37,9 @@ use crate::{
 /// How long the nodes, or the owning gateway, get for each step of a command.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the members get to store a reader's end, before a takeover replaces that.
+const READER_END_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_WRITE_ATTEMPTS: usize = 50;
 /// The most volumes that an evacuation takes over at a time.
 pub const MAX_CONCURRENT_VOLUMES: usize = 128;
@@ -54,6 +62,9 @@ pub async fn execute_command(
         _ => VolumeRecord::is_list_durable,
     };
     write_command(context, name, command).await?;
+    if let Command::Detach(Some(id)) = command {
+        run_in_attempt(None, finish_reader_detach(context, name, *id)).await?;
+    }
     wait_for_list(context, name, condition).await?;
     // Absent nodes may have a later generation, and with it a list, that a restored record lacks.
     let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
@@ -77,6 +88,53 @@ pub async fn execute_command(
     Err(Failure::new(ErrorCode::Unavailable, message))
 }
 
+/// Removes the entry `id`, if `write_command` has only marked it as ended.
+async fn finish_reader_detach(
+    context: &Arc<Context>,
+    name: &Name,
+    id: AttachmentId,
+) -> Result<(), Failure> {
+    let record = context.read_volume(name).await?.record;
+    let Some(Attachment { gateway, .. }) = record.attachments.find_ending_reader(id) else {
+        return Ok(());
+    };
+    let Ok(has_answered) = probe_owner(context, &record, gateway).await else {
+        let message = format!(
+            "attachment {id} of volume {name} has ended, but its client may still read: gateway \
+             {gateway} has not read that. Reconnect that gateway to etcd, or detach all its \
+             clients, and repeat this command"
+        );
+        return Err(Failure::new(ErrorCode::Unavailable, message));
+    };
+    let wait_for_members = async {
+        let mut retry_delay = MIN_POLL_INTERVAL;
+        while !check_replicas(context, &record, VolumeRecord::has_readers_on_members).await {
+            sleep(retry_delay).await;
+            retry_delay *= 2;
+        }
+    };
+    // Another process of that gateway may have answered, unless the owner's is still registered.
+    if has_answered
+        && record.membership.owner.as_ref().and_then(Owner::get_gateway) == Some(gateway)
+        && record.membership.head.as_ref().is_some_and(|it| it.epoch == record.membership.epoch)
+        && read_owner_liveness(context, &record).await? == OwnerLiveness::Registered
+        && timeout(READER_END_TIMEOUT, wait_for_members).await.is_ok()
+    {
+        let remove_reader = |present: &mut VolumeRecord| {
+            if present.membership.epoch == record.membership.epoch {
+                present.attachments.remove_ending_reader(id);
+            }
+            Ok(())
+        };
+        let client = context.metadata.create_idempotent_client();
+        let present = context.update_volume_with(&client, name, remove_reader).await?.record;
+        if present.attachments.find_ending_reader(id).is_none() {
+            return Ok(());
+        }
+    }
+    write_command(context, name, &Command::Detach(Some(id))).await
+}
+
 /// Writes the change to etcd. The replicas may not have stored it.
 pub async fn write_command(
     context: &Arc<Context>,
@@ -92,7 +150,7 @@ pub async fn write_command(
         return Ok(());
     }
     let (deadline, mut probed_gateway) = (Instant::now() + CONFIRMATION_TIMEOUT, None);
-    let mut attempt_count = 0;
+    let (mut attempt_count, mut has_answered) = (0, false);
     while attempt_count < MAX_WRITE_ATTEMPTS {
         let continuity = context.metadata.check_cluster().await?;
         let stored = context.read_volume(name).await?;
@@ -106,10 +164,17 @@ pub async fn write_command(
             }
             result => result.map_err(|error| explain_error(name, &error))?,
         };
+        let format = context.metadata.get_active_format();
+        if let Some(without_takeover) = record.apply_reader_command(command, format)
+            && has_answered
+            && continuity.covers_record(record)
+        {
+            changed = without_takeover;
+        }
         if let Some(gateway) = record.needs_owner_probe(&changed)
             && probed_gateway.as_ref() != Some(gateway)
         {
-            run_in_attempt(None, probe_owner(context, record, gateway)).await?;
+            has_answered = run_in_attempt(None, probe_owner(context, record, gateway)).await?;
             probed_gateway = Some(gateway.clone());
         } else if let Some(gateway) = record.find_interrupted_gateway(&changed)
             && !can_interrupt_owner(context, record).await?
@@ -168,18 +233,18 @@ async fn can_interrupt_owner(context: &Context, record: &VolumeRecord) -> Result
 }
 
 /// Fails if `gateway` runs and does not read the record. It needs etcd to acquire the volume again,
-/// so a takeover would stop its clients.
+/// so a takeover would stop its clients. Returns false if the owner is absent.
 async fn probe_owner(
     context: &Context,
     record: &VolumeRecord,
     gateway: &Name,
-) -> Result<(), Failure> {
+) -> Result<bool, Failure> {
     let name = &record.name;
     let is_absent = async || {
         Ok::<_, Failure>(read_owner_liveness(context, record).await? == OwnerLiveness::Absent)
     };
     if is_absent().await? {
-        return Ok(());
+        return Ok(false);
     }
     let probe = |record: &mut VolumeRecord| {
         record.attachments.unconfirmed_gateways.insert(gateway.clone());
@@ -188,10 +253,10 @@ async fn probe_owner(
     context.update_volume_with(&context.metadata.create_idempotent_client(), name, probe).await?;
     let find_answer =
         |it: &VolumeRecord| (!it.attachments.unconfirmed_gateways.contains(gateway)).then_some(());
-    if wait_for_record(context, name, CONFIRMATION_TIMEOUT, find_answer).await.is_some()
-        || is_absent().await?
-    {
-        return Ok(());
+    if wait_for_record(context, name, CONFIRMATION_TIMEOUT, find_answer).await.is_some() {
+        return Ok(true);
+    } else if is_absent().await? {
+        return Ok(false);
     }
     let message = format!(
         "the attachments of volume {name} are unchanged: gateway {gateway} has not read its record \
@@ -216,8 +281,12 @@ async fn complete_takeover(ownership: Ownership) -> Result<Option<AttachmentList
     }
 }
 
-/// Waits until the replicas have the record's present list.
+/// Waits until the replicas have the record's present list, and its unlisted readers.
 pub async fn wait_for_stored_list(context: &Arc<Context>, name: &Name) -> Result<(), Failure> {
+    let record = context.read_volume(name).await?.record;
+    if record.attachments.iter_all().any(|entry| entry.is_unlisted.is_some()) {
+        wait_for_stored_settings(context, &record).await?;
+    }
     wait_for_list(context, name, VolumeRecord::is_list_stored).await
 }
 

@@ -1,6 +1,6 @@
 //! What operators' commands change in a volume's attachments.
 //!
-//! Every command has one path. It reads the record and calls `apply_command`. A takeover's first swap
+//! Every command, except as in `unlisted_readers`, has one path. It reads the record and calls `apply_command`. A takeover's first swap
 //! writes a result that `has_list_change`. The command succeeds once the record is confirmed and its
 //! list `is_list_durable`, unless the metadata store was restarted or rebuilt meanwhile.
 
@@ -137,7 +137,11 @@ impl VolumeRecord {
     }
 
     /// It replaces only the implicit attachments whose processes have closed their connections.
-    fn add_attachment(&mut self, new: &Attachment, is_migration: bool) -> Result<(), CommandError> {
+    pub(super) fn add_attachment(
+        &mut self,
+        new: &Attachment,
+        is_migration: bool,
+    ) -> Result<(), CommandError> {
         assert!(new.is_explicit(), "{new} must be explicit");
         let attachments = &mut self.attachments;
         match attachments.find_by_id(new.id).map(Attachment::build_list_entry) {
@@ -185,7 +189,7 @@ impl VolumeRecord {
         Ok(())
     }
 
-    fn remove_attachment(&mut self, id: AttachmentId) -> Result<(), CommandError> {
+    pub(super) fn remove_attachment(&mut self, id: AttachmentId) -> Result<(), CommandError> {
         let attachments = &mut self.attachments;
         if !attachments.detached_ids.contains(&id) {
             attachments.find_by_id(id).ok_or(CommandError::UnknownAttachment(id))?;

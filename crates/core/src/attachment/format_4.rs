@@ -47,6 +47,7 @@ pub struct DecodedAttachment {
     certificate_serials: BTreeSet<String>,
     #[serde(default)]
     unread_logs: Vec<Gated<StoredUnreadLog, 7>>,
+    is_unlisted: Option<Gated<bool, 7>>,
 }
 
 impl TryFrom<DecodedAttachment> for StoredAttachment {
@@ -82,6 +83,7 @@ impl TryFrom<DecodedAttachment> for StoredAttachment {
             socket,
             certificate_serials,
             unread_logs: decoded.unread_logs.into_domain(),
+            is_unlisted: decoded.is_unlisted,
         }))
     }
 }
@@ -99,6 +101,7 @@ pub struct DecodedAttachments {
     unconfirmed_gateways: BTreeSet<Name>,
     #[serde(default)]
     is_converted: bool,
+    reader_end_epoch: Option<Gated<Epoch, 7>>,
 }
 
 impl From<DecodedAttachments> for StoredAttachments {
@@ -111,6 +114,7 @@ impl From<DecodedAttachments> for StoredAttachments {
             detached_ids,
             unconfirmed_gateways,
             is_converted,
+            reader_end_epoch,
         } = decoded;
         let mut entries: Vec<Attachment> = entries.into_domain();
         entries.retain(|entry| epoch.is_some() || entry.state != AttachmentState::Ended);
@@ -124,6 +128,7 @@ impl From<DecodedAttachments> for StoredAttachments {
             detached_ids,
             unconfirmed_gateways,
             is_converted,
+            reader_end_epoch,
         })
     }
 }

@@ -1,6 +1,9 @@
 //! The part of the attachments that the replicas store, and that outlasts the metadata store.
 
-use super::{Access, Attachment, AttachmentState, Attachments, Principal};
+use super::{
+    Access, Attachment, AttachmentState, Attachments, Principal,
+    unlisted_readers::rebuild_unlisted_readers,
+};
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
@@ -31,8 +34,8 @@ pub struct ListVersion {
     pub digest: u32,
 }
 
-/// All explicit attachments, and the implicit writers. An implicit reader is only in the record, so
-/// that its arrival interrupts no writer.
+/// The writers, and the explicit readers that a takeover has added. Any other reader's arrival interrupts
+/// no writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AttachmentList {
     /// The epoch of the last change.
@@ -88,9 +91,15 @@ impl AttachmentList {
     }
 }
 
+impl From<ListEntry> for Attachment {
+    fn from(ListEntry { id, gateway, principal, access, alias, listed_epoch }: ListEntry) -> Self {
+        Self { alias, listed_epoch, ..Self::new(id, gateway, principal, access) }
+    }
+}
+
 impl Attachment {
     pub(super) fn is_listed(&self) -> bool {
-        self.is_explicit() || self.is_writer()
+        (self.is_explicit() && self.is_unlisted.is_none()) || self.is_writer()
     }
 
     pub fn build_list_entry(&self) -> ListEntry {
@@ -118,16 +127,22 @@ impl VolumeRecord {
     /// of an implicit reader counts too, since only a fence stops a gateway that cannot read it.
     pub(super) fn note_list_change(&mut self, previous: &Attachments) {
         let attachments = &mut self.attachments;
-        for entry in attachments.entries.iter_mut().filter(|entry| entry.is_listed()) {
-            let former = previous.entries.iter().find(|it| it.id == entry.id && it.is_listed());
-            entry.listed_epoch =
-                former.map_or(self.membership.epoch.get_next(), |it| it.listed_epoch);
-        }
+        let set_listed_epochs = |attachments: &mut Attachments| {
+            for entry in attachments.entries.iter_mut().filter(|entry| entry.is_listed()) {
+                let former = previous.entries.iter().find(|it| it.id == entry.id && it.is_listed());
+                entry.listed_epoch =
+                    former.map_or(self.membership.epoch.get_next(), |it| it.listed_epoch);
+            }
+        };
+        set_listed_epochs(attachments);
         let is_revoked = |entry: &Attachment| {
             attachments.find_by_id(entry.id).is_none_or(|it| it.gateway != entry.gateway)
         };
         let previous_list = previous.build_list();
-        if attachments.build_list() != previous_list || previous.iter_all().any(is_revoked) {
+        if attachments.build_list() != previous_list
+            || previous.iter_all().any(is_revoked)
+            || attachments.lacks_unlisted_reader(previous)
+        {
             attachments.epoch = self.membership.epoch.get_next();
             // The changes of one swap share an epoch.
             if previous.epoch < attachments.epoch {
@@ -135,6 +150,8 @@ impl VolumeRecord {
                 attachments.ancestors.truncate(MAX_ANCESTOR_COUNT);
             }
             attachments.remove_entries(|entry| entry.state == AttachmentState::Ended);
+            attachments.list_unlisted_readers(previous);
+            set_listed_epochs(attachments);
         }
     }
 
@@ -168,7 +185,9 @@ impl VolumeRecord {
     pub fn is_list_durable(&self, replicas: &[ReplicaDetails]) -> bool {
         if self.is_list_committed() {
             true
-        } else if self.attachments.build_list().has_only_additions_after(self.get_head_epoch()) {
+        } else if self.attachments.build_list().has_only_additions_after(self.get_head_epoch())
+            && self.attachments.reader_end_epoch.is_none_or(|it| *it <= self.get_head_epoch())
+        {
             self.is_list_stored(replicas)
         } else {
             // No owner sends a write before its first commit.
@@ -228,14 +247,14 @@ impl VolumeRecord {
         // Nothing orders the lists of two histories, so sharing needs the consent of both.
         let tips = lists.clone().filter(|list| !lists.clone().any(|it| it.may_descend_from(list)));
         let newest = tips.max_by_key(|list| (!list.is_shared, list.epoch));
-        let mut list = newest.filter(|_| !has_given_up_replicas).cloned().unwrap_or_default();
+        let newest = newest.filter(|_| !has_given_up_replicas);
+        let mut list = newest.cloned().unwrap_or_default();
         list.entries.retain(|entry| !lists.clone().any(|other| other.has_ended(entry)));
-        let restore_entry = |ListEntry { id, gateway, principal, access, alias, listed_epoch }| {
-            Attachment { alias, listed_epoch, ..Attachment::new(id, gateway, principal, access) }
-        };
+        let readers =
+            newest.map_or(Vec::new(), |newest| rebuild_unlisted_readers(newest, replicas));
         self.attachments = Attachments {
             epoch: self.membership.epoch,
-            entries: list.entries.into_iter().map(restore_entry).collect(),
+            entries: list.entries.into_iter().map(Attachment::from).chain(readers).collect(),
             is_shared: list.is_shared,
             ..Attachments::default()
         };

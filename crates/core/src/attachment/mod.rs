@@ -20,6 +20,7 @@ mod manager;
 mod repetition;
 mod requests;
 mod table;
+mod unlisted_readers;
 mod unread_logs;
 
 pub use admission::{Refusal, check_selection, list_competitors};

@@ -92,6 +92,8 @@ pub struct Attachment {
     pub certificate_serials: BTreeSet<String>,
     /// A guest that has migrated to this attachment may have stale memory while there are any.
     pub unread_logs: Vec<Gated<super::UnreadLog, 7>>,
+    /// Present for an explicit reader that is not in the `AttachmentList`. See `unlisted_readers`.
+    pub is_unlisted: Option<Gated<bool, 7>>,
 }
 
 impl Attachment {
@@ -109,6 +111,7 @@ impl Attachment {
             socket,
             certificate_serials,
             unread_logs: Vec::new(),
+            is_unlisted: None,
         }
     }
 
@@ -156,6 +159,8 @@ pub struct Attachments {
     pub unconfirmed_gateways: BTreeSet<Name>,
     /// The entries are from format 4 or earlier, and no takeover has sent them to the replicas yet.
     pub is_converted: bool,
+    /// The epoch of the last change that has ended an unlisted reader, which no `ancestors` show.
+    pub(crate) reader_end_epoch: Option<Gated<Epoch, 7>>,
 }
 
 impl Attachments {

@@ -107,6 +107,10 @@ define_features! {
     CompleteZeroMarks = 7, "restarts of a clone's copy";
     /// An attachment lists the sources of a migration whose dirty page logs QEMU may not have read.
     UnreadLogs = 7, "records of unread dirty page logs";
+    /// The replicas store a reader's attachment with the settings, so its changes need no takeover.
+    UnlistedReaders = 7, "readers without a takeover";
+    /// A node reads a snapshot's attachment from etcd for a gateway.
+    SnapshotLeaseRelay = 7, "leases of snapshot attachments through a node";
     /// A checkpoint stores a large bitmap as its difference from a base, which it rarely rewrites.
     BitmapBases = 7, "incremental bitmaps in checkpoints";
 }

@@ -53,6 +53,8 @@ define_stored_struct!(StoredSettings for VolumeSettings {
     properties: StoredProperties,
     limits: StoredIoLimits,
     parent: Option<StoredCloneParent>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    readers: Vec<Gated<StoredListEntry, 7>>,
 });
 
 define_stored_struct!(StoredProperties for VolumeProperties {

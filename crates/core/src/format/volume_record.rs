@@ -208,6 +208,8 @@ define_stored_struct!(#[serde(from = "DecodedAttachments")] StoredAttachments fo
     unconfirmed_gateways: Vec<Name>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_converted: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reader_end_epoch: Option<Gated<u64, 7>>,
 });
 
 define_stored_struct!(StoredBranch for Branch {
@@ -395,6 +397,8 @@ define_stored_struct!(#[serde(try_from = "DecodedAttachment")] StoredAttachment 
     certificate_serials: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unread_logs: Vec<Gated<StoredUnreadLog, 7>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_unlisted: Option<Gated<bool, 7>>,
 });
 
 define_stored_struct!(StoredUnreadLog for UnreadLog {

@@ -213,6 +213,7 @@ define_stored_enum!(StoredAdminRequest for AdminRequest {
     },
     ListKnownNodes,
     ExchangeRevocations(value: Gated<StoredRevocationOffer, 7>),
+    QuerySnapshotAttachment(value: Gated<(Name, u64), 7>),
 });
 
 define_stored_struct!(StoredRevocationOffer for RevocationOffer {
@@ -245,6 +246,7 @@ define_stored_enum!(StoredAdminReply for AdminReply {
     Deferred,
     KnownNodes { names: Vec<Name>, disk_id: u64 },
     Revocations(value: Gated<StoredRevocationOffer, 7>),
+    SnapshotAttachmentStored(value: Gated<bool, 7>),
 });
 
 define_stored_struct!(StoredReplicaDetails for ReplicaDetails {

@@ -55,6 +55,7 @@ impl<S: Store> Node<S> {
             }
             AdminRequest::ListSavedFiles
             | AdminRequest::ListKnownNodes
+            | AdminRequest::QuerySnapshotAttachment(_)
             | AdminRequest::ExchangeRevocations(_) => {
                 let reason = format!("{request:?} is answered by the daemon, which owns the files");
                 return Err(NodeError::InvalidRequest(reason));

@@ -2,15 +2,16 @@
 //!
 //! A command that gets no confirmation from the gateway ends the attachment in etcd, and then commits
 //! a new generation of the volume. So the attachment lasts while the members still have a head that
-//! was read before its entry. No generation is committed during an outage of etcd.
+//! was read before its entry. No generation is committed during an outage of etcd. If only this
+//! gateway has lost etcd, a node reads the entry for it.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use mirrorvol_core::{
     block::Extent,
     format::Feature,
-    id::{Name, VolumeId},
+    id::{Name, SnapshotId, VolumeId},
     lineage::Generation,
     message::{AdminReply, AdminRequest, IntactReadOptions},
     record::VolumeRecord,
@@ -24,6 +25,7 @@ use crate::attached_exports::AttachedExport;
 
 /// The members get this long before etcd is asked too, so that readers add no load to it.
 const ETCD_DELAY: Duration = Duration::from_millis(50);
+const RELAY_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether etcd has the attachment of `export`, which is that of a snapshot.
@@ -31,14 +33,17 @@ pub async fn is_attachment_stored(
     metadata: &Client,
     export: &AttachedExport,
 ) -> Result<bool, Error> {
-    let Some((snapshot, snapshot_id)) = export.snapshot.clone() else { return Ok(false) };
+    let Some((key, snapshot_id)) = identify_attachment(export) else { return Ok(false) };
+    metadata.has_snapshot_attachment(&key, snapshot_id).await
+}
+
+/// Returns the arguments of `Client::has_snapshot_attachment`.
+fn identify_attachment(export: &AttachedExport) -> Option<(Name, SnapshotId)> {
+    let (snapshot, snapshot_id) = export.snapshot.clone()?;
     let (volume, attachment) = (export.volume.clone(), export.attachment.clone());
     let socket =
         SnapshotSocket::new(SnapshotAttachment { volume, snapshot, snapshot_id, attachment });
-    let stored = metadata.get_entry::<SnapshotSocket>(socket.get_name()).await?;
-    metadata.check_cluster().await?;
-    Ok(stored
-        .is_some_and(|it| !it.value.is_detached() && it.value.target.snapshot_id == snapshot_id))
+    Some((socket.get_name().clone(), snapshot_id))
 }
 
 pub struct AttachmentLease {
@@ -77,6 +82,7 @@ impl AttachmentLease {
             tokio::select! {
                 true = self.confirm_through_members() => {}
                 true = confirm_later => {}
+                true = self.confirm_through_relay() => {}
                 else => {
                     sleep(RETRY_DELAY).await;
                     continue;
@@ -113,6 +119,23 @@ impl AttachmentLease {
             *self.head.lock() = head;
         }
         is_confirmed
+    }
+
+    /// Asks the nodes to read etcd, after this gateway's own read has had the time to succeed.
+    async fn confirm_through_relay(&self) -> bool {
+        sleep(RELAY_DELAY).await;
+        let format = self.metadata.get_active_format();
+        let gate_query = |query| format.gate_value(Feature::SnapshotLeaseRelay, query).ok();
+        let query = identify_attachment(&self.export).and_then(gate_query);
+        let Some((query, head)) = query.zip(self.head.lock().clone()) else { return false };
+        let request = AdminRequest::QuerySnapshotAttachment(query);
+        let calls = head
+            .members
+            .iter()
+            .map(|it| self.pool.get_links().call_admin(&it.node, request.clone()));
+        let is_stored =
+            |reply| matches!(reply, Ok(AdminReply::SnapshotAttachmentStored(it)) if *it);
+        FuturesUnordered::from_iter(calls).map(is_stored).any(ready).await
     }
 
     async fn confirm_through_members(&self) -> bool {

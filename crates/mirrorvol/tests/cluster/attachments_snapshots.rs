@@ -163,9 +163,7 @@ fn evacuation_fails_while_most_members_of_an_earlier_head_may_serve_the_reader()
     assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the evacuated reader is served");
 }
 
-/// Known issue: the members do not show whether a generation has ended a snapshot's attachment.
 #[test]
-#[should_panic(expected = "the attached reader has stopped")]
 fn reader_of_a_gateway_without_etcd_outlasts_an_unrelated_generation() {
     let (cluster, _is_reachable, _, reader) = start_isolated_reader();
     let uri = cluster.get_uri("gateway-1", VOLUME);

@@ -9,6 +9,7 @@ mod attachments_detach;
 mod attachments_explicit;
 mod attachments_isolation;
 mod attachments_migration;
+mod attachments_readers;
 mod attachments_rebuild;
 mod attachments_revocation;
 mod attachments_snapshots;

@@ -4,6 +4,7 @@ use mirrorvol_core::{
     attachment::{Access, Attachment, Command, Principal},
     continuity::Continuity,
     coordinator::{Action, Coordinator},
+    format::{ActiveFormat, Feature, Format},
     id::{AttachmentId, Incarnation, OwnerId, VolumeId},
     lineage::WriteQuorum,
     message::ReplicaDetails,
@@ -124,6 +125,34 @@ fn replica_with_a_later_list_marks_a_record_with_a_higher_epoch_as_outdated() {
     assert_eq!(script.read_block(BLOCKS[0]), None);
     assert!(is_marked_outdated(script.get_record()));
     assert_eq!(script.get_replica(A).label.attachments.entries.len(), 1);
+}
+
+#[test]
+fn replica_refuses_a_record_that_has_lost_the_end_of_an_unlisted_reader() {
+    let (mut script, format) =
+        (Script::start_with_attachments(), ActiveFormat::new(Format::NEWEST));
+    let mut command = build_attach_command(3, Access::ReadOnly);
+    if let Command::Attach { attachment, .. } = &mut command {
+        attachment.is_unlisted = format.gate_value(Feature::UnlistedReaders, true).ok();
+    }
+    script.update_record(|record| {
+        *record = record.apply_command(&command, true).unwrap();
+        record.edit_properties(&format).unwrap();
+    });
+    script.run_for(SECOND);
+    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[]).unwrap()), [1, 2, 3]);
+    let mut backup = script.simulation.cluster.read_record(0);
+    script.update_record(|record| {
+        record.attachments.end_refused_attachment(AttachmentId(3));
+        record.edit_properties(&format).unwrap();
+    });
+    script.run_for(SECOND);
+    script.crash_writer();
+    backup.record.membership.epoch += 5;
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[]).unwrap()), [1, 2]);
 }
 
 #[test]

@@ -485,7 +485,9 @@ impl Connections {
             };
         }
         self.disconnected_ids = disconnected_ids;
-        attachments.remove_entries(|it| it.state == AttachmentState::Ended && !it.is_listed());
+        attachments.remove_entries(|it| {
+            it.state == AttachmentState::Ended && !it.is_listed() && !it.is_explicit()
+        });
     }
 
     pub fn list_accepted(&self) -> Vec<ConnectionId> {
