@@ -82,7 +82,7 @@ impl Directory {
                 disable_copy_on_write(&pinned.handle)?;
             }
             let is_in_memory = file_system_type == libc::TMPFS_MAGIC;
-            let reserve = ReserveFile::new(pinned.as_ref())?;
+            let reserve = ReserveFile::new(&pinned)?;
             Ok((pinned, is_in_memory, reserve))
         };
         let wrap_error = |error| DirectoryError::Open { path: path.into(), error };

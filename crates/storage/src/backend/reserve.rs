@@ -9,30 +9,30 @@ use std::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
-    path::{Path, PathBuf},
 };
 
 use mirrorvol_core::id::VolumeId;
 use parking_lot::Mutex;
+use rustix::{fs::AtFlags, io::Errno};
 
-use super::allocation::SECTOR_BYTES;
+use super::{allocation::SECTOR_BYTES, pinned_directory::PinnedDirectory};
 use crate::{buffer::PAGE_BYTES, disk::FileId, space::SpaceMeasurement};
 
 const FILE_NAME: &str = "mirrorvol.reserve";
 
 pub struct ReserveFile {
-    directory: PathBuf,
+    directory: PinnedDirectory,
     file_system_id: u64,
     /// `None` until the first resize, so that a directory that recovery refuses gains no file.
     handle: Mutex<Option<File>>,
 }
 
 impl ReserveFile {
-    pub fn new(directory: &Path) -> io::Result<Self> {
+    pub fn new(directory: &PinnedDirectory) -> io::Result<Self> {
         let boot_id = fs::read("/proc/sys/kernel/random/boot_id")?;
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let file_system_id = hasher.hash_one((boot_id, fs::metadata(directory)?.dev()));
-        Ok(Self { directory: directory.into(), file_system_id, handle: Mutex::default() })
+        Ok(Self { directory: directory.clone(), file_system_id, handle: Mutex::default() })
     }
 
     /// Runs `Operation::ResizeReserve`.
@@ -44,7 +44,7 @@ impl ReserveFile {
         let reserve_bytes = self.resize_file(length)?;
         let used_bytes = volumes.iter().map(|&volume| self.measure_replica(volume));
         let used_bytes = used_bytes.collect::<io::Result<_>>()?;
-        let statistics = rustix::fs::statvfs(&self.directory)?;
+        let statistics = rustix::fs::fstatvfs(&self.directory.handle)?;
         let block_count =
             statistics.f_blocks.saturating_sub(statistics.f_bfree) + statistics.f_bavail;
         Ok(SpaceMeasurement {
@@ -74,7 +74,7 @@ impl ReserveFile {
         if handle.is_none() {
             let mut options = File::options();
             options.read(true).write(true).create(true).mode(0o600);
-            *handle = ignore_full_disk(options.open(self.directory.join(FILE_NAME)))?;
+            *handle = ignore_full_disk(options.open(self.directory.as_ref().join(FILE_NAME)))?;
         }
         let Some(handle) = &*handle else { return Ok(0) };
         let metadata = handle.metadata()?;
@@ -97,10 +97,11 @@ impl ReserveFile {
         FileId::list_for_volume(volume).into_iter().map(|file| self.measure_file(file)).sum()
     }
 
+    /// An idle node repeats this for all files, so it avoids the directory's path through `/proc`.
     fn measure_file(&self, file: FileId) -> io::Result<u64> {
-        match fs::metadata(self.directory.join(file.to_string())) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-            result => result.map(|metadata| metadata.blocks() * SECTOR_BYTES),
+        match rustix::fs::statat(&self.directory.handle, file.to_string(), AtFlags::empty()) {
+            Err(Errno::NOENT) => Ok(0),
+            result => Ok(result?.st_blocks as u64 * SECTOR_BYTES),
         }
     }
 }
