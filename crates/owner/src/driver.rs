@@ -65,7 +65,7 @@ pub struct Driver {
     pool: Arc<PoolState>,
     pub name: Name,
     state: Mutex<DriverState>,
-    /// Bounded by the connections' outstanding requests and the links' failures. It is locked after `state`.
+    /// Bounded by the outstanding requests of the connections. It is locked after `state`.
     queued_inputs: Mutex<VecDeque<QueuedInput>>,
     input_queued: Notify,
     /// A second report could arrive after the rebuild, and would undo it.
@@ -197,34 +197,14 @@ impl Driver {
         self.input_queued.notify_one();
     }
 
-    /// Like `apply_input`, but `input` of a volume without requests waits for the next input. Returns
-    /// whether it does, and then the caller must call `apply_queued_inputs` soon.
-    pub fn defer_input_if_idle(
-        self: &Arc<Self>,
-        input: impl FnOnce(&mut DriverState, Duration) + Send + 'static,
-    ) -> bool {
-        let state = self.state.lock();
-        let is_idle = !state.requests.is_busy();
-        self.queued_inputs.lock().push_back(Box::new(input));
-        drop(state);
-        if !is_idle {
-            self.apply_queued_inputs();
-        }
-        is_idle
-    }
-
     /// Gives the coordinator one batch of input, and performs everything that follows from it.
     pub fn apply_input<T>(
         self: &Arc<Self>,
         input: impl FnOnce(&mut DriverState, Duration) -> T,
     ) -> T {
-        self.apply_queued_inputs();
-        self.apply_single_input(input)
-    }
-
-    pub fn apply_queued_inputs(self: &Arc<Self>) {
         let input_count = self.queued_inputs.lock().len();
         (0..input_count).for_each(|_| self.apply_queued_input());
+        self.apply_single_input(input)
     }
 
     /// The input leaves the queue under the lock of `state`, so no other thread's input overtakes it.

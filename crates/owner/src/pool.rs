@@ -16,9 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     OwnedVolumeHandle, OwnerIdentity, OwnerProcess, VolumeClients, VolumeStatus,
     driver::{Driver, Drivers, ListChange},
-    link_failures::LinkFailureReporter,
     metrics::RequestMeter,
     parent_reader::ParentReaders,
+    reconnection::Reconnector,
     revocation_exchange::{ExchangeTrigger, run_exchanges},
 };
 
@@ -40,7 +40,7 @@ impl OwnerProcess {
         let drivers = Arc::<Drivers>::default();
         self.drivers.lock().push(Arc::downgrade(&drivers));
         let (resolver, recipients) = (self.resolver.clone_for_pool(), drivers.clone());
-        let failure_reporter = LinkFailureReporter::new(self.reconnector.clone());
+        let reconnector = self.reconnector.clone();
         let (exchange_trigger, exchange_nodes) = ExchangeTrigger::create();
         let exchange_trigger = Arc::new(exchange_trigger);
         let trigger = exchange_trigger.clone();
@@ -53,7 +53,7 @@ impl OwnerProcess {
                     trigger.note_reply(node);
                     deliver_replies(&recipients, node, replies)
                 }
-                LinkEvent::Failed(_) => failure_reporter.report_failure(&recipients, node),
+                LinkEvent::Failed(_) => deliver_link_failure(&recipients, &reconnector, node),
             },
         );
         let meter = self.metrics.create_meter();
@@ -176,5 +176,20 @@ fn deliver_replies(drivers: &Drivers, node: &Name, mut replies: Vec<Reply>) {
                 }
             }
         });
+    }
+}
+
+fn deliver_link_failure(drivers: &Drivers, reconnector: &Arc<Reconnector>, node: &Name) {
+    let mut recipients: Vec<_> = drivers.read().values().cloned().collect();
+    recipients
+        .retain(|driver| driver.inspect_coordinator(|it| it.find_live_session(node).is_some()));
+    for driver in recipients {
+        let is_suspended = driver.apply_input(|state, now| {
+            state.coordinator.handle_link_failure(node, now);
+            state.coordinator.suspend_session(node)
+        });
+        if is_suspended {
+            reconnector.add_suspended_session(node, &driver);
+        }
     }
 }
