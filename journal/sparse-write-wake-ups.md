@@ -47,4 +47,4 @@ The profiles are flat. Two thirds of the gateway's time is the kernel's, mostly 
 | Polling scrub, inspection and comparison in each pass | under 1% of the gateway | it is too small |
 | A volume's control pass, once a second | most of an idle gateway's 3 to 4% of a core | heartbeats and several timeouts rely on that period |
 | An idle node's 15 wake-ups/s: 9 for etcd's client and the timers of the status loops, 1.5 for those loops, 5 for the shard and its worker | 0.27% of a core | it matters only with hundreds of nodes on one machine |
-| TLB misses in 28 MiB of code | not measured | shared huge pages need `CONFIG_READ_ONLY_THP_FOR_FS`, which this kernel lacks |
+| TLB misses in 28 MiB of code | not measured | huge pages [gain nothing](fleet-cpu.md) |
