@@ -27,6 +27,13 @@ A quarantine after `cluster recover` is now ordinary, since a busy volume often 
 
 ## Open
 
-`trace 810000730 --profile power-cut --snapshots --clones` at ba8efe57 ends in `FalseQuarantine`. A replica that is behind has an unacknowledged write past a fork of restarted members, which the record covers.
-A later takeover without another node removes that fork, although this replica has answered, and it is then quarantined. Nothing is lost, and `volume resolve` ends it.
-Keeping the forks of the nodes that answered for the proof should fix it. That was not built.
+Nothing is open. The fix of the last case follows.
+
+## Nodes that answered
+
+The first version removed the forks of all nodes if any one was skipped. Seed 810000730 of `power-cut --snapshots --clones` [showed a false quarantine](bugs/answering-replica-lost-its-fork.md).
+A takeover adopts the writes of every node that has answered, so only the others lose their forks now.
+
+## Resync targets
+
+A summary has no sequence of a stream, and neither has the reply that a controller gets. Adding one needs a format. But the node already tells whether it had writes to save, so [that reply decides](bugs/waived-target-was-only-saved.md).

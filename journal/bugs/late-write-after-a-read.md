@@ -12,4 +12,4 @@ A flag in the owner alone would not outlast a takeover. Refusing all reads of a 
 **Test:** `read_only_takeover_scenarios`. `f9_write_waits_until_the_exclusion_is_durable` had expected the late write.
 
 **Cost:** That read needs a write to etcd, and the late member a resync. If the member that served the read fails too, the volume waits for it or for `cluster recover`.
-The later write can still appear if that member is lost or given up, if a rebuild comes in between, or if the proof was inexact, as after `cluster recover`. In the last case it may have been acknowledged.
+This fix left [three gaps](late-write-outlasted-the-final-position.md).

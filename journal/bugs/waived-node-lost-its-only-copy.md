@@ -10,4 +10,4 @@
 
 **Test:** `quarantine_of_an_unannounced_write_is_resolved_under_a_running_guest`, `waived_node_with_a_later_write_is_quarantined_even_if_it_was_replaced_or_is_very_old`. The two changed tests write once again.
 
-**Cost:** A waived or removed node that had only an unacknowledged write in flight is quarantined too, and needs `volume resolve`. A resync's target still only saves its streamed writes.
+**Cost:** A waived or removed node that had only an unacknowledged write in flight is quarantined too, and needs `volume resolve`. A resync's target needed [its own fix](waived-target-was-only-saved.md).

@@ -12,6 +12,7 @@ use mirrorvol_metadata::get_unix_time_ms;
 use mirrorvol_policy::{
     collection::{Collection, Decision, start_collection},
     lineage::Answer,
+    planner::RecordUpdate,
 };
 use tokio::{task::JoinSet, time::sleep};
 
@@ -193,11 +194,15 @@ async fn collect_replica(
             tracing::warn!(volume = %name, %node, %id, "a replica has no volume record");
             inventory.orphans.push(name.clone());
         }
-        Decision::Delete { request, is_surplus, save_request } => {
+        Decision::Delete { request, is_surplus, save_request, quarantine } => {
             if let Some(request) = save_request
                 && let AdminReply::RetainedWritesSaved { path: Some(path) } =
                     call_node(context, node, request).await?
             {
+                if let Some(update) = quarantine {
+                    apply_collection_update(context, inventory, *update).await;
+                    return Ok(());
+                }
                 let message = format!(
                     "the surplus replica on {node} holds writes that the members lack after their \
                      restart, and {path} on that node keeps a copy"
@@ -215,13 +220,19 @@ async fn collect_replica(
                     .publish_volume_event(name, format!("deleted the surplus replica on {node}"));
             }
         }
-        Decision::Update(update) => {
-            inventory.has_postponed = true;
-            let view_revision = context.watcher.read_state().get_revision();
-            apply_update(context, *update, view_revision).await;
-        }
+        Decision::Update(update) => apply_collection_update(context, inventory, *update).await,
     }
     Ok(())
+}
+
+async fn apply_collection_update(
+    context: &Context,
+    inventory: &mut Inventory,
+    update: RecordUpdate,
+) {
+    inventory.has_postponed = true;
+    let view_revision = context.watcher.read_state().get_revision();
+    apply_update(context, update, view_revision).await;
 }
 
 /// Deletes the old tombstones that every node has acted on. A node that is down retains them all.

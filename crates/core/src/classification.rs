@@ -34,7 +34,12 @@ pub enum Divergence {
     BeyondHistory,
     IncompletePromotion,
     NotAnAncestor,
-    WritesPastFork { fork_sequence: Sequence },
+    WritesPastFork {
+        fork_sequence: Sequence,
+    },
+    /// Its node has saved writes that the head lacks, and the record does not show that they were
+    /// unacknowledged. A summary omits the writes of a resync, so `classify_replica` never returns this.
+    UnprovenWrites,
     ResyncBeforeForce,
     ResyncFromOtherHistory,
 }
@@ -76,6 +81,9 @@ impl fmt::Display for Divergence {
             }
             Self::NotAnAncestor => {
                 write!(formatter, "its last generation is not in the head's ancestry")
+            }
+            Self::UnprovenWrites => {
+                write!(formatter, "it holds writes past the fork that may have been acknowledged")
             }
             Self::WritesPastFork { fork_sequence } => {
                 write!(formatter, "it holds writes past the fork at sequence {fork_sequence}")

@@ -208,13 +208,16 @@ impl<'a> NodeSurvey<'a> {
     /// Returns each replica's last write that a prepared child of the head may have acknowledged. A member of
     /// the head can lack it and still have a proof, since it may not be a member of that child.
     /// A member without its history may have been the last one with that entry, so any replica may then
-    /// have been in the child.
+    /// have been in the child. That child starts no later than the record's `get_max_takeover_sequence`.
     pub fn list_successor_sequences(&self) -> BTreeMap<Name, Sequence> {
         let may_lack_entry = !self.list_uncertain_members().is_empty();
-        let sequences = self.sequences.iter();
-        let possible =
-            sequences.filter(|(node, _)| may_lack_entry || self.successors.contains(*node));
-        possible.map(|(&node, &sequence)| (node.clone(), sequence)).collect()
+        let max_sequence = self.record.get_max_takeover_sequence().unwrap_or(Sequence::MAX);
+        let find_sequence = |(&node, &sequence): (&&Name, &Sequence)| {
+            let is_successor = self.successors.contains(node);
+            let sequence = if is_successor { sequence } else { sequence.min(max_sequence) };
+            (is_successor || may_lack_entry).then(|| (node.clone(), sequence))
+        };
+        self.sequences.iter().filter_map(find_sequence).collect()
     }
 
     pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {

@@ -10,7 +10,7 @@
 //!
 //! A fork of the head itself says where the head ends. See `set_max_takeover_sequence`.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use crate::{
     counter::Sequence,
@@ -26,39 +26,54 @@ const MAX_UNASSIGNED_FORK_COUNT: usize = 8;
 
 /// Updates `forks` and each `stream_origin` for the commit of `entry`, which is not the head yet.
 ///
-/// `ancestry` ends with the head. `has_skipped_node` is `Takeover::has_skipped_node` of `entry`'s owner.
+/// `ancestry` ends with the head. `answered_nodes` is `Takeover::get_answered_nodes` of `entry`'s owner.
 pub fn record_forks(
     membership: &mut Membership,
     ancestry: Option<&Lineage>,
     entry: &Generation,
-    has_skipped_node: bool,
+    answered_nodes: Option<&BTreeSet<Name>>,
 ) {
-    let Membership { head, assignments, forks, .. } = membership;
-    let unproven_head = head.as_ref().filter(|head| {
-        has_skipped_node && head.epoch != entry.epoch && !is_fork_exact(head, entry.members.iter())
-    });
-    for Assignment { node, stream_origin, .. } in assignments.iter_mut() {
-        stream_origin.take_if(|(_, epoch)| {
-            entry.is_forced()
-                || entry.find_member(node).is_some()
-                || unproven_head.is_some_and(|head| (head.epoch..entry.epoch).contains(epoch))
-        });
+    for Assignment { node, stream_origin, .. } in &mut membership.assignments {
+        stream_origin.take_if(|_| entry.is_forced() || entry.find_member(node).is_some());
     }
-    if entry.is_forced() {
+    let forks = &mut membership.forks;
+    let Some(head) = membership.head.as_ref().filter(|_| !entry.is_forced()) else {
         return forks.clear();
+    };
+    let is_exact = head.epoch == entry.epoch || is_fork_exact(head, entry.members.iter());
+    let has_final_position = forks.values().any(|fork| fork.generation == head.id);
+    for node in entry.list_removed_nodes(head) {
+        if is_exact || !has_final_position || forks.contains_key(&node) {
+            let fork = Position { generation: head.id, sequence: entry.start_sequence };
+            forks.insert(node, fork);
+        }
     }
-    if let Some(head) = unproven_head {
-        forks
-            .retain(|_, fork| ancestry.is_some_and(|it| precedes_owner(it, fork.generation, head)));
-    } else if let Some(head) = head {
-        let fork = Position { generation: head.id, sequence: entry.start_sequence };
-        forks.extend(entry.list_removed_nodes(head).map(|node| (node, fork)));
+    if let Some(nodes) = answered_nodes.filter(|_| !is_exact) {
+        remove_unproven_forks(membership, ancestry, nodes);
     }
+    let Membership { assignments, forks, .. } = membership;
     forks.retain(|node, _| entry.find_member(node).is_none());
     let is_unassigned = |node: &Name| assignments.iter().all(|it| it.node != *node);
     let mut unassigned = Vec::from_iter(forks.keys().filter(|it| is_unassigned(it)).cloned());
     unassigned.sort_by_key(|node| Reverse(forks[node].sequence));
     unassigned.iter().skip(MAX_UNASSIGNED_FORK_COUNT).for_each(|node| _ = forks.remove(node));
+}
+
+/// Removes what covers the writes of the head's owner, except for `answered_nodes`. The takeover has
+/// adopted their writes, and may have dropped an acknowledged one of any other node.
+pub fn remove_unproven_forks(
+    membership: &mut Membership,
+    ancestry: Option<&Lineage>,
+    answered_nodes: &BTreeSet<Name>,
+) {
+    let Membership { head: Some(head), epoch, assignments, forks, .. } = membership else { return };
+    for assignment in assignments.iter_mut().filter(|it| !answered_nodes.contains(&it.node)) {
+        assignment.stream_origin.take_if(|origin| (head.epoch..*epoch).contains(&origin.1));
+    }
+    forks.retain(|node, fork| {
+        answered_nodes.contains(node)
+            || ancestry.is_some_and(|it| precedes_owner(it, fork.generation, head))
+    });
 }
 
 /// Returns whether an earlier owner than that of `head` has committed the child of `parent_id`.
@@ -74,15 +89,18 @@ impl VolumeRecord {
         forks.find(|fork| fork.generation == self.get_head_id()).map(|fork| fork.sequence)
     }
 
-    /// States that no write of the head after `sequence` was acknowledged, and that a client may have read
-    /// the volume without those writes. An owner that cannot commit a generation stores this instead.
+    /// States that a client may have read the volume without the head's writes after `sequence`. An owner
+    /// that cannot commit a generation stores this instead. Those writes were not acknowledged, except
+    /// perhaps those of a member whose fork `remove_unproven_forks` has removed since the first call.
     pub fn set_max_takeover_sequence(&mut self, sequence: Option<Sequence>) {
         let Membership { head: Some(head), forks, .. } = &mut self.membership else { return };
-        forks.retain(|_, fork| fork.generation != head.id);
-        if let Some(sequence) = sequence {
-            let fork = Position { generation: head.id, sequence };
-            forks.extend(head.members.iter().map(|member| (member.node.clone(), fork)));
+        let head_forks = forks.extract_if(.., |_, fork| fork.generation == head.id);
+        let mut nodes = Vec::from_iter(head_forks.map(|(node, _)| node));
+        let Some(sequence) = sequence else { return };
+        if nodes.is_empty() {
+            nodes.extend(head.members.iter().map(|member| member.node.clone()));
         }
+        forks.extend(nodes.into_iter().map(|it| (it, Position { generation: head.id, sequence })));
     }
 }
 
@@ -115,6 +133,14 @@ pub fn find_recorded_fork(
     });
     (has_followed_ejection || has_followed_resync)
         .then(|| summary.acked_sequence.max(last.start_sequence))
+}
+
+/// Like `find_recorded_fork`, for the last writes of the replica. Those may be of an unfinished resync.
+pub fn has_recorded_fork(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> bool {
+    match summary.stream_generation.zip(summary.resync_epoch) {
+        None => find_recorded_fork(record, node, summary).is_some(),
+        origin => record.find_assignment(node).is_some_and(|it| it.stream_origin == origin),
+    }
 }
 
 #[cfg(test)]

@@ -56,7 +56,7 @@ pub enum ProofKind {
     /// generation began. If all members store each write, that is one, which may be itself.
     NotRestarted,
     /// The last acknowledged sequence is known exactly, from a clean release or to the owner itself. Or
-    /// the member is at the record's `get_max_takeover_sequence`.
+    /// a replica has the writes up to the record's `get_max_takeover_sequence`.
     ExactAckedPosition,
     /// A second member that holds the head has answered, and none has a higher position.
     HighestOfSeveral,
@@ -103,27 +103,22 @@ impl<'a> Evidence<'a> {
         // Every proof of a member also holds for one with a higher position.
         let members = self.replicas.iter().filter(|it| it.head_state == HeadState::Intact);
         let max_sequence = self.get_max_sequence();
-        let candidate = members.max_by_key(|it| (Some(it.sequence) == max_sequence, it.sequence));
+        let is_usable = |it: &ReplicaEvidence| max_sequence.is_none_or(|max| it.sequence <= max);
+        let candidate = members.max_by_key(|it| {
+            (is_usable(it) && it.sequence >= self.recorded_acked_sequence, it.sequence)
+        });
         let candidate = candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?;
+        if !is_usable(candidate) {
+            return Err(MissingProof::ReadPositionUnavailable);
+        }
         let proof = self.find_proof(head, candidate)?;
         if Some(candidate.sequence) == max_sequence {
             let source = Source { node: &candidate.node, sequence: candidate.sequence };
             return Ok(Current::Member { proof, source });
         }
-        let source = self.select_source().ok_or(MissingProof::LaterWriteUnavailable)?;
+        let source = self.select_source(max_sequence).ok_or(MissingProof::LaterWriteUnavailable)?;
         if !proof.is_exact() && self.has_seen_write_after(head, source.sequence) {
             return Err(MissingProof::LaterWriteUnavailable);
-        }
-        // A later position changes what a client has read, so it is the last resort.
-        let is_awaited = |Member { node, .. }: &Member| {
-            self.find_replica(node).is_none()
-                && !self.is_waived(node)
-                && !self.record.is_member_removed(node)
-        };
-        if max_sequence.is_some_and(|it| source.sequence > it)
-            && head.members.iter().any(is_awaited)
-        {
-            return Err(MissingProof::MissingAnswers);
         }
         Ok(Current::Member { proof, source })
     }
@@ -145,6 +140,11 @@ impl<'a> Evidence<'a> {
             || members.any(|member| record.is_member_removed(&member.node))
     }
 
+    pub fn list_answered_nodes(&self) -> BTreeSet<Name> {
+        let nodes = self.replicas.iter().map(|replica| &replica.node);
+        nodes.filter(|node| self.has_answered(node)).cloned().collect()
+    }
+
     /// A waiver or a removal covers the writes of its node, which keeps them if it returns.
     fn has_seen_write_after(&self, head: &Generation, sequence: Sequence) -> bool {
         self.stored_positions.iterate_sequences(head.id).any(|(node, stored_sequence)| {
@@ -155,9 +155,11 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns the replica with the last write in the head. It may be damaged or partly resynced.
-    pub fn select_source(&self) -> Option<Source<'a>> {
+    /// Writes after `max_sequence` do not count.
+    pub fn select_source(&self, max_sequence: Option<Sequence>) -> Option<Source<'a>> {
         (self.replicas.iter())
             .filter_map(|replica| Some((replica, replica.loadable_sequence?)))
+            .map(|(replica, sequence)| (replica, sequence.min(max_sequence.unwrap_or(sequence))))
             .filter(|&(_, sequence)| Some(sequence) >= self.record.get_min_takeover_sequence())
             .max_by_key(|&(replica, sequence)| (sequence, replica.is_intact))
             .map(|(replica, sequence)| Source { node: &replica.node, sequence })
@@ -229,7 +231,10 @@ impl<'a> Evidence<'a> {
             Ok(ProofKind::NotRestarted)
         } else if record.is_clean_release()
             || self.is_acked_position_known_to_owner
-            || self.get_max_sequence() == Some(sequence)
+            || self.get_max_sequence().is_some_and(|max| {
+                sequence == max
+                    || self.select_source(Some(max)).is_some_and(|it| it.sequence == max)
+            })
         {
             Ok(ProofKind::ExactAckedPosition)
         } else if is_later_write_unavailable {

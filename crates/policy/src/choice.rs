@@ -270,6 +270,15 @@ fn list_promotion_risks(record: &VolumeRecord, kept: &ReplicaDetails) -> Vec<Str
                  {acked_position}. {node} is not at that position.",
                 head.number
             ));
+        } else if let Some(sequence) = (record.get_max_takeover_sequence())
+            .filter(|&it| it < summary.sequence)
+            .or(record.get_required_sequence().filter(|&it| it > summary.sequence))
+        {
+            risks.push(format!(
+                "A client has read the volume as of write {sequence}, and {node} ends at write {}. \
+                 Blocks that it has read may change, so restart that client.",
+                summary.sequence
+            ));
         } else if let Some((holder, sequence)) =
             record.membership.stored_positions.find_write_after(head.id, summary.sequence)
         {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use mirrorvol_core::{
+    forks::has_recorded_fork,
     id::Name,
     message::{AdminRequest, ReplicaDetails},
     proof::find_unproven_fork,
@@ -33,6 +34,8 @@ pub enum Decision {
         is_surplus: bool,
         /// Saves the writes that only this replica holds. `request` is sent only if this succeeds.
         save_request: Option<AdminRequest>,
+        /// Replaces `request` if that has saved a write, which may then have been acknowledged.
+        quarantine: Option<Box<RecordUpdate>>,
     },
     /// Assigns the replica again.
     Update(Box<RecordUpdate>),
@@ -63,6 +66,7 @@ pub fn start_collection(
             request: build_deletion(&details),
             is_surplus: false,
             save_request: None,
+            quarantine: None,
         },
         None if details.summary.lineage.get_last().is_none() => Decision::Keep,
         None => Decision::ReportOrphan,
@@ -92,9 +96,9 @@ impl SurplusReplica {
         answers.insert(node.clone(), Answer::Replica(Box::new(self.details.clone())));
         let survey = Survey::new(&record, answers);
         let settled = survey.answers[node].get_details().expect("the answer was just inserted");
-        let disposal = decide_disposal(view, &survey, settled);
-        let reason = match disposal {
-            Disposal::Postpone => return Decision::Postpone,
+        let branch = Branch::from_summary(node.clone(), &settled.summary);
+        match decide_disposal(view, &survey, settled) {
+            Disposal::Postpone => Decision::Postpone,
             Disposal::Delete => {
                 let volume = record.volume.id;
                 let fork_sequence = survey
@@ -104,27 +108,43 @@ impl SurplusReplica {
                 let save_request = fork_sequence.map(|fork_sequence| {
                     AdminRequest::SaveRetainedWrites { volume, fork_sequence }
                 });
-                return Decision::Delete {
+                let is_unproven =
+                    save_request.is_some() && !has_recorded_fork(&record, node, &settled.summary);
+                Decision::Delete {
                     request: build_deletion(&self.details),
                     is_surplus: true,
                     save_request,
-                };
+                    quarantine: is_unproven
+                        .then(|| self.build_assignment(revision, record, Some(branch))),
+                }
             }
             Disposal::Scrub => {
                 request_surplus_scrub(&mut record, [node.clone()]);
                 let reason =
                     format!("scrub requested before the deletion of the replica on {node}");
-                return build_update(revision, record, reason);
+                Decision::Update(build_update(revision, record, reason))
             }
             Disposal::Quarantine => {
-                let branch = Branch::from_summary(node.clone(), &settled.summary);
-                record.membership.quarantined.push(branch);
-                "it returned with a diverged history"
+                Decision::Update(self.build_assignment(revision, record, Some(branch)))
             }
-            Disposal::Reassign => "it returned with data that the volume may need",
+            Disposal::Reassign => Decision::Update(self.build_assignment(revision, record, None)),
+        }
+    }
+
+    /// Assigns the replica again, as quarantined if it has `diverged_branch`.
+    fn build_assignment(
+        &self,
+        revision: i64,
+        mut record: VolumeRecord,
+        diverged_branch: Option<Branch>,
+    ) -> Box<RecordUpdate> {
+        let (node, is_retiring) = (&self.details.member.node, diverged_branch.is_some());
+        let reason = match is_retiring {
+            true => "it returned with a diverged history",
+            false => "it returned with data that the volume may need",
         };
+        record.membership.quarantined.extend(diverged_branch);
         let previous = record.clone();
-        let is_retiring = disposal == Disposal::Quarantine;
         let target_disk_id = Some(self.details.member.disk_id);
         let assignment =
             Assignment { is_retiring, target_disk_id, ..Assignment::new(node.clone()) };
@@ -135,9 +155,13 @@ impl SurplusReplica {
     }
 }
 
-fn build_update(expected_revision: i64, mut record: VolumeRecord, reason: String) -> Decision {
+fn build_update(
+    expected_revision: i64,
+    mut record: VolumeRecord,
+    reason: String,
+) -> Box<RecordUpdate> {
     record.version += 1;
-    Decision::Update(RecordUpdate { expected_revision, record, reasons: vec![reason] }.into())
+    RecordUpdate { expected_revision, record, reasons: vec![reason] }.into()
 }
 
 /// The node refuses the request if the replica has changed since `details`.

@@ -137,6 +137,9 @@ fn list_replicas(view: &View, record: &VolumeRecord, has_live_owner: bool) -> Ve
                 .map(|it| it.1),
         )
         .fold(compute_acked_position(record, &[]), Ord::max);
+    let assumed_sequence = assumed_sequence
+        .min(record.get_max_takeover_sequence().unwrap_or(assumed_sequence))
+        .max(compute_acked_position(record, &[]));
     let describe = |node: &Name| {
         let process = view.find_live_process(node)?;
         if has_live_owner && find_unanswered_report(record, node).is_some() {

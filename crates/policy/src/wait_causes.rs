@@ -21,6 +21,10 @@ pub fn describe_cause(wait: Option<&Wait>) -> String {
         MissingProof::LaterWriteUnavailable => {
             "no reachable replica can supply a write that may have been acknowledged"
         }
+        MissingProof::ReadPositionUnavailable => {
+            "every reachable member has an unacknowledged write that may replace a block that a \
+             client has read since"
+        }
         MissingProof::UncomparedMember => {
             "it is from an earlier format, and no second member can be compared"
         }

@@ -66,7 +66,8 @@ pub fn explain_wait(
     }
     // Unlike a waiver, a removal gives up the position that a confirmation has found on a node.
     let needs_removal = wait.missing_proof == Some(MissingProof::LaterWriteUnavailable)
-        && assessment.record.get_min_takeover_sequence().is_some();
+        && assessment.record.get_min_takeover_sequence()
+            > assessment.record.get_required_sequence();
     let former_disks = wait.former_disks.iter().map(|node| format!("{node} --former-disk"));
     let removals = (wait.nodes.iter().map(Name::to_string).chain(former_disks))
         .map(|arguments| format!("`mirrorvol node remove {arguments}`"));

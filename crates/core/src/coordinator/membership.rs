@@ -19,7 +19,8 @@ use super::{
 };
 use crate::{
     classification::{
-        Verdict, classify_replica, extract_ancestry, select_promotion_reason, settle_prepared,
+        Divergence, Verdict, classify_replica, extract_ancestry, select_promotion_reason,
+        settle_prepared,
     },
     counter::Sequence,
     id::Name,
@@ -201,7 +202,7 @@ impl Membership {
         for session in &mut volume.sessions {
             let node = session.node.clone();
             let Some(open) = session.get_open_mut() else { continue };
-            if !open.is_idle() {
+            if !open.is_idle() || open.verdict == Verdict::Diverged(Divergence::UnprovenWrites) {
                 continue;
             }
             let is_activated = settle_prepared(record, self.ancestry.as_ref(), &mut open.summary);
@@ -356,27 +357,7 @@ impl Membership {
         reason: ChangeReason,
     ) {
         assert!(!self.is_changing(), "a change for reason={reason:?} overlaps another");
-        let nonce = volume.context.owner.id.0 ^ volume.context.allocate_attempt_number();
-        let sessions = indexes.iter().map(|&index| &volume.sessions[index]);
-        let members = sessions.filter_map(ReplicaSession::get_open).map(|open| open.member.clone());
-        let record = volume.record.get_stored();
-        let is_compared = record.can_trust_one_member();
-        let entry = Generation::new(
-            parent,
-            start_sequence,
-            record.membership.epoch,
-            members.collect(),
-            reason,
-            nonce,
-        )
-        .with_quorum(volume.record.get_stored().select_quorum(indexes.len()))
-        .with_comparison_state(is_compared)
-        .with_gateway(
-            volume.context.owner.get_gateway().cloned(),
-            volume.context.config.acked_position_file_id,
-        )
-        .with_min_acked_position_epoch(record.get_min_acked_position_epoch())
-        .with_import_state(volume.record.get_stored().specification.is_importing);
+        let entry = volume.build_entry(parent, start_sequence, indexes, reason);
         let mut sessions = Vec::new();
         for (index, session) in volume.sessions.iter().enumerate() {
             if indexes.contains(&index) || session.get_writable_follower().is_some() {

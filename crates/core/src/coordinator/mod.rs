@@ -610,7 +610,7 @@ impl Coordinator {
             if self.volume.record.is_serving() && self.takeover.is_adopted() {
                 self.update_members(removal_delay);
                 if self.needs_final_position() && !self.membership.is_changing() {
-                    self.takeover.finalize_position(&self.volume);
+                    self.takeover.finalize_position(&mut self.volume);
                 }
             }
         }

@@ -82,9 +82,9 @@ impl Reporter<'_> {
                 }
                 record.status.lost_blocks.is_check_pending |=
                     !record.status.lost_blocks.extents.is_empty();
-                let has_skipped_node = self.takeover.has_skipped_node();
+                let answered_nodes = self.takeover.get_answered_nodes();
                 let ancestry = self.membership.get_ancestry();
-                record_forks(&mut record.membership, ancestry, entry, has_skipped_node);
+                record_forks(&mut record.membership, ancestry, entry, answered_nodes);
                 record.membership.head = Some(entry.clone());
                 record.membership.stored_positions.0.clear();
                 record.membership.min_takeover_position = None;
@@ -95,7 +95,8 @@ impl Reporter<'_> {
                 return record;
             }
             if entry.is_none() {
-                record.set_max_takeover_sequence(self.takeover.compute_max_sequence(self.volume));
+                let ancestry = self.membership.get_ancestry();
+                self.takeover.record_position(self.volume, ancestry, &mut record);
             }
             let open_sessions = self.volume.sessions.iter().filter_map(ReplicaSession::get_open);
             record.expire_waiver(open_sessions.map(|open| &open.member));

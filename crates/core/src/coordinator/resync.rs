@@ -11,9 +11,10 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    classification::Verdict,
+    classification::{Divergence, Verdict},
     counter::Sequence,
     discarded_writes::SavedFile,
+    forks::has_recorded_fork,
     lineage::Lineage,
     lost_blocks::UnmarkedConflicts,
     message::{OwnerReply, OwnerRequest, Priority, ResyncPlan, ResyncSource, SessionId},
@@ -192,7 +193,7 @@ fn has_unique_writes(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
     // A full follower stores nothing, so it is awaited only for writes that may have been acknowledged.
     let may_be_acknowledged = !volume.owns_head() && !has_exact_followers(volume);
     target.is_saving_writes()
-        || volume.unreported_files.get_files().iter().any(|file| file.node == target.member.node)
+        || volume.has_unreported_file(&target.member.node)
         || followers().any(|follower| !follower.is_full && lacks_writes(follower))
         || (may_be_acknowledged && followers().all(lacks_writes))
 }
@@ -205,14 +206,14 @@ pub fn request_save(context: &mut Context, session: &mut ReplicaSession, fork_se
     }
 }
 
-/// Like `find_unproven_fork`, for an earlier owner's stream that no generation follows yet. A resync
+/// Like `find_unproven_fork`, for an earlier owner's writes that no generation follows yet. A resync
 /// can precede this owner's first generation, and the fork is then the adopted position.
-fn find_uncommitted_fork(volume: &OwnedVolume, target: &ReplicaSession) -> Option<Sequence> {
-    let record = volume.record.get_stored();
-    let (head, resync_epoch) =
-        (record.membership.head.as_ref()?, target.get_open()?.summary.resync_epoch?);
-    ((head.epoch..record.membership.epoch).contains(&resync_epoch) && !has_exact_followers(volume))
-        .then(|| volume.window.get_issued_sequence())
+fn find_uncommitted_fork(volume: &OwnedVolume, target: &RemoteReplica) -> Option<Sequence> {
+    let (record, sequence) = (volume.record.get_stored(), volume.window.get_issued_sequence());
+    let epochs = record.membership.head.as_ref()?.epoch..record.membership.epoch;
+    let may_have_later_writes = target.summary.resync_epoch.is_some_and(|it| epochs.contains(&it))
+        || target.find_last_retained_write(record) > Some(sequence);
+    (may_have_later_writes && !has_exact_followers(volume)).then_some(sequence)
 }
 
 /// Returns whether a write in the head that no follower has is known to be unacknowledged.
@@ -231,13 +232,15 @@ fn is_comparison_interrupted(volume: &OwnedVolume) -> bool {
 }
 
 /// Returns whether `target` has every acknowledged write, and another member's resync is unfinished. A
-/// second one could leave the source as the only intact member. An absent one counts for `STALL_TIMEOUT`.
+/// second one could leave the source as the only intact member. An absent or stalled one counts for
+/// `STALL_TIMEOUT`.
 fn awaits_other_resync(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
     let is_unfinished = |session: &ReplicaSession| match session.get_open() {
         Some(open) if open.is_idle() => {
             open.summary.resync_epoch.is_some() && is_resync_possible(volume, session)
         }
-        Some(open) => !open.is_following(),
+        Some(open) => matches!(open.get_role(), Role::Resyncing(stream)
+            if volume.context.get_time() < stream.last_advance + STALL_TIMEOUT),
         None => (session.resync_interruption_time)
             .is_some_and(|time| volume.context.get_time() < time + STALL_TIMEOUT),
     };
@@ -247,7 +250,8 @@ fn awaits_other_resync(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
 }
 
 fn begin_resync(volume: &mut OwnedVolume, index: usize, conflicts: &UnmarkedConflicts) {
-    if let Some(fork_sequence) = find_uncommitted_fork(volume, &volume.sessions[index]) {
+    let open = volume.sessions[index].get_open().expect("the target's session is open");
+    if let Some(fork_sequence) = find_uncommitted_fork(volume, open) {
         request_save(&mut volume.context, &mut volume.sessions[index], fork_sequence);
     }
     let must_wait = |open| has_unique_writes(volume, open) || awaits_other_resync(volume, open);
@@ -307,6 +311,11 @@ pub fn handle_resync_reply(
                 volume
                     .unreported_files
                     .add_file(SavedFile { node: node.clone(), path: path.clone() });
+                if !has_recorded_fork(volume.record.get_stored(), &node, &open.summary) {
+                    open.verdict = Verdict::Diverged(Divergence::UnprovenWrites);
+                    let event = Event::Classified { node: node.clone(), verdict: open.verdict };
+                    volume.context.report_event(event);
+                }
                 volume.context.report_event(Event::WritesDiscarded { node, path });
             }
         }

@@ -21,6 +21,8 @@ pub fn assign_roles(volume: &mut OwnedVolume, abandonments: &mut Abandonments) {
         };
         match open.verdict {
             _ if volume.needs_verification(open) => {}
+            // No owner asks a quarantined replica for its file.
+            Verdict::Diverged(_) if volume.has_unreported_file(&session.node) => {}
             Verdict::Diverged(_) => isolate_replica(volume, index),
             _ if volume.record.get_stored().awaits_witnesses(&session.node) => {}
             Verdict::HoldsHead if window.contains(&open.summary.sequence) => {

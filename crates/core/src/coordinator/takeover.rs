@@ -1,7 +1,10 @@
 //! Takeover: waiting for the fenced replicas, proving one current, and adopting its position.
 
-use std::{sync::Arc, time::Duration};
+mod final_position;
 
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use self::final_position::FinalPosition;
 use super::{
     confirmation::RecordConfirmation,
     interface::{CloseReason, SessionFailure},
@@ -13,6 +16,7 @@ use crate::{
     classification::Verdict,
     continuity::NodeSurvey,
     counter::Sequence,
+    forks::remove_unproven_forks,
     id::Name,
     lineage::{Lineage, Position},
     message::{OwnerRequest, SessionId},
@@ -39,20 +43,11 @@ enum State {
     Collecting { deadline: Duration },
     /// The retained writes up to `sequence` are being loaded.
     Loading { session: SessionId, sequence: Sequence, deadline: Duration, was_adopted: bool },
+    /// No client has read a block of the writes up to `sequence`. The record must permit them before
+    /// a member stores them.
+    Raising { sequence: Sequence },
     /// The window ends at a position that includes every acknowledged write.
     Adopted,
-}
-
-/// Whether a member that answers late may raise the adopted position.
-#[derive(Clone, Copy, PartialEq, Hash)]
-enum Certainty {
-    /// The proof assumes that not every disk was rolled back, so a later write may be acknowledged.
-    /// `has_skipped_node` is `Evidence::has_skipped_node`.
-    Inexact { has_skipped_node: bool },
-    /// No later write was acknowledged. Adopting one only saves the member's resync.
-    Exact,
-    /// Like `Exact`, but a client may read the volume at this position, so it must not rise.
-    Final,
 }
 
 #[derive(Clone, Hash)]
@@ -64,8 +59,9 @@ pub struct Takeover {
     stored_positions: StoredPositions,
     /// `stored_positions` has risen since the last attempt at a proof.
     has_later_write: bool,
-    /// Of the last proof.
-    certainty: Certainty,
+    /// See `get_answered_nodes`.
+    answered_nodes: Option<BTreeSet<Name>>,
+    final_position: FinalPosition,
     /// What an earlier owner on this host had acknowledged, until it is found obsolete.
     saved_acked_position: Option<SavedAckedPosition>,
     /// For `saved_acked_position` and those of the record, once a replica has supplied the head's
@@ -84,7 +80,8 @@ impl Takeover {
             acked_position: Position::default(),
             stored_positions: StoredPositions::default(),
             has_later_write: false,
-            certainty: Certainty::Inexact { has_skipped_node: false },
+            answered_nodes: None,
+            final_position: FinalPosition::default(),
             saved_acked_position: None,
             acked_position_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
@@ -145,41 +142,56 @@ impl Takeover {
         !self.can_trust_record(volume) && !self.confirmation.is_refused()
     }
 
-    /// Returns whether a node without which an operator has proceeded may have a later acknowledged
-    /// write than the adopted position.
-    pub fn has_skipped_node(&self) -> bool {
-        self.certainty == Certainty::Inexact { has_skipped_node: true }
+    /// Returns the nodes that have answered for the proof, if it is inexact and an operator has
+    /// proceeded without another node. That one may have a later acknowledged write.
+    pub fn get_answered_nodes(&self) -> Option<&BTreeSet<Name>> {
+        self.answered_nodes.as_ref()
     }
 
-    /// Keeps the adopted position from rising, unless a later write may have been acknowledged. No
-    /// write follows a clean release, so that needs nothing.
-    pub fn finalize_position(&mut self, volume: &OwnedVolume) {
-        if self.is_adopted() && self.may_adopt_unacknowledged_writes(volume) {
-            self.certainty = Certainty::Final;
-        }
-    }
-
-    fn may_adopt_unacknowledged_writes(&self, volume: &OwnedVolume) -> bool {
-        self.certainty == Certainty::Exact && !volume.record.get_stored().is_clean_release()
+    /// Keeps later writes from changing what clients read. No write follows a clean release, so that
+    /// needs nothing. Requires an adopted position.
+    pub fn finalize_position(&mut self, volume: &mut OwnedVolume) {
+        self.final_position.is_final |= may_have_later_writes(volume);
+        self.final_position.prepare_entries(volume);
     }
 
     /// Returns the value that `VolumeRecord::get_max_takeover_sequence` should have.
-    pub fn compute_max_sequence(&self, volume: &OwnedVolume) -> Option<Sequence> {
+    fn compute_max_sequence(&self, volume: &OwnedVolume) -> Option<Sequence> {
         let stored_sequence = volume.record.get_stored().get_max_takeover_sequence();
         let issued_sequence = volume.window.get_issued_sequence();
-        match self.certainty {
-            _ if !self.is_adopted() || volume.owns_head() => stored_sequence,
-            Certainty::Final => Some(issued_sequence),
-            _ => stored_sequence.filter(|&sequence| sequence >= issued_sequence),
+        match self.state {
+            _ if volume.owns_head() => stored_sequence,
+            State::Raising { sequence } => Some(sequence),
+            State::Adopted if self.final_position.is_final => Some(issued_sequence),
+            State::Adopted => stored_sequence.filter(|&sequence| sequence >= issued_sequence),
+            _ => stored_sequence,
         }
     }
 
-    /// Returns whether no owner will add a write that is known to be unacknowledged, or return to an
-    /// earlier owner's final position.
+    /// Adds the bounds of later takeovers to `record`. `ancestry` ends with its head.
+    pub fn record_position(
+        &self,
+        volume: &OwnedVolume,
+        ancestry: Option<&Lineage>,
+        record: &mut VolumeRecord,
+    ) {
+        record.set_max_takeover_sequence(self.compute_max_sequence(volume));
+        self.final_position.record_inherited_writes(volume, record);
+        if let Some(nodes) = &self.answered_nodes
+            && self.final_position.is_final
+            && !volume.owns_head()
+        {
+            remove_unproven_forks(&mut record.membership, ancestry, nodes);
+        }
+    }
+
+    /// Returns whether neither a later owner nor a rebuild will change what a client reads now.
     pub fn is_position_recorded(&self, volume: &OwnedVolume) -> bool {
         let stored_sequence = volume.record.get_stored().get_max_takeover_sequence();
-        !self.may_adopt_unacknowledged_writes(volume)
-            && stored_sequence == self.compute_max_sequence(volume)
+        !may_have_later_writes(volume)
+            || (self.final_position.is_final
+                && stored_sequence == Some(volume.window.get_issued_sequence())
+                && self.final_position.is_prepared(volume))
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -213,7 +225,7 @@ impl Takeover {
                 self.is_collecting_answers(volume) || self.is_confirmation_pending(volume)
             }
             State::Loading { was_adopted, .. } => !was_adopted,
-            State::Adopted => false,
+            State::Raising { .. } | State::Adopted => false,
         }
     }
 
@@ -254,44 +266,38 @@ impl Takeover {
     }
 
     /// Adopts the highest position once a member is proven. A member that answers late can still
-    /// raise it, until it is final or this owner has committed a generation. It then needs no resync.
+    /// raise it, unless that changes what a client has read, or this owner has committed a generation. It
+    /// then needs no resync.
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         volume.request_verification();
         self.raise_acked_position(volume)?;
         self.raise_stored_positions(volume);
         self.confirmation.confirm_record(volume, self.state == State::Adopted);
+        if let State::Raising { sequence } = self.state {
+            if volume.record.get_stored().get_max_takeover_sequence() != Some(sequence) {
+                return Ok(());
+            }
+            (self.state, self.final_position.is_final) = (State::Adopted, false);
+        }
         if self.poll_loading(volume) || self.is_collecting_answers(volume) {
             return Ok(());
         }
         self.has_later_write = false;
         let replicas = list_replica_evidence(volume);
         let evidence = self.build_evidence(volume, &replicas, self.can_trust_record(volume));
-        let mut certainty = self.certainty;
+        let (mut max_sequence, mut answered_nodes) = (evidence.get_max_sequence(), None);
         let source = if self.is_adopted() {
-            // No member that is still awaited has the final position, so a new takeover adopts a later one.
-            // That takeover passes here too, while the record still has the former position.
-            let issued_sequence = volume.window.get_issued_sequence();
-            if certainty == Certainty::Final
-                && evidence.get_max_sequence() == Some(issued_sequence)
-                && let Ok(Current::Member { source, .. }) = find_current_replica(&evidence)
-                && source.sequence > issued_sequence
-            {
-                return Err(CloseReason::NewerReplicaFound { node: source.node.clone() });
+            if self.final_position.is_final {
+                max_sequence = self.final_position.max_sequence;
             }
             // A late member needs no confirmation, since its resync needs none. That resync clears its
             // retained writes, and its position would then stop every later proof.
-            let can_rise = certainty != Certainty::Final && !evidence.has_lost_acked_position;
-            evidence.select_source().filter(|_| can_rise)
+            evidence.select_source(max_sequence).filter(|_| !evidence.has_lost_acked_position)
         } else {
             match find_current_replica(&evidence) {
                 Ok(Current::Member { proof, source }) => {
-                    certainty = if !proof.is_exact() {
-                        Certainty::Inexact { has_skipped_node: evidence.has_skipped_node() }
-                    } else if evidence.get_max_sequence() >= Some(source.sequence) {
-                        Certainty::Final
-                    } else {
-                        Certainty::Exact
-                    };
+                    answered_nodes = (!proof.is_exact() && evidence.has_skipped_node())
+                        .then(|| evidence.list_answered_nodes());
                     Some(source)
                 }
                 Ok(Current::Empty) => {
@@ -303,7 +309,10 @@ impl Takeover {
         };
         if let Some(Source { node, sequence }) = source {
             let index = volume.sessions.iter().position(|session| session.node == *node);
-            self.certainty = certainty;
+            if !self.is_adopted() {
+                (self.answered_nodes, self.final_position.max_sequence) =
+                    (answered_nodes, max_sequence);
+            }
             self.adopt_position(volume, index.expect("a source has a session"), sequence);
         }
         Ok(())
@@ -344,7 +353,10 @@ impl Takeover {
     }
 
     fn has_position(&self) -> bool {
-        matches!(self.state, State::Adopted | State::Loading { was_adopted: true, .. })
+        matches!(
+            self.state,
+            State::Adopted | State::Raising { .. } | State::Loading { was_adopted: true, .. }
+        )
     }
 
     /// Raises the acked position to `sequence`. Returns `false` if that voids the adopted position.
@@ -497,6 +509,16 @@ impl Takeover {
             Ok(Vec::new())
         } else if writes.iter().map(|write| write.sequence).eq(expected_sequences) {
             self.state = State::Adopted;
+            if self.final_position.is_final {
+                let is_read = |write: &Arc<Write>| {
+                    volume.read_blocks.count_in_range(write.extent.to_range()) > 0
+                };
+                if writes.drain(..).any(|write| is_read(&write)) {
+                    self.final_position.max_sequence = Some(issued_sequence);
+                } else {
+                    self.state = State::Raising { sequence };
+                }
+            }
             Ok(writes)
         } else if open.summary.is_intact() {
             Err(SessionFailure::InvalidReply)
@@ -506,6 +528,12 @@ impl Takeover {
             Ok(Vec::new())
         }
     }
+}
+
+/// Returns whether a replica may have an earlier owner's write that follows the adopted position.
+fn may_have_later_writes(volume: &OwnedVolume) -> bool {
+    let record = volume.record.get_stored();
+    record.membership.head.is_some() && !record.is_clean_release()
 }
 
 /// Returns one entry for each open session.

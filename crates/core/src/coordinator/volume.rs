@@ -13,11 +13,13 @@ use super::{
     window::Window,
 };
 use crate::{
+    bitmap::BlockSet,
     block::BlockHasher,
     classification::Verdict,
     counter::{Epoch, Sequence},
     discarded_writes::SavedFiles,
-    lineage::{Generation, Member},
+    id::Name,
+    lineage::{ChangeReason, Generation, Member},
     lost_blocks::find_unverified_resync_epoch,
     message::{NodeError, OwnerReply, OwnerRequest, SessionId},
     record::{REPLICA_COUNT, StoredRecord},
@@ -52,6 +54,10 @@ pub struct OwnedVolume {
     pub min_scrub_epoch: Epoch,
     /// The files of saved writes that the record does not name yet.
     pub unreported_files: SavedFiles,
+    /// The blocks that were read before this owner's first generation.
+    pub read_blocks: BlockSet,
+    /// A read waits for an inherited write that no write quorum is known to have.
+    pub needs_inherited_writes: bool,
     /// The ended sessions whose outstanding reads have not been rescheduled yet.
     ended_sessions: VecDeque<SessionId>,
 }
@@ -67,12 +73,18 @@ impl OwnedVolume {
             required_scrub_request: 0,
             min_scrub_epoch: Epoch::ZERO,
             unreported_files: SavedFiles::default(),
+            read_blocks: BlockSet::default(),
+            needs_inherited_writes: false,
             ended_sessions: VecDeque::new(),
         }
     }
 
     pub fn pop_ended_session(&mut self) -> Option<SessionId> {
         self.ended_sessions.pop_front()
+    }
+
+    pub fn has_unreported_file(&self, node: &Name) -> bool {
+        self.unreported_files.get_files().iter().any(|file| file.node == *node)
     }
 
     pub fn owns_head(&self) -> bool {
@@ -83,6 +95,30 @@ impl OwnedVolume {
                 .head
                 .as_ref()
                 .is_some_and(|head| head.epoch == record.membership.epoch)
+    }
+
+    /// Returns a generation whose members are the open sessions at `indexes`.
+    pub fn build_entry(
+        &mut self,
+        parent: Option<&Generation>,
+        start_sequence: Sequence,
+        indexes: &[usize],
+        reason: ChangeReason,
+    ) -> Generation {
+        let nonce = self.context.owner.id.0 ^ self.context.allocate_attempt_number();
+        let sessions = indexes.iter().map(|&index| &self.sessions[index]);
+        let members = sessions.filter_map(ReplicaSession::get_open).map(|open| open.member.clone());
+        let (record, context) = (self.record.get_stored(), &self.context);
+        let epoch = record.membership.epoch;
+        Generation::new(parent, start_sequence, epoch, members.collect(), reason, nonce)
+            .with_quorum(record.select_quorum(indexes.len()))
+            .with_comparison_state(record.can_trust_one_member())
+            .with_gateway(
+                context.owner.get_gateway().cloned(),
+                context.config.acked_position_file_id,
+            )
+            .with_min_acked_position_epoch(record.get_min_acked_position_epoch())
+            .with_import_state(record.specification.is_importing)
     }
 
     /// Returns whether the head names the session's node, in whichever incarnation.

@@ -213,7 +213,17 @@ impl VolumeAccess<'_> {
         let (now, data_bytes) = (self.get_time(), extent.block_count as usize * BLOCK_BYTES);
         let open = self.volume.sessions[index].get_open_mut().expect("a reader's session is open");
         open.timers.note_request(TimedRequest::Read { id }, data_bytes, now);
+        if !self.is_record_current() {
+            self.volume.read_blocks.insert_range(extent.to_range());
+        }
         self.send_request(index, OwnerRequest::Read { id, extent });
+    }
+
+    /// Has the record require the inherited writes of every takeover.
+    pub fn request_inherited_writes(&mut self) {
+        if !std::mem::replace(&mut self.volume.needs_inherited_writes, true) {
+            self.volume.context.request_control();
+        }
     }
 
     /// Makes reads prefer the other replicas until `end_time`.

@@ -38,7 +38,10 @@ impl History {
         let start = parent.map_or(Sequence::ZERO, |parent| parent.start_sequence + 10);
         let reason = ChangeReason::OwnerChanged;
         let entry = Generation::new(parent, start, Epoch(epoch), members.collect(), reason, 0);
-        record_forks(&mut self.record.membership, Some(&self.ancestry), &entry, has_skipped_node);
+        let answered_nodes = BTreeSet::from_iter(nodes.iter().copied().map(parse_name));
+        let answered_nodes = has_skipped_node.then_some(&answered_nodes);
+        self.record.membership.epoch = Epoch(epoch);
+        record_forks(&mut self.record.membership, Some(&self.ancestry), &entry, answered_nodes);
         self.ancestry.append_generation(entry.clone());
         self.record.membership.head = Some(entry);
     }

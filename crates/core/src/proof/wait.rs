@@ -23,6 +23,8 @@ pub enum MissingProof {
     LostAckedPosition,
     /// A write that may have been acknowledged is on no replica that can supply it.
     LaterWriteUnavailable,
+    /// Every member that has answered has later writes than the position that a client has read.
+    ReadPositionUnavailable,
     /// Only a second member shows an old block that passes every check of disk format 1.
     UncomparedMember,
     /// The members have restarted, so only the absent nodes, disks or gateway can exclude a rollback.

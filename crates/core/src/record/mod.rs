@@ -107,6 +107,11 @@ impl VolumeRecord {
         if sequences.is_empty() { Some(sequence) } else { retained.map(|entry| *entry.1).max() }
     }
 
+    /// Like `get_min_takeover_sequence`, if no removal of a node lowers it.
+    pub fn get_required_sequence(&self) -> Option<Sequence> {
+        self.get_min_takeover_sequence().filter(|_| self.membership.successor_sequences.is_empty())
+    }
+
     /// Adds the result of `NodeSurvey::list_successor_sequences`.
     pub fn raise_min_takeover_position(&mut self, sequences: &BTreeMap<Name, Sequence>) {
         let generation = self.get_head_id();
@@ -118,7 +123,9 @@ impl VolumeRecord {
             *entry = sequence.max(*entry);
         }
         let max_sequence = merged.values().copied().max();
-        if max_sequence >= known.map(|position| position.sequence) {
+        if max_sequence >= known.map(|position| position.sequence)
+            && max_sequence > self.get_required_sequence()
+        {
             self.membership.min_takeover_position =
                 max_sequence.map(|sequence| Position { generation, sequence });
             self.membership.successor_sequences = merged;

@@ -390,11 +390,11 @@ fn fork_before_last_write(cluster: &TestCluster, [first, second, survivor]: [&st
 }
 
 #[test]
-fn writes_that_a_resync_discards_after_a_full_restart_are_saved_and_reported() {
+fn resync_target_with_later_writes_is_quarantined_and_they_are_saved_and_reported() {
     let cluster = TestCluster::start_without_ejections();
     let expected = fork_before_last_write(&cluster, [NODE_A, NODE_B, NODE_C]);
     cluster.start_processes(&[NODE_C]);
-    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    discard_survivor(&cluster, NODE_C, NODE_A, &expected);
     assert_write_saved(&cluster, NODE_C, &expected);
 }
 
@@ -402,9 +402,10 @@ fn writes_that_a_resync_discards_after_a_full_restart_are_saved_and_reported() {
 fn rebuild_reports_the_saved_writes_that_etcd_has_lost() {
     for has_backup in [false, true] {
         let cluster = TestCluster::start_without_ejections();
-        fork_before_last_write(&cluster, [NODE_A, NODE_B, NODE_C]);
+        let block = fork_before_last_write(&cluster, [NODE_A, NODE_B, NODE_C]);
         let backup = has_backup.then(|| back_up_etcd(&cluster, "etcd-0"));
         cluster.start_processes(&[NODE_C]);
+        discard_survivor(&cluster, NODE_C, NODE_A, &block);
         let expected = cluster.wait_for_state(VOLUME, VolumeState::Healthy).discarded_writes;
         assert_eq!(expected.len(), 1);
         replace_etcd(&cluster, backup.as_deref());
@@ -430,8 +431,20 @@ fn writes_of_a_replaced_survivor_are_saved_before_its_deletion() {
     cluster.run(&["node", "drain", &nodes[2]]);
     cluster.wait_for_three_replicas(VOLUME, &[&nodes[2]]);
     cluster.start_processes(&[&nodes[2]]);
+    discard_survivor(&cluster, &nodes[2], &nodes[0], &expected);
     wait_for_event(&cluster, "deleted the surplus replica");
     assert_write_saved(&cluster, &nodes[2], &expected);
+}
+
+/// Requires that `survivor` is quarantined with `block`, and then keeps the history of `kept_node`.
+fn discard_survivor(cluster: &TestCluster, survivor: &str, kept_node: &str, block: &[u8]) {
+    cluster.wait_for_quarantine(&[survivor]);
+    cluster.wait_for_status_text(".jsonl");
+    assert_same_content(
+        &cluster.export_replica(survivor)[BLOCK_BYTES as usize..][..block.len()],
+        block,
+    );
+    cluster.run(&["volume", "resolve", VOLUME, "--keep", kept_node, "--yes"]);
 }
 
 fn wait_for_event(cluster: &TestCluster, text: &str) {

@@ -508,15 +508,8 @@ impl<S: Store> Cluster<S> {
                     CloseReason::Fenced => oracle.get_record().membership.epoch > owner.epoch,
                     CloseReason::Deleted => *is_deleted,
                     CloseReason::NewerReplicaFound { ref node } => {
-                        // An operator has given up a member that may have had the final position.
-                        let record = owner.coordinator.get_record();
-                        let mut members = record.membership.head.iter().flat_map(|it| &it.members);
-                        let is_final_position_void = record.get_max_takeover_sequence().is_some()
-                            && (record.membership.waiver.is_some()
-                                || members.any(|member| record.is_member_removed(&member.node)));
                         // A rebuild, too, can give up writes of which an unfinished copy knows.
                         owner.knowledge.is_exempt()
-                            || is_final_position_void
                             || (owner.knowledge.has_pre_reset_answer(get_node_index(node))
                                 && oracle.is_affected_by_restore(owner.epoch))
                     }

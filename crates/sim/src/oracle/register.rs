@@ -21,6 +21,10 @@ struct Version {
     /// When the client stopped waiting. The write must precede every write that starts later.
     abandoned_at: Instant,
     is_acknowledged: bool,
+    /// When a read that followed `abandoned_at` had returned another write.
+    passed_at: Instant,
+    /// The exemption has dropped it, and evidence of its acknowledgement may bring it back.
+    may_return: bool,
 }
 
 impl Version {
@@ -52,6 +56,8 @@ impl Register {
             earliest_finish: NEVER,
             abandoned_at: NEVER,
             is_acknowledged: false,
+            passed_at: NEVER,
+            may_return: false,
         });
     }
 
@@ -83,6 +89,7 @@ impl Register {
                 self.abandon_write(write, now);
             }
         }
+        self.versions.iter_mut().for_each(|version| version.may_return = true);
     }
 
     pub fn abandon_write(&mut self, write: Stamp, now: Instant) {
@@ -123,6 +130,17 @@ impl Register {
         let mut candidates = self.find_candidates(value, start);
         let write = self.versions[candidates.next()?].write;
         candidates.next().is_none().then_some(write)
+    }
+
+    /// Records that a client's read between `start` and `now` has returned `write`. Returns false if that
+    /// is an abandoned write which an earlier read has not returned.
+    pub fn check_read_order(&mut self, write: Stamp, start: Instant, now: Instant) -> bool {
+        for other in self.versions.iter_mut().filter(|it| it.write != write) {
+            if other.abandoned_at < start {
+                other.passed_at = other.passed_at.min(now);
+            }
+        }
+        self.versions.iter().any(|it| it.write == write && (it.may_return || start < it.passed_at))
     }
 
     /// Yields the writes that started after `write` had taken effect.

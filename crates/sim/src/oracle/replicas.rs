@@ -288,8 +288,11 @@ impl Oracle {
                         || self.has_diverged(summary.get_position())
                         || (self.committed_generations.iter())
                             .any(|&head| self.precedes_incomplete_promotion(&before, head)));
-                let is_unproven = self.precedes_unproven_takeover(node, summary)
-                    && self.has_diverged(summary.get_position());
+                let is_unproven = self.has_unproven_stream(node, summary)
+                    || (self.precedes_unproven_takeover(node, summary)
+                        && (self.has_diverged(summary.get_position())
+                            || (self.record.get_max_takeover_sequence())
+                                .is_some_and(|sequence| sequence < summary.sequence)));
                 ensure!(is_explained || is_unproven, FalseQuarantine, "on node {node}");
             }
             ReplicaRecord::DiscardHistory => {

@@ -197,8 +197,10 @@ impl Oracle {
             ensure!(is_valid, StaleRead, "sector {sector} was never written, but holds {value:?}");
             self.check_read(request, indexes, value)?;
         }
-        // Returned data must be on a write quorum.
-        self.check_intact_members(self.layout.find_indexes(request.operation.sectors.clone()))
+        // Returned data must be on a write quorum, apart from members that no takeover may start from.
+        let min_sequence = self.record.get_required_sequence().unwrap_or_default();
+        let indexes = self.layout.find_indexes(request.operation.sectors.clone());
+        self.check_members_from(min_sequence, indexes)
     }
 
     /// A run that is not reported as zero may hold anything.
@@ -229,6 +231,12 @@ impl Oracle {
         for index in indexes {
             if let Some(write) = self.registers[index].identify_write(value, request.start) {
                 self.check_atomic_read(index, write, request.start)?;
+                ensure!(
+                    self.registers[index].check_read_order(write, request.start, self.clock),
+                    StaleRead,
+                    "the abandoned {write:?} has replaced what a later read had returned from {}",
+                    self.layout.describe_sector(index)
+                );
             }
             let register = &mut self.registers[index];
             ensure!(

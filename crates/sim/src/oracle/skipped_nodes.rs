@@ -17,6 +17,10 @@ impl Oracle {
         let removed = members.filter(|node| record.is_member_removed(node));
         let waived = record.membership.waiver.iter().flat_map(|waiver| waiver.get_nodes());
         self.skipped_nodes.extend(removed.chain(waived).map(|it| (head.epoch, get_node_index(it))));
+        // Reads without a generation end the head as a commit does.
+        if record.get_max_takeover_sequence().is_some() {
+            self.unproven_nodes.extend(self.skipped_nodes.iter().filter(|it| it.0 == head.epoch));
+        }
     }
 
     /// Handles the commit that has replaced the head of `previous` by `head`.
@@ -26,16 +30,22 @@ impl Oracle {
             return;
         };
         let running_count = head.members.iter().filter(|it| parent.members.contains(it)).count();
-        if running_count < parent.count_takeover_quorum()
-            && self.skipped_nodes.iter().any(|&(epoch, _)| epoch == parent.epoch)
-        {
-            let is_absent = |&(epoch, node): &(Epoch, NodeIndex)| {
-                self.skipped_nodes.contains(&(epoch, node))
-                    || previous.find_assignment(&get_node_name(node)).is_none()
-            };
-            let nodes = (0..self.nodes.len()).map(|node| (parent.epoch, node));
-            self.unproven_nodes.extend(Vec::from_iter(nodes.filter(is_absent)));
+        if running_count >= parent.count_takeover_quorum() {
+            return;
         }
+        let has_skipped_node = self.skipped_nodes.iter().any(|&(epoch, _)| epoch == parent.epoch);
+        // The record has no trace of a target that was unassigned during its resync.
+        let was_target = |node: NodeIndex| {
+            let snapshot = self.nodes[node].replica.get_latest();
+            snapshot.is_some_and(|it| it.replica.summary.resync_epoch == Some(parent.epoch))
+        };
+        let is_absent = |&(epoch, node): &(Epoch, NodeIndex)| {
+            self.skipped_nodes.contains(&(epoch, node))
+                || (previous.find_assignment(&get_node_name(node)).is_none()
+                    && (has_skipped_node || was_target(node)))
+        };
+        let nodes = (0..self.nodes.len()).map(|node| (parent.epoch, node));
+        self.unproven_nodes.extend(Vec::from_iter(nodes.filter(is_absent)));
     }
 
     pub(super) fn has_missed_takeover(&self, node: NodeIndex) -> bool {
@@ -52,10 +62,15 @@ impl Oracle {
         entries.any(|entry| self.unproven_nodes.contains(&(entry.epoch, node)))
     }
 
-    /// Returns whether the later writes of `node` must stay on its replica, and not only in a file. The
-    /// writes of a resync's stream belong to no history that an operator could keep.
+    /// Like `precedes_unproven_takeover`, for the unfinished resync of `summary`.
+    pub(super) fn has_unproven_stream(&self, node: NodeIndex, summary: &ReplicaSummary) -> bool {
+        summary.stream_generation.is_some()
+            && summary.resync_epoch.is_some_and(|it| self.unproven_nodes.contains(&(it, node)))
+    }
+
+    /// Returns whether the later writes of `node` must stay on its replica, and not only in a file.
     pub(super) fn must_keep_later_writes(&self, node: NodeIndex, summary: &ReplicaSummary) -> bool {
-        let is_skipped = |last: &Generation| self.skipped_nodes.contains(&(last.epoch, node));
-        summary.resync_epoch.is_none() && summary.lineage.get_last().is_some_and(is_skipped)
+        let epoch = summary.resync_epoch.or(summary.lineage.get_last().map(|last| last.epoch));
+        epoch.is_some_and(|epoch| self.skipped_nodes.contains(&(epoch, node)))
     }
 }

@@ -153,6 +153,7 @@ fn describe_event(event: &Event) -> &'static str {
                     "verdict: diverged, not an ancestor"
                 }
                 Divergence::WritesPastFork { .. } => "verdict: diverged, writes past the fork",
+                Divergence::UnprovenWrites => "verdict: diverged, unproven writes",
                 Divergence::ResyncBeforeForce => "verdict: diverged, resync before a promotion",
             },
         },

@@ -10,6 +10,7 @@ use mirrorvol_core::{
 use mirrorvol_policy::{
     collection::{Collection, Decision, SurplusReplica, start_collection},
     lineage::Answer,
+    planner::RecordUpdate,
     view::View,
 };
 
@@ -33,7 +34,12 @@ pub(super) struct Queries {
 pub(super) enum CollectionState {
     QueryingReplica(Queries),
     QueryingMembers(Queries, Box<SurplusReplica>),
-    SavingWrites { id: u64, deadline: Duration, deletion: AdminRequest },
+    SavingWrites {
+        id: u64,
+        deadline: Duration,
+        deletion: AdminRequest,
+        quarantine: Option<Box<RecordUpdate>>,
+    },
 }
 
 impl Run {
@@ -103,28 +109,39 @@ impl Run {
                     None => return Ok(Some(CollectionState::QueryingMembers(queries, surplus))),
                 }
             }
-            CollectionState::SavingWrites { id, deadline, ref deletion } => {
-                match self.simulation.cluster.take_admin_reply(node, id) {
-                    Some(Ok(_)) => Decision::Delete {
-                        request: deletion.clone(),
+            CollectionState::SavingWrites { id, deadline, deletion, quarantine } => {
+                match (self.simulation.cluster.take_admin_reply(node, id), quarantine) {
+                    (Some(Ok(AdminReply::RetainedWritesSaved { path: Some(_) })), Some(update)) => {
+                        Decision::Update(update)
+                    }
+                    (Some(Ok(_)), _) => Decision::Delete {
+                        request: deletion,
                         is_surplus: true,
                         save_request: None,
+                        quarantine: None,
                     },
-                    _ => return Ok((now < deadline).then_some(state)),
+                    (_, quarantine) => {
+                        let state =
+                            CollectionState::SavingWrites { id, deadline, deletion, quarantine };
+                        return Ok((now < deadline).then_some(state));
+                    }
                 }
             }
         };
         match decision {
-            Decision::Delete { request: deletion, save_request: Some(request), .. } => {
+            Decision::Delete {
+                request: deletion, save_request: Some(request), quarantine, ..
+            } => {
                 self.simulation.coverage.count_state("controller: writes saved before a deletion");
                 let id = self.simulation.cluster.send_admin_request(host, node, request);
                 return Ok(Some(CollectionState::SavingWrites {
                     id,
                     deadline: now + QUERY_TIMEOUT,
                     deletion,
+                    quarantine,
                 }));
             }
-            Decision::Delete { request, is_surplus, save_request: None } => {
+            Decision::Delete { request, is_surplus, save_request: None, .. } => {
                 if is_surplus {
                     self.simulation.cluster.get_oracle(volume).check_deletion(node)?;
                     self.simulation.coverage.count_state("controller: surplus replica deleted");

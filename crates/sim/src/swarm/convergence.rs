@@ -507,11 +507,12 @@ impl Run {
                 || self.is_acked_position_from_lost_history(volume)
                 || self.has_gateway_shown_exempt_loss(volume)
                 || self.is_stored_write_destroyed(volume)
+                || !self.has_read_position(volume, oracle.iterate_intact_members().collect())
                 || is_restored_head_unprovable)
     }
 
     /// Returns whether no assigned replica still has a write that one of them has shown to an
-    /// owner, or that the record lists as acknowledged.
+    /// owner, or that the record lists as acknowledged or read.
     fn is_stored_write_destroyed(&self, volume: VolumeIndex) -> bool {
         let (cluster, record) =
             (&self.simulation.cluster, self.simulation.cluster.get_record(volume));
@@ -532,9 +533,17 @@ impl Run {
             .filter_map(|(node, shown)| record.find_assignment(node).and(Some(shown)));
         let acked_sequence = record.get_head_acked_position().map(|it| it.position.sequence);
         // The record is the product's claim, so the oracle must have seen that write.
-        shown_sequences.chain(acked_sequence).any(|shown| {
+        shown_sequences.chain(acked_sequence).chain(record.get_required_sequence()).any(|shown| {
             cluster.get_oracle(volume).has_stored_write(head, shown) && Some(shown) > sequence
         })
+    }
+
+    /// Returns false if all of `nodes` have passed the position at which a read-only owner has served.
+    pub(super) fn has_read_position(&self, volume: VolumeIndex, nodes: Vec<usize>) -> bool {
+        let cluster = &self.simulation.cluster;
+        let mut replicas = nodes.into_iter().filter_map(|node| cluster.get_replica(node, volume));
+        (cluster.get_record(volume).get_max_takeover_sequence())
+            .is_none_or(|sequence| replicas.any(|it| it.summary.sequence <= sequence))
     }
 
     /// Returns whether an owner has continued without writes of which no disk had a trace, and the

@@ -184,6 +184,7 @@ impl Run {
         });
         has_proof
             && has_takeover_position
+            && self.has_read_position(volume, witnesses.clone())
             && !self.has_gateway_shown_exempt_loss(volume)
             && record.has_min_write_racks(assigned.filter(|it| is_working(&get_node_index(it))))
             && !oracle.is_affected_by_restore(record.membership.epoch)

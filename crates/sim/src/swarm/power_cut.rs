@@ -130,10 +130,10 @@ impl Run {
     fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let members = cluster.get_oracle(volume).iterate_intact_members();
+        let members = Vec::from_iter(members.filter(|&node| node != dead_node));
         let head = cluster.get_record(volume).membership.head.as_ref();
-        head.is_some_and(|head| {
-            members.filter(|&node| node != dead_node).count() >= head.count_takeover_quorum()
-        })
+        head.is_some_and(|head| members.len() >= head.count_takeover_quorum())
+            && self.has_read_position(volume, members)
     }
 
     fn try_read(&mut self, volume: VolumeIndex, dead_node: NodeIndex) -> CheckResult<bool> {

@@ -1,16 +1,28 @@
 //! A new owner serves reads without a generation of its own, while an absent member has a later write.
 
-use mirrorvol_core::counter::Sequence;
-use mirrorvol_sim::{content::Stamp, simulation::Fault};
+use mirrorvol_core::{counter::Sequence, rebuild::RebuildRefusal, record::VolumeRecord};
+use mirrorvol_sim::{
+    cluster::{Channel, Message, Process},
+    content::Stamp,
+    simulation::Fault,
+};
 
 use crate::{
     protocol_scenarios::is_copy_report,
     script::{A, B, BLOCKS, C, SECOND, Script},
+    waiver_scenarios::waive_node,
 };
 
-/// Only the stopped C has the former owner's last write, and the new owner has served that block from A.
-/// Returns the stamps of the served and of the last write.
+/// Like `crash_with_late_write`, once the new owner has served that block from A.
 fn start_with_late_write(min_write_replicas: usize) -> (Script, [Stamp; 2]) {
+    let (mut script, stamps) = crash_with_late_write(min_write_replicas);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamps[0]));
+    (script, stamps)
+}
+
+/// Only the stopped C has the former owner's last write, and the new owner reaches only A. Returns the
+/// stamps of that block on A and on C.
+fn crash_with_late_write(min_write_replicas: usize) -> (Script, [Stamp; 2]) {
     let mut script = Script::start_with(1, min_write_replicas, 3);
     let served_stamp = script.write_block(BLOCKS[0]);
     script.run_for(3 * SECOND);
@@ -23,7 +35,6 @@ fn start_with_late_write(min_write_replicas: usize) -> (Script, [Stamp; 2]) {
     script.cut_power(&[B]);
     assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), late_stamp);
     script.attach_writer();
-    assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp));
     (script, [served_stamp, late_stamp])
 }
 
@@ -48,8 +59,8 @@ fn late_member_does_not_change_a_block_that_was_read() {
 }
 
 #[test]
-fn later_write_is_adopted_only_once_no_member_can_have_the_position_that_was_read() {
-    for is_removed in [false, true] {
+fn only_a_promotion_replaces_a_block_that_was_read() {
+    for is_lost in [false, true] {
         let (mut script, [served_stamp, late_stamp]) = start_with_late_write(2);
         script.crash_writer();
         script.cut_power(&[A]);
@@ -58,32 +69,113 @@ fn later_write_is_adopted_only_once_no_member_can_have_the_position_that_was_rea
         script.replace_disk(B);
         script.attach_writer();
         script.assert_awaited(&[A]);
-        if is_removed {
+        if is_lost {
             script.inject_fault(Fault::WipeDisk(A));
             script.replace_disk(A);
         }
         script.start_nodes(&[A]);
-        script.assert_converged(&[(BLOCKS[0], if is_removed { late_stamp } else { served_stamp })]);
+        if is_lost {
+            script.assert_awaited(&[]);
+            script.release_writer();
+            script.force_promote(C);
+        }
+        script.assert_converged(&[(BLOCKS[0], if is_lost { late_stamp } else { served_stamp })]);
     }
 }
 
 #[test]
-fn running_owner_gives_up_the_position_that_was_read_once_its_holders_are_removed() {
-    let (mut script, _) = start_with_late_write(2);
+fn running_owner_keeps_a_block_that_was_read_although_its_holder_is_waived() {
+    let (mut script, [served_stamp, _]) = start_with_late_write(2);
     script.cut_power(&[A]);
     script.start_nodes(&[C]);
-    script.run_for(5 * SECOND);
-    assert!(script.get_record().membership.owner.is_some());
-    [A, B].into_iter().for_each(|node| script.remove_node(node));
-    script.wait_until("the release", |script| script.get_record().membership.owner.is_none());
-    script.attach_writer();
-    assert!(script.read_block(BLOCKS[1]).is_some());
-    script.run_for(5 * SECOND);
-    assert!(script.get_record().membership.owner.is_some());
+    [A, B].into_iter().for_each(|node| waive_node(&mut script, node));
+    script.assert_awaited(&[A, B]);
+    script.start_nodes(&[A, B]);
+    script.assert_converged(&[(BLOCKS[0], served_stamp)]);
 }
 
 #[test]
-fn members_with_later_writes_are_resynced_one_at_a_time() {
+fn running_owner_adopts_a_later_write_to_a_block_that_was_not_read() {
+    let (mut script, [_, late_stamp]) = crash_with_late_write(2);
+    assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
+    let epoch = script.get_record().membership.epoch;
+    script.cut_power(&[A]);
+    script.start_nodes(&[B, C]);
+    script.write_block(BLOCKS[2]);
+    script.start_nodes(&[A]);
+    script.assert_converged(&[(BLOCKS[0], late_stamp)]);
+    assert_eq!(script.get_record().membership.epoch, epoch);
+}
+
+#[test]
+fn member_below_the_position_that_was_read_takes_only_the_writes_up_to_it() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, Sequence(1)), (B, Sequence::ZERO)]);
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[1]));
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.crash_writer();
+    script.cut_power(&[A]);
+    script.start_nodes(&[B, C]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[B, C]);
+    script.start_nodes(&[A]);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO), (BLOCKS[1], stamp)]);
+}
+
+#[test]
+fn waived_member_with_a_later_write_is_quarantined_once_that_block_was_read() {
+    for has_next_owner in [false, true] {
+        let (mut script, [served_stamp, late_stamp]) = crash_with_late_write(3);
+        script.run_for(SECOND);
+        script.crash_writer();
+        script.cut_power(&[A]);
+        script.start_nodes(&[A, B]);
+        script.attach_writer();
+        script.assert_awaited(&[C]);
+        waive_node(&mut script, C);
+        assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp));
+        if has_next_owner {
+            script.crash_writer();
+            script.attach_writer();
+        }
+        script.start_nodes(&[C]);
+        script.run_for(SECOND);
+        assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp));
+        script.wait_until_quarantined(&[C]);
+        assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), late_stamp);
+        script.discard_quarantined(&[C]);
+        script.assert_converged(&[(BLOCKS[0], served_stamp)]);
+    }
+}
+
+#[test]
+fn rebuild_keeps_the_position_that_was_read() {
+    let (mut script, [served_stamp, _]) = start_with_late_write(2);
+    script.crash_writer();
+    script.cut_power(&[A]);
+    script.start_nodes(&[A, B, C]);
+    rebuild_record(&mut script);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], served_stamp)]);
+}
+
+fn rebuild_record(script: &mut Script) {
+    let cluster = &mut script.simulation.cluster;
+    if let Err(RebuildRefusal::UnfencedOwner { epoch }) = cluster.derive_record(&[]) {
+        cluster.send_fences(7, epoch);
+        script.run_for(SECOND);
+    }
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    script.update_record(|record| *record = VolumeRecord { version: record.version, ..rebuilt });
+}
+
+/// The stopped B and C have a write to a block that the new owner has served from A.
+fn start_with_two_later_members() -> Script {
     let mut script = Script::start_with(1, 3, 3);
     script.hold_writes([(A, Sequence::ZERO)]);
     script.submit_write(BLOCKS[0]);
@@ -92,6 +184,12 @@ fn members_with_later_writes_are_resynced_one_at_a_time() {
     script.cut_power(&[B, C]);
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script
+}
+
+#[test]
+fn members_with_later_writes_are_resynced_one_at_a_time() {
+    let mut script = start_with_two_later_members();
     script.hold_messages(|_, message| is_copy_report(message));
     script.start_nodes(&[B, C]);
     script.run_for(SECOND);
@@ -105,9 +203,8 @@ fn members_with_later_writes_are_resynced_one_at_a_time() {
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
 
-/// Known issue: the replicas have not learned that the write was acknowledged.
+/// The replicas have not learned that the write was acknowledged.
 #[test]
-#[should_panic(expected = "the acknowledged block is unreadable")]
 fn read_only_volume_serves_a_block_that_was_acknowledged_just_before_a_crash() {
     let mut script = Script::start_with(1, 3, 3);
     let earlier_stamp = script.write_block(BLOCKS[1]);
@@ -118,4 +215,81 @@ fn read_only_volume_serves_a_block_that_was_acknowledged_just_before_a_crash() {
     script.attach_writer();
     assert_eq!(script.read_block(BLOCKS[1]), Some(earlier_stamp));
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the acknowledged block is unreadable");
+}
+
+#[test]
+fn inherited_write_that_was_read_outlasts_a_takeover_or_a_rebuild() {
+    for is_rebuilt in [false, true] {
+        let mut script = Script::start_with(1, 3, 3);
+        script.hold_writes([(A, Sequence::ZERO)]);
+        let stamp = Stamp::from_request(script.submit_write(BLOCKS[0]));
+        script.run_for(SECOND / 100);
+        script.abandon_writer();
+        script.cut_off_host(script.host + 1, &[Process::Node(A)]);
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+        script.crash_writer();
+        if is_rebuilt {
+            rebuild_record(&mut script);
+        } else {
+            script.cut_power(&[B, C]);
+            script.attach_writer();
+            script.assert_awaited(&[B, C]);
+            script.start_nodes(&[B, C]);
+        }
+        script.attach_writer();
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+    }
+}
+
+/// Known issue: A cannot tell this run from one in which only it has the write. See
+/// `journal/final-position.md`.
+#[test]
+#[should_panic(expected = "the acknowledged block is unreadable")]
+fn sole_reachable_member_serves_a_block_that_was_acknowledged_just_before_a_crash() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the acknowledged block is unreadable");
+}
+
+#[test]
+fn stalled_resync_delays_no_other_member_for_long() {
+    let mut script = start_with_two_later_members();
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.start_nodes(&[B]);
+    script.wait_until("the resync", |script| script.get_count("resync: started") == 1);
+    script.inject_fault(Fault::SetPaused(Process::Node(B), true));
+    script.start_nodes(&[C]);
+    script.run_for(10 * SECOND);
+    assert!(script.get_summary(C).resync_epoch.is_some());
+}
+
+/// The fork of C is recorded, so its write is only saved.
+#[test]
+fn saved_writes_are_discarded_only_after_the_record_reports_them() {
+    let (mut script, [served_stamp, late_stamp]) = start_with_late_write(2);
+    script.crash_writer();
+    script.cut_power(&[A]);
+    script.start_nodes(&[A]);
+    script.attach_writer();
+    let first_host = script.host;
+    script.hold_messages(move |channel, message| match (channel, message) {
+        (Channel::MetadataRequest(call), Message::SwapRecord { record, .. }) => {
+            call.host == first_host && !record.status.discarded_writes.is_empty()
+        }
+        _ => false,
+    });
+    script.start_nodes(&[C]);
+    script.run_for(3 * SECOND);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), late_stamp);
+
+    script.crash_writer();
+    script.start_nodes(&[B]);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], served_stamp)]);
+    assert_eq!(script.get_record().status.discarded_writes.get_files().len(), 1);
 }

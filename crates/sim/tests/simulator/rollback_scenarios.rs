@@ -172,7 +172,7 @@ fn return_with_unacknowledged_write(script: &mut Script, stopped_nodes: &[NodeIn
 }
 
 #[test]
-fn saved_writes_are_discarded_only_after_the_record_reports_them() {
+fn removed_target_with_a_later_write_is_quarantined_and_its_saved_writes_are_reported() {
     let (mut script, stamp) = start_with_streamed_write_on_target_only(false);
     let resync_epoch = Some(script.get_record().membership.epoch);
     script.attach_writer();
@@ -195,6 +195,9 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
 
     script.crash_writer();
     script.attach_writer();
+    script.wait_until_quarantined(&[C]);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+    script.discard_quarantined(&[C]);
     script.wait_until_in_sync(&[A, B, C]);
     assert_eq!(script.get_record().status.discarded_writes.get_files().len(), 1);
     script.update_record(|record| record.status.discarded_writes = Default::default());
@@ -382,13 +385,16 @@ fn resync_of_a_target_waits_until_its_streamed_writes_are_stored_elsewhere() {
 }
 
 #[test]
-fn unacknowledged_streamed_writes_cause_no_quarantine() {
+fn streamed_writes_past_the_fork_are_quarantined_only_if_every_member_restarted() {
     for (stopped_nodes, expected_count) in [(&[A, B][..], 1), (&[A], 0)] {
         let mut script = start_with_streaming_target();
         script.hold_messages(|channel, message| {
             is_copy_report(message) || get_owner_request(channel, message, &[A, B]).is_some()
         });
         return_with_unacknowledged_write(&mut script, stopped_nodes);
+        if expected_count > 0 {
+            script.discard_quarantined(&[C]);
+        }
         script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
         assert_eq!(script.get_count(SAVED_WRITES_STATE), expected_count);
     }

@@ -125,18 +125,6 @@ fn promises_hold_for_clones() {
     }
 }
 
-/// Known issue: a takeover without one node removes the fork of another. See `journal/recorded-forks.md`.
-#[test]
-#[should_panic(expected = "FalseQuarantine")]
-fn replica_that_answered_a_takeover_keeps_its_fork() {
-    const SEED: u64 = 810_000_730;
-    let workload = Workload { focus: Focus::PowerCut, has_snapshots: true, has_clones: true };
-    let (failures, _) = run_seeds(|seed, trace| workload.run_seed(seed, trace), SEED..SEED + 1, 1);
-    if let Some((seed, violation)) = failures.first() {
-        panic!("seed {seed}: {violation}");
-    }
-}
-
 #[test]
 fn seed_determines_the_whole_run() {
     for seed in 0..20 {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use mirrorvol_core::{counter::Sequence, message::OwnerRequest};
 use mirrorvol_sim::{
     cluster::Process,
     content::Stamp,
@@ -10,10 +11,10 @@ use mirrorvol_sim::{
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, get_owner_request};
 
 /// Has the effect of `cluster recover --without`, and tells the oracle nothing.
-fn waive_node(script: &mut Script, node: NodeIndex) {
+pub fn waive_node(script: &mut Script, node: NodeIndex) {
     let (name, continuity) = (get_node_name(node), script.simulation.cluster.continuity);
     script.simulation.witnesses.waive_nodes(&BTreeSet::from([name.clone()]));
     script.update_record(|record| record.waive_node(&name, continuity));
@@ -197,4 +198,38 @@ fn waiver_ends_the_wait_if_a_prepared_generation_names_a_blank_node() {
     waive_node(&mut script, C);
     script.run_for(10 * SECOND);
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the volume waits for the dead node");
+}
+
+/// C has an unacknowledged write past a fork of restarted members, which the record covers. It answers
+/// the next takeover, which lacks D.
+#[test]
+fn replica_that_answered_a_takeover_keeps_its_fork() {
+    let mut script = Script::start_with(1, 2, 4);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[B, C, D]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.cut_power(&[A]);
+    script.start_nodes(&[A, B]);
+    script.assign_node(D);
+    script.wait_until_in_sync(&[A, B]);
+
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[A, B, C]);
+    // No resync begins before the commit.
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[C]);
+        matches!(request, Some(OwnerRequest::SaveRetainedWrites { .. }))
+    });
+    script.attach_writer();
+    script.assert_awaited(&[D]);
+    waive_node(&mut script, D);
+    script.wait_until_in_sync(&[A, B]);
+    script.release_messages();
+    script.unassign_node(D);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }

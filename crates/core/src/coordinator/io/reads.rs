@@ -497,10 +497,18 @@ impl Reads {
             round_confirmed_by_members.unwrap_or(0).max(volume.get_metadata_round());
         let exposed_sequence = if !volume.has_enough_followers() {
             // An inherited write may have been acknowledged, so the older data must not be returned.
-            // But a later owner may drop it unless a quorum has it. This owner's own were not.
-            (volume.find_stored_sequence())
-                .map(|sequence| sequence.min(volume.get_window().get_inherited_sequence()))
-                .max(Some(volume.get_window().get_acked_sequence()))
+            // But a later owner may drop it, unless a quorum has it or the record requires it. This
+            // owner's own were not.
+            let inherited_sequence = volume.get_window().get_inherited_sequence();
+            let sequence = (volume.find_stored_sequence())
+                .max(volume.get_record().get_required_sequence())
+                .map(|sequence| sequence.min(inherited_sequence))
+                .max(Some(volume.get_window().get_acked_sequence()));
+            let mut barriers = self.answered.iter().map(|(read, _)| read.barrier);
+            if barriers.any(|it| Some(it) > sequence && it <= inherited_sequence) {
+                volume.request_inherited_writes();
+            }
+            sequence
         } else {
             // Until this owner's first commit, a late member can still raise the position.
             volume.is_record_current().then(|| volume.get_window().get_acked_sequence())

@@ -1,0 +1,101 @@
+//! The position at which an owner serves reads while it cannot commit a generation.
+//!
+//! Invariant: no later owner changes what such a read has returned, unless an operator promotes a replica.
+//! The record bounds the position of every takeover. A rebuild has no record, so each member that serves
+//! also prepares a generation at that position. It is never committed, and a rebuild takes it for the head.
+
+use crate::{
+    coordinator::{session::ReplicaSession, volume::OwnedVolume},
+    counter::Sequence,
+    lineage::{ChangeReason, GenerationId, Position},
+    message::{OwnerRequest, SessionId},
+    record::VolumeRecord,
+};
+
+#[derive(Clone, Default, Hash)]
+pub struct FinalPosition {
+    /// A client may read the volume at the adopted position.
+    pub is_final: bool,
+    /// A later write may change a block that a client has read.
+    pub max_sequence: Option<Sequence>,
+    entries: Vec<Entry>,
+    /// The start of the last entry that a member has stored.
+    prepared_sequence: Option<Sequence>,
+}
+
+/// A generation that has one member.
+#[derive(Clone, Hash)]
+struct Entry {
+    session: SessionId,
+    id: GenerationId,
+    start_sequence: Sequence,
+    is_prepared: bool,
+}
+
+/// Yields the indexes of the sessions that can prepare a generation at the adopted position.
+fn iterate_holders(volume: &OwnedVolume) -> impl Iterator<Item = usize> {
+    (0..volume.sessions.len())
+        .filter(|&index| volume.get_reader(&volume.sessions[index]).is_some_and(|it| !it.is_full))
+}
+
+impl FinalPosition {
+    pub fn prepare_entries(&mut self, volume: &mut OwnedVolume) {
+        if !self.is_final {
+            return;
+        }
+        let start_sequence = volume.window.get_issued_sequence();
+        self.entries.retain_mut(|entry| {
+            let index = volume.find_session(entry.session);
+            let Some(open) = index.and_then(|it| volume.sessions[it].get_open()) else {
+                return false;
+            };
+            let was_prepared = entry.is_prepared;
+            entry.is_prepared = open.prepared_id == Some(entry.id);
+            // An abandoned proposal may have replaced it.
+            entry.start_sequence == start_sequence && (entry.is_prepared || !was_prepared)
+        });
+        if self.entries.iter().any(|entry| entry.is_prepared) {
+            self.prepared_sequence = Some(start_sequence);
+        }
+        for index in Vec::from_iter(iterate_holders(volume)) {
+            let session = volume.sessions[index].id;
+            if self.entries.iter().all(|entry| entry.session != session) {
+                let head = volume.record.get_stored().membership.head.clone();
+                let reason = ChangeReason::MemberRemoved;
+                let entry = volume.build_entry(head.as_ref(), start_sequence, &[index], reason);
+                self.entries.push(Entry {
+                    session,
+                    id: entry.id,
+                    start_sequence,
+                    is_prepared: false,
+                });
+                let request = OwnerRequest::Prepare(Box::new(entry));
+                volume.context.send_request(&volume.sessions[index], request);
+            }
+        }
+    }
+
+    /// A full member cannot store an entry, and serves reads without one.
+    pub fn is_prepared(&self, volume: &OwnedVolume) -> bool {
+        self.prepared_sequence == Some(volume.window.get_issued_sequence())
+            || iterate_holders(volume).next().is_none()
+    }
+
+    /// Makes every takeover adopt the inherited writes, once a read waits for one of them. They must be in
+    /// two racks, so that the loss of one still needs no operator.
+    pub fn record_inherited_writes(&self, volume: &OwnedVolume, record: &mut VolumeRecord) {
+        let (generation, sequence) = (record.get_head_id(), volume.window.get_issued_sequence());
+        let is_holder = |session: &ReplicaSession| {
+            (self.entries.iter()).any(|it| {
+                it.session == session.id && it.is_prepared && it.start_sequence == sequence
+            })
+        };
+        if volume.needs_inherited_writes
+            && !volume.owns_head()
+            && volume.count_racks(is_holder) >= 2
+        {
+            record.membership.min_takeover_position = Some(Position { generation, sequence });
+            record.membership.successor_sequences.clear();
+        }
+    }
+}
