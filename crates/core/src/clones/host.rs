@@ -88,6 +88,9 @@ pub trait CloneHost {
     /// the snapshots. After a failure, only a prefix of them takes effect.
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle;
 
+    /// Makes `block` unreadable until it is overwritten, ahead of every later write.
+    fn mark_unreadable(&mut self, block: u64);
+
     /// After an error, no part of the request is sequenced any more.
     fn poll_request(&mut self, handle: Handle) -> Option<Result<IoReply, IoError>>;
 

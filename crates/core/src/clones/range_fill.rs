@@ -16,19 +16,33 @@ pub enum FillEvent {
 pub struct RangeFill {
     remaining: Range<u64>,
     block_count: u64,
+    /// Each unset block is skipped if the whole parent is lost.
+    is_optional: bool,
     /// The blocks of failed fills, which are repeated one by one.
     single_blocks: Vec<u64>,
     running: Vec<Fill>,
 }
 
-fn is_block_error(error: &IoError) -> bool {
-    matches!(error, IoError::Corrupt { .. } | IoError::Parent(ParentError::Corrupt))
-}
-
 impl RangeFill {
     pub fn new(blocks: Range<u64>) -> Self {
         let block_count = blocks.end - blocks.start;
-        Self { remaining: blocks, block_count, single_blocks: Vec::new(), running: Vec::new() }
+        Self {
+            remaining: blocks,
+            block_count,
+            is_optional: false,
+            single_blocks: Vec::new(),
+            running: Vec::new(),
+        }
+    }
+
+    /// Requires few `blocks`, because it does not ask the parent for its holes.
+    pub fn new_optional(blocks: Range<u64>) -> Self {
+        Self { is_optional: true, ..Self::new(blocks) }
+    }
+
+    fn is_block_error(&self, error: &IoError) -> bool {
+        matches!(error, IoError::Corrupt { .. } | IoError::Parent(ParentError::Corrupt))
+            || (self.is_optional && matches!(error, IoError::Parent(ParentError::Lost(_))))
     }
 
     pub fn is_finished(&self) -> bool {
@@ -54,7 +68,7 @@ impl RangeFill {
             match self.running[index].poll_fill(io) {
                 Ok(None) => continue,
                 Ok(Some(latency)) => events.push(FillEvent::Filled(latency)),
-                Err(error) if !is_block_error(&error) => return Err(error),
+                Err(error) if !self.is_block_error(&error) => return Err(error),
                 // Without its page, no zero block of the extent can be filled.
                 Err(error @ IoError::Corrupt { block }) if block >= io.map.layout.header_block => {
                     events.push(FillEvent::Skipped(extent.first_block, error));
@@ -77,7 +91,7 @@ impl RangeFill {
             self.remaining.start = self.remaining.end;
             return Ok(None);
         };
-        let needs_scan = self.block_count > io.config.chunk_blocks;
+        let needs_scan = !self.is_optional && self.block_count > io.config.chunk_blocks;
         if needs_scan && !io.parent.poll_scan(io.host, io.map, first_block)? {
             return Ok(None);
         }

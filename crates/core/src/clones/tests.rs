@@ -149,6 +149,11 @@ impl CloneHost for MemoryHost {
         Handle(self.request_count)
     }
 
+    /// No test expects this content, so each fails unless a write replaces it.
+    fn mark_unreadable(&mut self, block: u64) {
+        self.blocks.insert(block, vec![0xbd; BLOCK_BYTES]);
+    }
+
     fn poll_request(&mut self, handle: Handle) -> Option<Result<IoReply, IoError>> {
         self.results.remove(&handle)
     }

@@ -1,12 +1,13 @@
 //! A client's write to a clone: its fills, then its marks, then the write itself.
 //!
 //! The mark of an unset block makes it zero at once. So an atomic write of several blocks has those
-//! that it zeroes filled first, and only the write itself changes their content.
+//! that it zeroes filled first, and only the write itself changes their content. One that the parent
+//! has lost gets a conflict mark instead, and so stays unreadable until the write.
 
 use std::ops::Range;
 
 use super::{
-    Handle, ParentError, ParentPriority, WritePolicy,
+    Handle, ParentPriority, WritePolicy,
     layer_io::{LayerIo, Poll},
     range_fill::{FillEvent, RangeFill},
 };
@@ -28,6 +29,10 @@ pub struct ClientWrite {
     /// The blocks that are filled only to keep the write atomic. An unreadable one is removed, since
     /// the write must be able to replace it.
     preserved_blocks: BlockSet,
+    /// The zeroed blocks that were unset and lost in the parent, while `ClientWrites::failure_count` was
+    /// `failure_count`.
+    lost_blocks: BlockSet,
+    failure_count: u64,
     fill: Option<RangeFill>,
     /// The policy under which the write fails if `fill` skips a block.
     required_by: Option<WritePolicy>,
@@ -61,6 +66,8 @@ impl ClientWrite {
             extent,
             preserved_blocks: if can_tear { zeroed_blocks.clone() } else { BlockSet::default() },
             zeroed_blocks,
+            lost_blocks: BlockSet::default(),
+            failure_count: 0,
             fill: None,
             required_by: None,
             has_requested_marks: false,
@@ -114,17 +121,15 @@ impl ClientWrite {
         loop {
             if let Some(fill) = &mut self.fill {
                 let result = fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT);
-                if self.required_by.is_none()
-                    && matches!(result, Err(IoError::Parent(ParentError::Lost(_))))
-                {
-                    fill.cancel_fills(io);
-                    (self.fill, self.preserved_blocks) = Default::default();
-                    continue;
-                }
                 for event in result? {
                     match event {
                         FillEvent::Filled(_) => io.host.note_progress(client),
-                        FillEvent::Skipped(block, _) if self.required_by.is_none() => {
+                        FillEvent::Skipped(block, error) if self.required_by.is_none() => {
+                            if matches!(error, IoError::Parent(_))
+                                && self.zeroed_blocks.contains(block)
+                            {
+                                self.lost_blocks.insert_range(block..block + 1);
+                            }
                             self.preserved_blocks.remove_range(block..block + 1);
                         }
                         FillEvent::Skipped(_, error) => return Err(error),
@@ -140,10 +145,17 @@ impl ClientWrite {
             }
             let needed_blocks = self.find_needed_blocks(io, policy);
             self.required_by = needed_blocks.is_some().then_some(policy);
+            // A failed write may have set one of them.
+            if std::mem::replace(&mut self.failure_count, io.writes.failure_count)
+                != self.failure_count
+            {
+                self.preserved_blocks.insert_all(&std::mem::take(&mut self.lost_blocks));
+            }
             io.map.retain_candidates(&mut self.preserved_blocks);
-            match needed_blocks.or_else(|| self.preserved_blocks.find_bounds()) {
-                Some(blocks) => self.fill = Some(RangeFill::new(blocks)),
-                None => break,
+            self.fill = (needed_blocks.map(RangeFill::new))
+                .or_else(|| self.preserved_blocks.find_bounds().map(RangeFill::new_optional));
+            if self.fill.is_none() {
+                break;
             }
         }
         // The mark of an unset block makes it zero at once, which must not precede an earlier write.
@@ -152,6 +164,9 @@ impl ClientWrite {
         if io.writes.has_running_write(&unset_blocks) {
             return Ok(false);
         }
+        let mut lost_blocks = std::mem::take(&mut self.lost_blocks);
+        lost_blocks.retain_all(&unset_blocks);
+        lost_blocks.iterate_from(0).for_each(|block| io.host.mark_unreadable(block));
         // Before its first request, a failure is that of an earlier write to these blocks.
         if std::mem::replace(&mut self.has_requested_marks, true) {
             io.map.check_marks(&self.zeroed_blocks)?;

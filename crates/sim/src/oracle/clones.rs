@@ -13,7 +13,10 @@ use mirrorvol_core::{
 };
 
 use super::{Oracle, register::Register};
-use crate::content::{BLOCK_SECTORS, Image, Layout, SECTOR_BYTES, Stamp};
+use crate::{
+    content::{BLOCK_SECTORS, Image, Layout, SECTOR_BYTES, Stamp},
+    naming::NodeIndex,
+};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct ParentModel {
@@ -84,6 +87,20 @@ impl Oracle {
                 && ((layout.header_block..layout.get_pages().end).contains(&block)
                     || (blocks.contains(&block) && self.snapshots.has_creations()))
         })
+    }
+
+    /// Returns whether a client has tried to zero `block`, which a failed parent may have lost, and of
+    /// which `node` has no current data.
+    pub(super) fn may_mark_unset_block(&self, node: NodeIndex, block: u64) -> bool {
+        let mut indexes =
+            self.layout.find_indexes(block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS);
+        let has_data = self.find_intact_snapshot(node).is_some_and(|it| {
+            let is_data = |stamp: &Stamp| ![Stamp::ZERO, Stamp::UNREADABLE].contains(stamp);
+            it.replica.summary.is_intact() && it.image[indexes.clone()].iter().any(is_data)
+        });
+        self.parent.has_failed
+            && !has_data
+            && (indexes.is_empty() || indexes.any(|it| self.parent.zeroed_indexes.contains(&it)))
     }
 
     pub fn record_parent_failure(&mut self) {

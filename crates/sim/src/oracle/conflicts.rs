@@ -44,7 +44,7 @@ impl Oracle {
     }
 
     pub(super) fn check_conflict_marks(
-        &self,
+        &mut self,
         node: NodeIndex,
         record: &ReplicaRecord,
     ) -> CheckResult {
@@ -58,6 +58,10 @@ impl Oracle {
             _ => return Ok(()),
         };
         for block in marked_blocks {
+            if self.may_mark_unset_block(node, block) {
+                (0..self.nodes.len()).for_each(|node| self.record_corruption(node, block));
+                continue;
+            }
             ensure!(
                 self.old_copies.keys().any(|key| key.0 == block),
                 LastCopyRemoved,

@@ -22,12 +22,16 @@ const BLOCK_COUNT: u64 = 4 * REGION_BLOCKS;
 
 /// Starts with a clone that was created in `format`, and whose parent fails every query.
 fn start_clone_in_format(format: Format) -> Script {
+    start_clone_with_data(format, 3)
+}
+
+fn start_clone_with_data(format: Format, tracked_block_count: u64) -> Script {
     let mut record = create_record(0, BLOCK_COUNT * BLOCK_LENGTH, 2, &[A, B, C]);
     let area = SnapshotArea { first_block: BLOCK_COUNT, end_block: 4 * BLOCK_COUNT, slot_count: 3 };
     convert_to_clone(&mut record, BLOCK_COUNT * BLOCK_LENGTH, area);
     let state = record.clone_state.as_deref_mut().expect("the volume is a clone");
     *state = CloneState::for_new_clone(state.parent.clone(), &ActiveFormat::new(format));
-    let mut script = Script::start_with_record(1, 3, record, Layout::new(0..3));
+    let mut script = Script::start_with_record(1, 3, record, Layout::new(0..tracked_block_count));
     script.simulation.parent.behavior.error_percent = 100;
     script.attach_writer();
     script.wait_until_in_sync(&[A, B, C]);
@@ -90,6 +94,20 @@ fn replica_that_is_promoted_during_its_resync_has_no_cursor_past_its_blocks() {
 }
 
 #[test]
+fn resync_target_pulls_the_cursor_only_after_the_blocks_before_it() {
+    let mut script = start_clone_with_data(Format(6), 200);
+    assert!(script.get_replica(C).label.get_parent().is_some());
+    finish_copy_without_c(&mut script);
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Request(Request::Peer { body: PeerRequest::Pull { extents }, .. })
+            if extents[0].first_block <= 1)
+    });
+    script.start_nodes(&[C]);
+    script.run_for(3 * SECOND);
+    assert_promoted_c_reads_parent(&mut script);
+}
+
+#[test]
 fn read_only_clone_serves_a_block_whose_fill_is_unacknowledged() {
     let mut script = start_clone_in_format(Format::NEWEST);
     script.simulation.parent.behavior.error_percent = 0;
@@ -104,10 +122,20 @@ fn read_only_clone_serves_a_block_whose_fill_is_unacknowledged() {
 
 #[test]
 fn crash_between_the_marks_and_a_write_of_zeros_tears_nothing() {
+    crash_after_marks(None, Some(Stamp::PARENT));
+}
+
+#[test]
+fn block_that_the_parent_has_lost_stays_unreadable_until_the_write_of_zeros() {
+    crash_after_marks(Some(1), None);
+}
+
+/// Zeroes blocks 0 and 1. `expected_stamp` is that of block 1 after the crash.
+fn crash_after_marks(corrupt_block: Option<u64>, expected_stamp: Option<Stamp>) {
     let mut script = start_clone_in_format(Format::NEWEST);
     let stamp = script.write_block(0);
     script.simulation.parent.behavior =
-        ParentBehavior { max_copy_delay: 3600 * SECOND, ..Default::default() };
+        ParentBehavior { max_copy_delay: 3600 * SECOND, corrupt_block, ..Default::default() };
     script.hold_messages(|channel, message| {
         matches!(get_owner_request(channel, message, &[A, B, C]),
             Some(OwnerRequest::Write { write, .. }) if matches!(write.content, Content::Zeros { .. }))
@@ -119,7 +147,7 @@ fn crash_between_the_marks_and_a_write_of_zeros_tears_nothing() {
     script.attach_writer();
     // The oracle reports a `TornWrite` if the first read returns zeros, and the second does not.
     let stamps = [1, 0].map(|block| script.read_block(block));
-    assert_eq!(stamps, [Some(Stamp::PARENT), Some(stamp)]);
+    assert_eq!(stamps, [expected_stamp, Some(stamp)]);
 }
 
 #[test]

@@ -84,6 +84,11 @@ impl CloneHost for Host<'_, '_> {
         Handle(serial.0)
     }
 
+    fn mark_unreadable(&mut self, block: u64) {
+        self.io.losses.add_conflict(block);
+        self.request_pass();
+    }
+
     fn poll_request(&mut self, handle: Handle) -> Option<Result<IoReply, IoError>> {
         self.io.requests.take_own_result(Serial(handle.0))
     }

@@ -111,7 +111,7 @@ impl Resync {
             sources: Sources::new(owner.volume, &plan),
             scan: Scan::new(replica, scan_progress),
             comparisons: Comparisons::new(replica.volume),
-            pulls: Pulls::new(owner, replica.volume, plan.is_source_space_low),
+            pulls: Pulls::new(owner, replica, plan.is_source_space_low),
             current_replica_count: plan.current_replica_count,
             missed_write_count: missed_write_count.unwrap_or(u64::MAX),
             has_started: false,
@@ -317,11 +317,18 @@ impl Resync {
             _ => return Ok(()),
         };
         if self.pulls.is_finished() {
+            let is_last_block_due =
+                next_phase == Phase::Proving && self.pulls.has_postponed_block();
             // The end of the resync would otherwise write those blocks again, to the log.
-            if next_phase == Phase::Copied
+            if (next_phase == Phase::Copied || is_last_block_due)
                 && !context.store.poll_install_durability(self.owner.volume)
             {
                 self.is_waiting_for_store = true;
+                return Ok(());
+            }
+            if is_last_block_due {
+                self.pulls.check_space()?;
+                self.pulls.release_last_block();
                 return Ok(());
             }
             self.phase = next_phase;

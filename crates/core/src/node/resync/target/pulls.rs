@@ -26,7 +26,7 @@ use crate::{
         space::poll_install_space,
     },
     record::ResyncProgress,
-    replica::{ReplicaRecord, VolumeDescriptor},
+    replica::{Replica, ReplicaRecord},
     store::{Store, space::ReservationPurpose},
 };
 
@@ -59,6 +59,11 @@ pub struct Pulls {
     unrequested_blocks: BlockSet,
     /// Only the bitmaps have asked for these. A comparison finds any that differ.
     optional_blocks: BlockSet,
+    /// A clone's header, until `release_last_block`. Its cursor is valid only with the blocks before it,
+    /// and an operator can promote the target at any time.
+    last_block: Option<u64>,
+    /// `last_block`, if it differs. Disjoint from `streamed_blocks`.
+    postponed_blocks: BlockSet,
     /// No source knows their checksums, and the bitmaps do not prove the target's copies current.
     unproven_blocks: BlockSet,
     /// This attempt has replaced their checksums without their data.
@@ -79,17 +84,19 @@ pub struct Pulls {
 }
 
 impl Pulls {
-    pub fn new(owner: OwnerAddress, volume: VolumeDescriptor, is_source_space_low: bool) -> Self {
+    pub fn new(owner: OwnerAddress, replica: &Replica, is_source_space_low: bool) -> Self {
         Self {
             owner,
             space_purpose: match is_source_space_low {
                 true => ReservationPurpose::CatchUp,
                 false => ReservationPurpose::Install,
             },
-            hasher: BlockHasher::new(volume.checksum_key),
+            hasher: BlockHasher::new(replica.volume.checksum_key),
             streamed_blocks: BlockSet::default(),
             unrequested_blocks: BlockSet::default(),
             optional_blocks: BlockSet::default(),
+            last_block: replica.label.get_parent().map(|parent| parent.map_block),
+            postponed_blocks: BlockSet::default(),
             unproven_blocks: BlockSet::default(),
             invalidated_blocks: BlockSet::default(),
             running: BTreeMap::new(),
@@ -156,6 +163,7 @@ impl Pulls {
         self.streamed_blocks.insert_range(extent.to_range());
         self.finished_block_count += self.unrequested_blocks.count_in_range(extent.to_range());
         self.unrequested_blocks.remove_range(extent.to_range());
+        self.postponed_blocks.remove_range(extent.to_range());
         self.unproven_blocks.remove_range(extent.to_range());
         for repairs in &mut self.pending_repairs {
             repairs.retain(|(block, _)| !extent.to_range().contains(block));
@@ -172,6 +180,7 @@ impl Pulls {
         if is_needed {
             self.unrequested_blocks.insert_range(block..block + 1);
             self.optional_blocks.remove_range(block..block + 1);
+            self.postpone_last_block();
         }
         is_needed
     }
@@ -180,6 +189,24 @@ impl Pulls {
         self.unrequested_blocks.insert_all(blocks);
         self.unrequested_blocks.remove_all(&self.streamed_blocks);
         self.optional_blocks.remove_all(blocks);
+        self.postpone_last_block();
+    }
+
+    fn postpone_last_block(&mut self) {
+        if let Some(block) = self.last_block.filter(|&it| self.unrequested_blocks.contains(it)) {
+            self.unrequested_blocks.remove_range(block..block + 1);
+            self.postponed_blocks.insert_range(block..block + 1);
+        }
+    }
+
+    pub fn has_postponed_block(&self) -> bool {
+        !self.postponed_blocks.is_empty()
+    }
+
+    /// Requires that all other blocks are copied and durable.
+    pub fn release_last_block(&mut self) {
+        self.last_block = None;
+        self.unrequested_blocks.insert_all(&std::mem::take(&mut self.postponed_blocks));
     }
 
     /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
