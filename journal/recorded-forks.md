@@ -25,10 +25,6 @@ An inexact proof for which every assigned node answered stores forks. Otherwise 
 
 A quarantine after `cluster recover` is now ordinary, since a busy volume often has a write in flight. So `volume resolve` no longer takes the volume over if it keeps the served history. It records the discards, and the gateway erases them.
 
-## Open
-
-Nothing is open. The fix of the last case follows.
-
 ## Nodes that answered
 
 The first version removed the forks of all nodes if any one was skipped. Seed 810000730 of `power-cut --snapshots --clones` [showed a false quarantine](bugs/answering-replica-lost-its-fork.md).
@@ -37,3 +33,8 @@ A takeover adopts the writes of every node that has answered, so only the others
 ## Resync targets
 
 A summary has no sequence of a stream, and neither has the reply that a controller gets. Adding one needs a format. But the node already tells whether it had writes to save, so [that reply decides](bugs/waived-target-was-only-saved.md).
+
+## Open
+
+Seed 920000016 of `power-cut --snapshots --clones` ended in `FalseQuarantine` when this was written. A read-only owner streamed an inherited write to a target, and the site lost power before the record had that resync's origin.
+The next owner proceeded without the only member that had the write, and quarantined the target. That target may hold the last copy, so the quarantine is safe, but the oracle expects one only on the skipped node. Nothing is lost.

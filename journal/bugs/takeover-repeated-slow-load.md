@@ -6,5 +6,6 @@
 - **Fix:** Each expiry multiplies that takeover's timeout by four, up to 128 s.
 - **Test:** `takeover_finishes_although_each_load_of_retained_writes_is_slow`.
 - **Cost:** A second member that goes silent during a load delays the takeover by 8 s instead of 2 s.
-- **Not fixed:** On real processes, only 1 of the 30 volumes became writable with this change, in one run. The probable cause, which was not traced, is that each new owner starts with 2 s again:
+- **Second cause:** On real processes, only 1 of the 30 volumes became writable with that change, in one run. A gateway refuses a client after 10 s and releases its volume, and the next owner requests everything again.
+  A release now waits for a running load, for 128 s or the end of that attempt, unless another gateway asks for the volume. That was tested only in the simulator:
   `successive_takeovers_finish_although_each_load_of_retained_writes_is_slow`.

@@ -90,7 +90,8 @@ impl VolumeRecord {
     }
 
     /// States that a client may have read the volume without the head's writes after `sequence`. An owner
-    /// that cannot commit a generation stores this instead. Those writes were not acknowledged, except
+    /// that cannot commit a generation stores this instead, and so does one that releases the volume with
+    /// unanswered writes. Those writes were not acknowledged, except
     /// perhaps those of a member whose fork `remove_unproven_forks` has removed since the first call.
     pub fn set_max_takeover_sequence(&mut self, sequence: Option<Sequence>) {
         let Membership { head: Some(head), forks, .. } = &mut self.membership else { return };

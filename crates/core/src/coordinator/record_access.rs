@@ -127,6 +127,7 @@ pub struct RecordAccess {
     is_read_needed: bool,
     is_write_needed: bool,
     is_release_requested: bool,
+    is_release_delayed: bool,
 }
 
 impl RecordAccess {
@@ -158,6 +159,7 @@ impl RecordAccess {
             is_read_needed: false,
             is_write_needed: false,
             is_release_requested: false,
+            is_release_delayed: false,
         }
     }
 
@@ -318,9 +320,14 @@ impl RecordAccess {
         self.is_release_requested = true;
     }
 
+    /// While `is_delayed`, a requested release does not start.
+    pub fn set_release_delayed(&mut self, is_delayed: bool) {
+        self.is_release_delayed = is_delayed;
+    }
+
     /// Starts to drain if a release is requested. Returns the deadline of the drain, if any.
     pub fn poll_drain_deadline(&mut self, now: Duration) -> Option<Duration> {
-        if self.phase == Phase::Owning && self.is_release_requested {
+        if self.phase == Phase::Owning && self.is_release_requested && !self.is_release_delayed {
             self.phase = Phase::Draining { deadline: now + DRAIN_TIMEOUT };
         }
         match self.phase {

@@ -123,6 +123,14 @@ impl Reporter<'_> {
                 }
             }
         }
+        // Without a clean release, any replica that has the last write still proves the position.
+        if !access.is_serving()
+            && access.is_release_requested()
+            && self.volume.owns_head()
+            && !self.volume.window.is_empty()
+        {
+            record.set_max_takeover_sequence(Some(self.volume.window.get_issued_sequence()));
+        }
         record.specification.required_scrub_request =
             record.specification.required_scrub_request.max(self.volume.required_scrub_request);
         if let Some(mut result) = self.io.get_scrub_result() {

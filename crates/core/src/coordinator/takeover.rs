@@ -71,6 +71,7 @@ pub struct Takeover {
     /// It grows with each expiry, since the reply may share a slow link with those of other volumes,
     /// and with the abandoned ones.
     load_timeout: Duration,
+    first_load_time: Option<Duration>,
 }
 
 impl Takeover {
@@ -86,6 +87,7 @@ impl Takeover {
             acked_position_verdicts: Vec::new(),
             confirmation: RecordConfirmation::default(),
             load_timeout: MIN_LOAD_TIMEOUT,
+            first_load_time: None,
         }
     }
 
@@ -194,6 +196,15 @@ impl Takeover {
                 && self.final_position.is_prepared(volume))
     }
 
+    /// Returns whether a release waits for the retained writes. An abandoned reply still uses the link,
+    /// and the next owner would request it again. Another gateway has its own link.
+    fn is_release_delayed(&self, volume: &OwnedVolume) -> bool {
+        let end_time = self.first_load_time.map(|time| time + MAX_LOAD_TIMEOUT);
+        matches!(self.state, State::Loading { was_adopted: false, .. })
+            && Some(volume.context.get_time()) < end_time
+            && volume.record.get_stored().membership.handover_request.is_none()
+    }
+
     pub fn is_adopted(&self) -> bool {
         self.state == State::Adopted
     }
@@ -269,6 +280,12 @@ impl Takeover {
     /// raise it, unless that changes what a client has read, or this owner has committed a generation. It
     /// then needs no resync.
     pub fn prove_replicas(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
+        let result = self.advance_proof(volume);
+        volume.record.set_release_delayed(self.is_release_delayed(volume));
+        result
+    }
+
+    fn advance_proof(&mut self, volume: &mut OwnedVolume) -> Result<(), CloseReason> {
         volume.request_verification();
         self.raise_acked_position(volume)?;
         self.raise_stored_positions(volume);
@@ -433,6 +450,7 @@ impl Takeover {
         }
         let session = &volume.sessions[index];
         let deadline = volume.context.get_time() + self.load_timeout;
+        self.first_load_time.get_or_insert(volume.context.get_time());
         volume.context.send_request(session, OwnerRequest::LoadRetainedWrites);
         self.state = State::Loading { session: session.id, sequence, deadline, was_adopted };
         volume.context.schedule_control(deadline);

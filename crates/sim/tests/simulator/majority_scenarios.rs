@@ -335,9 +335,7 @@ fn is_read_served_after_release(has_unanswered_write: bool) -> bool {
     script.read_block(BLOCKS[0]) == Some(stamp)
 }
 
-/// Known issue: a release with an unanswered write is no proof, although its acked position is exact.
 #[test]
-#[should_panic(expected = "the reconnection has ended the reads")]
 fn read_only_majority_volume_serves_reads_after_its_client_reconnects() {
     assert!(is_read_served_after_release(false));
     assert!(is_read_served_after_release(true), "the reconnection has ended the reads");

@@ -293,3 +293,35 @@ fn saved_writes_are_discarded_only_after_the_record_reports_them() {
     script.assert_converged(&[(BLOCKS[0], served_stamp)]);
     assert_eq!(script.get_record().status.discarded_writes.get_files().len(), 1);
 }
+
+/// The client disconnects while A and B have no power, and C was down before.
+fn release_during_power_loss(is_write_stored: bool) {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    let stamp = script.write_block(BLOCKS[0]);
+    script.hold_messages(move |channel, _| match channel {
+        Channel::Replies(_) => true,
+        Channel::Requests(_) => !is_write_stored,
+        _ => false,
+    });
+    script.submit_write(BLOCKS[1]);
+    script.run_for(SECOND / 100);
+    script.cut_power(&[A, B]);
+    script.release_writer();
+    script.release_messages();
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp), "the volume waits for C");
+}
+
+#[test]
+fn restarted_members_with_the_last_write_of_a_release_need_no_other_node() {
+    release_during_power_loss(true);
+}
+
+/// Known issue: the record cannot state that the acked position of such a release is exact.
+#[test]
+#[should_panic(expected = "the volume waits for C")]
+fn restarted_members_without_the_last_write_of_a_release_need_no_other_node() {
+    release_during_power_loss(false);
+}

@@ -484,10 +484,8 @@ fn takeover_finishes_although_each_load_of_retained_writes_is_slow() {
     check_takeover_with_slow_loads(false);
 }
 
-/// Known issue: a gateway releases a volume whose client it has refused, and the next owner starts
-/// with the shortest timeout.
+/// A gateway releases a volume whose client it has refused.
 #[test]
-#[should_panic(expected = "the takeover repeats its load without progress")]
 fn successive_takeovers_finish_although_each_load_of_retained_writes_is_slow() {
     check_takeover_with_slow_loads(true);
 }
@@ -503,8 +501,10 @@ fn check_takeover_with_slow_loads(is_owner_replaced: bool) {
     let start_times = Rc::new(RefCell::new(HashMap::new()));
     for index in 0..300 {
         if is_owner_replaced && index % 60 == 59 && index < 299 && !script.are_in_sync(&[A, B, C]) {
-            script.release_writer();
-            start_times.take();
+            // The transfers must continue while the release waits for them.
+            script.simulation.release_owner(script.host).unwrap();
+        }
+        if script.get_record().membership.owner.is_none() {
             script.attach_writer();
         }
         let (start_times, now) = (start_times.clone(), script.simulation.get_time());
