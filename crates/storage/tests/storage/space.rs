@@ -512,8 +512,9 @@ fn write_is_not_refused_after_the_full_disk_of_a_running_checkpoint_has_space_ag
     let mut store = TestStore::open(SimulatedDisk::new(1), StorageConfig::for_simulation(), 1);
     store.create_replica(VOLUME, BLOCK_COUNT);
     store.write_blocks(VOLUME, 0..1);
-    store.run_checkpoint();
-    store.complete_operations();
+    while store.engine.get_statistics().checkpoint_count == 0 {
+        store.run_checkpoint();
+    }
     let reserve_bytes = store.disk.get_reserve_bytes();
     store.disk.set_available_bytes(0);
     // This checkpoint has no charges, and finds no space for its frames.
@@ -522,7 +523,8 @@ fn write_is_not_refused_after_the_full_disk_of_a_running_checkpoint_has_space_ag
         VOLUME,
         ReplicaRecord::Resize { size_bytes: 2 * BLOCK_COUNT * BLOCK_BYTES as u64 },
     );
-    while store.disk.get_reserve_bytes() >= reserve_bytes {
+    while !store.disk.is_released_space_unused() {
+        assert!(store.now < 1000 * store.config.idle_timeout, "no checkpoint has lacked space");
         store.now += store.config.idle_timeout;
         store.drive();
         store.disk.complete_random_operation();
