@@ -21,7 +21,6 @@ use mirrorvol_core::{
 use mirrorvol_metadata::{Client, Error, NodeRecord, WriteOutcome, run_in_attempt};
 use mirrorvol_policy::{
     assessment::is_marked_outdated,
-    lineage::Answer,
     planner::update_racks,
     rebalance::count_planned_moves,
     rebuild_names::plan_renames,
@@ -37,7 +36,7 @@ use crate::{
     context::Context,
     failure::Failure,
     reconciler::MAX_CONCURRENT_WRITES,
-    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica},
+    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_node_replicas},
     saved_files::restore_reports,
     tombstone::Tombstone,
 };
@@ -332,14 +331,8 @@ async fn query_node(
         }
     };
     let (initial_disk_id, _) = query_disk().await?;
-    let mut replicas = Vec::new();
-    for id in list_replicas(context, node).await.ok()? {
-        match query_replica(context, node, id).await {
-            Answer::Replica(details) => replicas.push(*details),
-            Answer::Missing => {}
-            Answer::Unreachable(_) => return None,
-        }
-    }
+    let volumes = list_replicas(context, node).await.ok()?;
+    let replicas = query_node_replicas(context, node, volumes).await.ok()?;
     let (disk_id, names) = query_disk().await?;
     (disk_id == initial_disk_id).then_some((disk_id, replicas, names))
 }
