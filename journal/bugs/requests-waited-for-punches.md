@@ -11,4 +11,6 @@
   A volume's reservations wait while it has 1 GiB of unapplied `NO_HOLE` zeros, so that guest waits instead of the others.
 - **Test.** `checkpoint_delays::preallocation_on_an_empty_disk_does_not_wait_for_the_punches_of_another_volume`, `punches::checkpoint_needs_no_punch_after_a_trim_of_the_largest_volume`,
   `punches::checkpoint_needs_no_punch_on_a_node_that_is_low_on_space` and `space::checkpoint_zeroes_a_bounded_range_although_it_needs_no_space`.
+- **Result.** One run each, on a loaded machine. The slowest zero write beside the punches took 0.5 s. On ext4 in memory, `scripts/measure-rack-outage trim` gave small writes a p99 of 8.5 ms, and `plain` 5.7 ms.
+  Zeroing 8 GiB with 120,000 scattered blocks delayed a neighbor's write by at most 46 ms before and 61 ms after, so only the test shows the fourth path.
 - **Cost.** Zeroing existing data with `NO_HOLE` now proceeds at the disk's speed. While a large set is being punched, each checkpoint stores it.
