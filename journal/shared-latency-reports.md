@@ -55,8 +55,12 @@ One run each on an idle machine, on ext4 on a loop device in memory, with develo
 | reports, and checkpoints that pause | 40 s | 9.1; 10.6; 8.3 | 8.6; 12.7; 13 | 3.8; 9.2; 6.0 |
 | the same at 1 MiB/s | 40 s | 8.3; 7.5; unfinished | | |
 | nearly the present constants, earlier checkpoints, and no rate for bursts | 60 s | 9.1; 9.5; 10.1 | 10.0; 10.9; 23, and 8.3; 10.1; 20 | 3.5; 7.7; 7.8 |
+| the same with a threshold that is 8% lower, and a slower search | 60 s | 9.6; 8.8; 11.4 | 10.1; 9.7; 21, and 9.0; 9.6; 21 | 3.8; 6.8; 7.6 |
 
-Writes of 1 MiB were still in the reports of the last row. Beside bulk writers they gave every node a baseline, and the resync took 31 s at 8.7 ms.
+The clients had a p99 of 9.5 ms while the reports' tail load was 0.6, so the gateway sees less than they do. It now adds 10% to its reports, which has about the effect of that lower threshold. The search kept its speed.
+
+Beside six bulk writers the resync took over 30 s at 8.7 and 9.7 ms, because their latencies gave every node a baseline. Leaving out writes of over 512 KiB changed nothing, since NBD splits a request before the owner sees it.
+A volume is now left out by its share of large writes.
 
 ## What failed
 
@@ -67,5 +71,6 @@ Writes of 1 MiB were still in the reports of the last row. Beside bulk writers t
 
 ## What remains
 
+- The model is chaotic, and several of its tests pass by less than a tenth. Shifting the buckets by one rounding failed two of them.
 - A throttle shows its limit only by a stall, so the search pays for one or two.
 - One target whose disk is seven times slower than the others holds those at about a third of their possible rate, since its writes are in everyone's reports.

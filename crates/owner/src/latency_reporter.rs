@@ -7,7 +7,7 @@ use mirrorvol_core::{
     format::{ActiveFormat, Feature},
     id::Name,
     latency_counts::LatencyCounts,
-    message::{OwnerRequest, Request},
+    message::{MIN_PACED_WRITE_BYTES, OwnerRequest, Request},
     resync_latencies::ResyncLatencies,
 };
 use parking_lot::Mutex;
@@ -17,13 +17,20 @@ use crate::metrics::{Operation, RequestSample};
 /// A volume counts for this long after its resync. The busiest volumes finish last, and would
 /// otherwise be the only ones in the last reports.
 const RETENTION_TIME: Duration = Duration::from_secs(60);
-/// The latency of a longer write depends mostly on its length.
-const MAX_WRITE_BYTES: u64 = 512 << 10;
+/// A volume with more large writes than this waits mostly for its own data, and does not count.
+/// The length of one write does not show that, since the frontends split requests.
+const MAX_LARGE_WRITE_SHARE: f64 = 0.75;
+const AVERAGED_WRITE_COUNT: f64 = 64.0;
+/// A guest also waits in its socket, for all parts of a split request, and for its flush. See
+/// `journal/shared-latency-reports.md`.
+const GUEST_LATENCY_MULTIPLE: f64 = 1.1;
 
 #[derive(Default)]
 pub struct LatencyReporter {
     /// Set while the volume counts.
     end_time: Option<Duration>,
+    /// The moving share of the writes that have `MIN_PACED_WRITE_BYTES` or more.
+    large_write_share: f64,
 }
 
 impl LatencyReporter {
@@ -34,6 +41,13 @@ impl LatencyReporter {
         has_resync: bool,
         now: Duration,
     ) {
+        let writes =
+            samples.iter().filter(|it| it.operation == Operation::Write && it.error.is_none());
+        for write in writes.clone() {
+            let is_large = write.length_bytes >= MIN_PACED_WRITE_BYTES as u64;
+            self.large_write_share +=
+                (f64::from(is_large) - self.large_write_share) / AVERAGED_WRITE_COUNT;
+        }
         self.end_time.take_if(|time| *time <= now);
         if has_resync {
             self.end_time = Some(now + RETENTION_TIME);
@@ -41,13 +55,11 @@ impl LatencyReporter {
             return;
         }
         let mut latencies = LatencyCounts::default();
-        let is_counted = |it: &&RequestSample| {
-            it.operation == Operation::Write
-                && it.length_bytes <= MAX_WRITE_BYTES
-                && it.error.is_none()
-        };
-        let writes = samples.iter().filter(is_counted);
-        writes.for_each(|write| latencies.record_latency(write.latency));
+        if self.large_write_share < MAX_LARGE_WRITE_SHARE {
+            writes.for_each(|write| {
+                latencies.record_latency(write.latency.mul_f64(GUEST_LATENCY_MULTIPLE))
+            });
+        }
         shared.lock().add_latencies(&latencies, has_resync, now);
     }
 
@@ -87,6 +99,7 @@ mod tests {
         shared: Mutex<ResyncLatencies>,
         reporters: [LatencyReporter; 3],
         active_format: ActiveFormat,
+        length_bytes: u64,
     }
 
     impl Volumes {
@@ -95,21 +108,19 @@ mod tests {
             for reporter in &mut reporters[..2] {
                 reporter.record_requests(&shared, &[], true, Duration::ZERO);
             }
-            Self { shared, reporters, active_format: ActiveFormat::new(format) }
+            Self { shared, reporters, active_format: ActiveFormat::new(format), length_bytes: 4096 }
         }
 
-        /// Completes a read, a write and a long write on each volume. Then returns the number of latencies that
+        /// Completes a read and a write on each volume. Then returns the number of latencies that
         /// the next write to the first volume reports.
         fn run_requests(&mut self, has_resync: bool, now: Duration) -> Option<u32> {
-            let samples =
-                [(Operation::Read, 4096), (Operation::Write, 4096), (Operation::Write, 1 << 20)]
-                    .map(|(operation, length_bytes)| RequestSample {
-                        operation,
-                        length_bytes,
-                        latency: Duration::from_millis(2),
-                        replication_time: None,
-                        error: None,
-                    });
+            let samples = [Operation::Read, Operation::Write].map(|operation| RequestSample {
+                operation,
+                length_bytes: self.length_bytes,
+                latency: Duration::from_millis(2),
+                replication_time: None,
+                error: None,
+            });
             for (index, reporter) in self.reporters.iter_mut().enumerate() {
                 reporter.record_requests(&self.shared, &samples, has_resync && index == 0, now);
             }
@@ -151,6 +162,14 @@ mod tests {
             let count = volumes.run_requests(has_resync, Duration::from_millis(millis));
             assert_eq!(count, expected_count, "millis={millis}");
         }
+    }
+
+    #[test]
+    fn batch_of_large_writes_counts_and_a_stream_of_them_does_not() {
+        let mut volumes = Volumes { length_bytes: 256 << 10, ..Volumes::new(Format::NEWEST) };
+        let times = (0..200).map(|index| Duration::from_millis(50 * index));
+        let counts: Vec<_> = times.map(|now| volumes.run_requests(true, now)).collect();
+        assert_eq!((counts[24], counts[199]), (Some(2), None));
     }
 
     #[test]
