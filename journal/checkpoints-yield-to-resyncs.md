@@ -64,4 +64,16 @@ Each cell is one run on a busy machine, of 69e044ac and then of these changes. B
 **The device has less to do, but these runs show no lower p99.** In the later `disk` run the slow writes are one event: the pacer's first doublings reached 185 MiB/s for 250 ms, and the cap stalled commits for 66 ms. The pacer then left a fifth of the cap unused.
 The logs took up to twice their usual bytes in those first seconds. I infer installs that are logged, for lack of an image or because the paused checkpoint holds their blocks.
 
+### The pause by itself
+
+One build of 40dc1150, which has the later pacer, switched the pause by a variable. The case is `disk`, at the same scale and cap. The rows are in running order, and a second run without the pause was not made.
+
+| pause | the machine's busy cores | write p99, ms: healthy; resync | the device's MiB/s in the resync | full redundancy, s |
+| --- | --- | --- | --- | --- |
+| on | 26 | 9.3; 9.1 | 96 | 21.5 |
+| off | 23 | 7.7; 8.7 | 116 | 34.9 |
+| on | 31, of 32 | 9.9; 33, and 20 after the resync | 91 | 29.3 |
+
+So the pause shortened the resync by a third at an equal p99, in one pair. The last run waited for cores: its generator's lag had a p99 of 4.4 ms. No run had a burst afterwards: the device took 82 and 89 MiB/s with the pause, and 97 without.
+
 The early start and the random first start, which is meant for [900 nodes with equal writes](fleet-cpu-comparison.md), were not timed by themselves.
