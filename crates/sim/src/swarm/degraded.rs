@@ -186,7 +186,8 @@ impl Run {
             && has_takeover_position
             && self.has_read_position(volume, witnesses.clone())
             && !self.has_gateway_shown_exempt_loss(volume)
-            && record.has_min_write_racks(assigned.filter(|it| is_working(&get_node_index(it))))
+            && self.registry.count_racks(assigned.filter(|it| is_working(&get_node_index(it))))
+                >= record.specification.min_write_replicas
             && !oracle.is_affected_by_restore(record.membership.epoch)
             && cluster.continuity.covers_record(record)
             && !cluster.is_marked_outdated

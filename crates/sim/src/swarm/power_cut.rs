@@ -153,7 +153,8 @@ impl Run {
         let dead_name = get_node_name(dead_node);
         let must_wait = block.is_none()
             && record.status.report.availability == Availability::ReadOnly
-            && !record.has_min_write_racks(assigned.filter(|&node| *node != dead_name));
+            && self.registry.count_racks(assigned.filter(|&node| *node != dead_name))
+                < record.specification.min_write_replicas;
         Ok(matches!(result, Some(Ok(_))) || must_wait)
     }
 

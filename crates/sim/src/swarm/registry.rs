@@ -2,11 +2,16 @@
 //!
 //! A registration outlasts its process, or its link to etcd, until its lease expires.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use fastrand::Rng;
 use mirrorvol_core::{
-    id::DiskId,
+    id::{DiskId, Name},
     record::OwnerKind,
     store::{Store, StoreHealth},
 };
@@ -58,6 +63,11 @@ impl Registry {
             lease_deadlines: BTreeMap::new(),
             disk_ids: BTreeMap::new(),
         }
+    }
+
+    /// It does not use the record's `racks`, so that a wrong count of the owner excuses no outage.
+    pub fn count_racks<'a>(&self, nodes: impl Iterator<Item = &'a Name>) -> usize {
+        BTreeSet::from_iter(nodes.map(|node| &self.view.nodes[node].rack)).len()
     }
 
     pub fn get_node_mut(&mut self, node: NodeIndex) -> &mut NodeView {
