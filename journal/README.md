@@ -51,6 +51,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [The interface between I/O and the replicas](io-interface.md)
 - [Two leads that showed no bug](protocol-leads.md)
 - [Which returning replicas are quarantined](recorded-forks.md)
+- [The position of an owner without a generation](final-position.md)
 
 ### etcd, its restores and its load
 
@@ -60,6 +61,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Faults of etcd that stopped guests](control-plane-faults.md)
 - [etcd under 900 nodes](etcd-load.md)
 - [The control plane when a rack fails](rack-failure-control-plane.md)
+- [The size of etcd](etcd-size.md)
 
 ### Resync and pacing
 
@@ -71,6 +73,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Two limits of a resync that stay](limits-of-resyncs.md)
 - [A small writer beside a bulk writer](bulk-writers.md)
 - [Scanning sparse volumes](sparse-scans.md)
+- [All nodes of a resync see the same latencies](shared-latency-reports.md)
 
 ### Failure detection
 
@@ -79,6 +82,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [A silent member, and what the oracle knows of sessions](silent-members.md)
 - [Overload](overload.md)
 - [A rack's failure and return](rack-failure-and-return.md)
+- [Slow nodes in a noisy fleet](noisy-fleets.md)
 
 ### Storage engine
 
@@ -94,6 +98,9 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Thirty nodes on one disk](shared-disk.md)
 - [Full disks](full-disks.md)
 - [The real disk backend against the simulated one](disk-conformance.md)
+- [Checkpoints yield to a resync](checkpoints-yield-to-resyncs.md)
+- [Checkpoints store a large bitmap as a base and a difference](incremental-bitmaps.md)
+- [Sharing a node's disk among its volumes](fair-admission.md)
 
 ### Threads, links and CPU time
 
@@ -105,6 +112,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [What a loaded request costs](data-path-cpu.md)
 - [Bounding the gateway's memory without starving a volume](gateway-memory.md)
 - [The speed work of 4ff214f](reverted-speed-work.md)
+- [Attempts on the CPU time of 900 nodes](fleet-cpu.md)
 
 ### Clients and frontends
 
@@ -117,6 +125,7 @@ The records of single bugs have [their own index](bugs/README.md).
 - [A real guest: migration and growth](guest-test.md)
 - [Ending a snapshot's reader without its gateway](snapshot-attachment-lease.md)
 - [Whether a write may be repeated](repeated-writes.md)
+- [Readers come and go without a takeover](readers-without-a-takeover.md)
 
 ### Snapshots, clones and backups
 
@@ -187,3 +196,4 @@ The records of single bugs have [their own index](bugs/README.md).
 - [What the fixes cost on the main job](cost-of-the-fixes.md)
 - [The main job on separate machines](fleet-runs.md)
 - [The nodes' CPU time with 900 nodes, before and after the new pacers](fleet-cpu-comparison.md)
+- [Where the time of a rack's resync goes](where-the-time-goes.md)

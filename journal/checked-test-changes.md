@@ -302,8 +302,8 @@ A model that wrote none of them read the changes of `power_cut.rs`, `degraded.rs
 | change | verdict |
 | --- | --- |
 | `try_read` after a power cut | Stricter. Every read-only volume with too few assignments was excused. Now it must serve a block without retained writes, as the fault model promises. A clone is still excused, as before |
-| That check and `is_service_expected` count racks instead of nodes | Justified by the rule of two racks, but **not independent.** With the owner's `has_min_write_racks`, a count that is too low excuses its own outage. They should count the racks of the simulated nodes |
+| That check and `is_service_expected` count racks instead of nodes | Justified by the rule of two racks, but it was **not independent:** with the owner's `has_min_write_racks`, a count that is too low excused its own outage. They now count the racks of the simulated nodes |
 | A quarter of the clones are from before format 7 | As strict. No check changes, and no random number is drawn. The former kind of clone gets a quarter of its former runs |
-| `is_final_position_void` accepted `NewerReplicaFound` | **Too wide.** Any waiver sufficed, even an ended one or one of a node that is no member, and the named replica needed no later write. That close disconnects the clients. The exemption should go |
+| `is_final_position_void` accepted `NewerReplicaFound` | **Too wide.** Any waiver sufficed, even an ended one or one of a node that is no member, and the named replica needed no later write. That close disconnects the clients. The exemption is deleted |
 | `interrupted-takeover-closes-connections` was deleted with its line | **Restored** on the present code. `connections-closed-with-ownership` now closes the connections after every owner, so any takeover catches it, and none tested a takeover that is fenced before its proof. `no_guest_reaches_a_volume_that_it_has_lost` catches the restored bug |
 | The other changed planted bugs | Each plants the same fault in the moved or renamed code |

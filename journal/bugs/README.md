@@ -81,11 +81,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restore of etcd fenced clients that had sent `NBD_CMD_DISC`](restore-fenced-disconnected-client.md)
 - [A restored import mark ended a guest's attachment without a fence](import-mark-erased-attachment.md)
 - [A restored registration stalled guests](restored-registration-stalled-guest.md)
+- [A resumed evacuation ended attachments that followed its first attempt](resumed-evacuation-ended-later-attachments.md)
 - [A running process that closed without `NBD_CMD_DISC` got no fence](unix-hangup-left-no-fence.md)
 - [A second `NBD_OPT_GO` aborted the gateway](second-go-aborted-gateway.md)
 - [A second connection's `NBD_CMD_DISC` ended an interrupted guest's attachment](sibling-disconnect-ended-attachment.md)
 - [A second reader's `NBD_CMD_DISC` let an interrupted one read a later volume](sibling-reader-erased-interruption.md)
 - [A short delay of etcd failed attachments and backups](attachment-unknown-outcome.md)
+- [A snapshot's reader got EIO when its gateway alone had lost etcd](generation-stops-snapshot-reader.md)
 - [A socket that was lent to QEMU blocked its shard](lent-socket-blocked-shard.md)
 - [A source that failed over to the destination's gateway lost its entry](failover-erased-source-entry.md)
 - [A TCP reader that timed out reached a later volume](timed-out-reader-not-fenced.md)
@@ -103,11 +105,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [After a loss of etcd, a fenced Unix process counted as a new client](unix-fence-of-absent-gateway-unknown.md)
 - [After a loss of etcd, a gateway that missed the controller's ownership fenced its guest](controller-epoch-fences-restored-guest.md)
 - [An abandoned migration's destination replayed old writes](paused-destination-replayed-writes.md)
+- [An evacuated snapshot's reader was served by former members](former-members-serve-evacuated-reader.md)
 - [An interrupted import or export over TCP left a client](interrupted-transfer-left-client.md)
 - [An interrupted rebuild failed running guests](interrupted-rebuild-failed-guests.md)
 - [An unused reservation is lost with etcd](reservation-lost-with-etcd.md)
 - [`attach --id` kept the options of the ended attachment](reused-id-kept-old-socket.md)
 - [`detach` and `delete` trusted the empty client list of a rebuilt or refused volume](commands-trusted-rebuilt-clients.md)
+- [Each new client of a plain name had full burst credits](reconnection-refills-burst-credits.md)
 - [Each reload buffered more replies of a paused client](reload-buffered-replies-without-bound.md)
 - [Every pause failed a guest's waiting writes, long after a migration](pause-failed-unanswered-writes.md)
 - [Faults of `state_dir` lost a fence, fenced a guest or stalled it](state-directory-faults.md)
@@ -122,6 +126,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [One reset fenced a guest during a migration or on a shared volume](reset-beside-permitted-writer.md)
 - [Processes of another PID namespace all wrote](pid-namespace-writers.md)
 - [`qemu-img info` fenced a suspended writer](tool-fenced-suspended-writer.md)
+- [Readers that came and went raised the writer's p99](readers-pause-the-writer.md)
 - [Some fences could not be seen or removed](fences-hidden-or-permanent.md)
 - [Status omitted attachments](attachments-not-shown.md)
 - [The controller acquired a volume without a pause, and never added its third replica](resync-origin-reset-backoff.md)
@@ -184,6 +189,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Concurrent `volume limits` commands reverted each other](concurrent-limits-reverted.md)
 - [Maintenance approved stops that gave guests EIO](unsafe-stop-approved.md)
 - [Maintenance ignored a one-way fault between etcd's followers](maintenance-ignored-one-way-peer-link.md)
+- [Most of 130 simultaneous commands on one volume failed](simultaneous-commands-on-one-volume-failed.md)
 - [One silent node made a resize fail](resize-waited-for-silent-node.md)
 - [Periodic scrubs stopped](periodic-scrubs-stopped.md)
 - [Replicas went to nodes that could not be reached](replicas-went-to-unreachable-nodes.md)
@@ -200,6 +206,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A full `state_dir` let a rollback serve old data](full-state-directory-served-old-data.md)
 - [A full node refuses an overwrite that has zeros over a hole](zeros-over-hole-refused.md)
 - [A full node that has lost its log does not start](full-damaged-node.md)
+- [A growth by terabytes stopped a node's checkpoints](growth-stalled-checkpoints.md)
 - [A late mount hides the only current replicas](late-mount-hides-only-members.md)
 - [A mount over a running node's directory truncated the images](late-mount.md)
 - [A node freed deleted images before it started](start-waited-for-removals.md)
@@ -208,17 +215,25 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A scrub read the page cache](scrub-read-page-cache.md)
 - [A sparse copy of the log failed the disk](sparse-log-failed-disk.md)
 - [A start on an empty directory cost the real disk its current blocks](late-mount-dropped-departure.md)
+- [A trimmed block still depended on damaged digests](trim-of-zero-region-kept-damage.md)
+- [A write failed with ENOSPC after the disk had space again](refusal-outlasted-full-disk.md)
 - [An idle node with a failed disk stayed up](idle-failed-disk.md)
 - [An unlogged install made a corrupt page of checksums permanent](install-destroyed-rebuildable-page.md)
 - [An unmounted disk ended its replica's quarantine](unmounted-disk-ended-quarantine.md)
 - [Deleting a volume failed its nodes](slow-removal-failed-nodes.md)
+- [Each write cost CPU time for every idle replica](idle-replicas-slowed-writes.md)
 - [EIO while every disk stalled](stall-of-every-disk.md)
 - [Full nodes blocked every move](full-nodes-blocked-witness-round.md)
+- [In an outage, each checkpoint rewrote every bitmap](checkpoints-rewrote-bitmaps.md)
 - [Many replicas exhausted a node's descriptors](descriptor-limit.md)
 - [One bad sector made a whole read corrupt](bad-sector-failed-whole-read.md)
 - [One read error during a node's start discarded its log](read-error-during-recovery.md)
+- [Overloaded disks failed requests, also of a quiet guest](overloaded-disks-failed-requests.md)
 - [Read errors during a forced merge destroyed intact checksums](forced-merge-after-read-error.md)
 - [Read errors of failed disks destroyed a map page](read-errors-of-failed-disks.md)
+- [Requests waited for another volume's punches](requests-waited-for-punches.md)
+- [Slow commits paused a checkpoint without end](slow-commits-starved-checkpoints.md)
+- [Small trims on a large volume stalled its nodes](trims-cost-the-volumes-size.md)
 - [The return of a temporary disk made the record forget the real one](temporary-disk-hid-replaced-one.md)
 - [Without direct I/O, a commit could take another's write-back error](commit-took-write-back-error.md)
 
@@ -231,6 +246,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Each process polled an etcd member without a leader twice a second](leaderless-member-polled-by-reconnection.md)
 - [`qemu-img info` stopped a shared volume's guest while etcd was full](tool-stopped-guest-on-full-etcd.md)
 - [Quick restarts of single etcd members counted as a restart of all](quick-member-restarts-counted-as-etcd-restart.md)
+- [Snapshots, or the absence of a controller, filled etcd](etcd-filled-within-the-documented-limits.md)
 - [Under `majority`, a member without flushed writes stayed `in_sync` while etcd was full](majority-in-sync-while-etcd-is-full.md)
 
 ## Imports and exports
@@ -283,6 +299,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild trusted a restored removal](rebuild-trusted-restored-removal.md)
 - [A rebuild verified 15 TiB of holes](rebuild-verified-15-tib.md)
 - [A rebuild without some nodes treated their volume as deleted](partial-rebuild-treated-volume-as-deleted.md)
+- [A rebuilt record lacked the racks of its nodes](rebuild-dropped-the-racks.md)
 - [A record that names an ended owner](ended-owners.md)
 - [A refusal located a history on nodes that lack it](rebuild-named-nodes-without-history.md)
 - [A refused volume blocked the whole cluster](refused-volume-blocked-cluster.md)
@@ -327,6 +344,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [A block reverted between two reads](read-only-read-reverted.md)
 - [A clean stop did not copy the last floors to `state_dir`](clean-stop-dropped-floor.md)
+- [A client's reconnection ended the reads of a `majority` volume](release-with-unanswered-write-was-no-proof.md)
+- [A crashed client's write still replaced a block that had been read](late-write-outlasted-the-final-position.md)
 - [A dead client's write took effect after its successor had read the block](late-write-after-a-read.md)
 - [A diverged replica older than the retained history was not quarantined](old-divergence-not-quarantined.md)
 - [A failed promotion caused a needless quarantine](failed-promotion-quarantine.md)
@@ -342,7 +361,9 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A replica that was only behind was quarantined after 4,096 generations](old-replica-falsely-quarantined.md)
 - [A saved floor protected only its own gateway](saved-floor-unknown-to-other-gateways.md)
 - [A takeover repeated a paced write over a later acknowledged one](paced-write-applied-twice.md)
+- [A takeover without one node caused the quarantine of another](answering-replica-lost-its-fork.md)
 - [A working volume under `majority` was reported as unavailable](majority-migration-unavailable.md)
+- [An acknowledged block was unreadable although two replicas had it](acknowledged-block-unreadable-on-two-replicas.md)
 - [An idle `majority` volume keeps a hung member](idle-majority-keeps-silent-member.md)
 - [An obsolete durable floor replaces a valid one](obsolete-durable-floor.md)
 - [An unfinished copy beside a promotion of a lower epoch](copies-and-promotions.md)
@@ -352,6 +373,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Half of the seeds that "lost all replicas" had lost nothing](seeds-without-a-generation.md)
 - [Keeping a quarantined history quarantined every replica](kept-history-was-quarantined.md)
 - [`majority` stayed active in two racks](majority-in-two-racks.md)
+- [Noisy machines kept a sixth of the volumes degraded](noisy-fleet-stayed-degraded.md)
 - [Old data was served while the gateway with the saved floor was down](proof-ignored-absent-gateway.md)
 - [Rolled-back members were served while an intact replica was absent](rolled-back-members-served.md)
 - [Takeovers on a slow link repeated their load without progress](takeover-repeated-slow-load.md)
@@ -370,8 +392,11 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A migration source that moves to the destination's gateway writes after `--revoke`](moved-source-survives-revoke.md)
 - [A paced scrub of a small volume with snapshots took 45 s](scrub-charged-for-holes.md)
 - [A partial copy of a read-only volume was deleted without a scrub](partial-copy-deleted-without-scrub.md)
+- [A read-only volume waited for the resync of a hung node](stalled-resync-blocked-later-member.md)
 - [A resync chose between valid copies that disagree](resync-of-conflicts.md)
 - [A resync invalidated the last copies on a damaged replica](damaged-source-lost-checksums.md)
+- [A resync pulled every trimmed hole](resync-pulled-trims-of-holes.md)
+- [A resync raised the p99 of bursty guests past 10 ms](resync-raised-the-p99-of-bursts.md)
 - [A resync target missed another replica's departure](departure-not-adopted.md)
 - [A resync's write p99 exceeded 10 ms because its sources did not pace it](sources-did-not-pace.md)
 - [A resynced source did not know what a majority's other member lacked](member-lag-not-adopted.md)
@@ -382,6 +407,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A snapshot listed a block as lost that a joining member held](repair-missed-joining-member.md)
 - [A source with a failed disk reported its blocks as lost](failed-source-lost-blocks.md)
 - [A stale probe answer makes `--revoke` keep the source](stale-probe-answer-keeps-source.md)
+- [A waived resync target was overwritten although it had the only copy of a write](waived-target-was-only-saved.md)
 - [A write that only a resync target had stored was discarded](streamed-write-discarded.md)
 - [An acknowledged overwrite of a conflict became unreadable](overwritten-conflict.md)
 - [An interrupted resync was quarantined after 4,096 generations](resync-older-than-history.md)
@@ -407,6 +433,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A deleted snapshot was read from a replica that was behind](deleted-snapshot-readable.md)
 - [A failed first snapshot limited the volume to 4 TiB](failed-snapshot-limited-size.md)
 - [A failed write of the snapshot bindings was not repeated](snapshot-bindings-not-rewritten.md)
+- [A failed write to a clone zeroed only the block that its parent had lost](clone-mark-zeroed-lost-block.md)
 - [A first snapshot timed out on nodes near their margin](first-snapshot-near-margin.md)
 - [A gateway without its file lost the bindings of snapshots with etcd](binding-lost-without-host-file.md)
 - [A late member's lost entry destroyed a resync target's copy](lost-entry-during-resync.md)
@@ -421,6 +448,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restoration destroyed an unchanged map page whose checksum the members had lost](restoration-replaced-page-without-checksum.md)
 - [A restoration destroyed the last copy of an unchanged map page](restoration-replaced-unchanged-page.md)
 - [A restored etcd made a parent count as deleted](restored-etcd-hid-parent.md)
+- [A resumed deletion of a snapshot answered `not_found`](resumed-snapshot-deletion-answered-not-found.md)
+- [A resync could deliver a clone's cursor before its blocks](clone-cursor-overtook-resync.md)
 - [A resync destroyed the only intact snapshot directory](only-snapshot-directory.md)
 - [A revert that had changed blocks was reported as cancelled](abandoned-revert-reported-as-cancelled.md)
 - [A saved block without its checksum stopped a volume's writes](saved-block-without-checksum-stopped-writes.md)
@@ -471,6 +500,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [`cluster status` omitted a stopped gateway that blocked new TCP clients](status-omits-awaited-gateway.md)
 - [`GatewayWithoutEtcd` fired after a short outage had ended](gateway-alert-after-outage.md)
 - [`local up` recorded HTTP URLs for HTTPS controllers](local-cluster-https-url.md)
+- [One corrupt replica flooded the log and etcd](corrupt-replica-flooded-events-and-log.md)
 - [Status advised a removal that recovers nothing](useless-removal-advice.md)
 - [Status advised only waiting for a blocked resync](blocked-resync-hid-remedy.md)
 - [Status advised saving only one of two quarantined histories](advice-saved-one-of-two-histories.md)
