@@ -33,6 +33,7 @@ A takeover adopts the writes of every node that has answered, so only the others
 ## Resync targets
 
 A summary has no sequence of a stream, and neither has the reply that a controller gets. Adding one needs a format. But the node already tells whether it had writes to save, so [that reply decides](bugs/waived-target-was-only-saved.md).
+An owner stores a resync's origin with its next progress report, and may crash before that. Seed 930000004 of `queues --snapshots` then quarantined a target although nobody was skipped. So a final position also fills in the missing origins.
 
 ## Open
 

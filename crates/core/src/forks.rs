@@ -94,12 +94,18 @@ impl VolumeRecord {
     /// unanswered writes. Those writes were not acknowledged, except
     /// perhaps those of a member whose fork `remove_unproven_forks` has removed since the first call.
     pub fn set_max_takeover_sequence(&mut self, sequence: Option<Sequence>) {
-        let Membership { head: Some(head), forks, .. } = &mut self.membership else { return };
+        let Membership { head: Some(head), assignments, forks, .. } = &mut self.membership else {
+            return;
+        };
         let head_forks = forks.extract_if(.., |_, fork| fork.generation == head.id);
         let mut nodes = Vec::from_iter(head_forks.map(|(node, _)| node));
         let Some(sequence) = sequence else { return };
         if nodes.is_empty() {
             nodes.extend(head.members.iter().map(|member| member.node.clone()));
+            // The head's owner may have ended before it stored the origin of a resync.
+            for target in assignments.iter_mut().filter(|it| !nodes.contains(&it.node)) {
+                target.stream_origin.get_or_insert((head.id, head.epoch));
+            }
         }
         forks.extend(nodes.into_iter().map(|it| (it, Position { generation: head.id, sequence })));
     }

@@ -400,6 +400,28 @@ fn streamed_writes_past_the_fork_are_quarantined_only_if_every_member_restarted(
     }
 }
 
+/// A has not restarted when it serves the read, so the later write of C is known to be unacknowledged.
+#[test]
+fn final_position_covers_a_target_whose_resync_was_not_recorded() {
+    let mut script = start_with_streaming_target();
+    script.hold_messages(|channel, message| {
+        is_copy_report(message) || get_owner_request(channel, message, &[A, B]).is_some()
+    });
+    script.submit_write(BLOCKS[0]);
+    script.run_for(DELIVERY_TIME);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.update_record(|record| {
+        record.membership.assignments.iter_mut().for_each(|it| it.stream_origin = None)
+    });
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.cut_power(&[A]);
+    script.start_nodes(&[A, B, C]);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    assert_eq!(script.get_count(SAVED_WRITES_STATE), 1);
+}
+
 /// C has stored neither write, so the rollback of the second one loses nothing.
 #[test]
 fn rollback_of_unacknowledged_writes_grants_no_exemption() {
