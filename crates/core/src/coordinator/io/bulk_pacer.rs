@@ -17,8 +17,9 @@ const CONTENTION_TIME: Duration = Duration::from_millis(500);
 /// so it must outlast the pause before the next burst.
 const BURST_INTERVAL: Duration = Duration::from_secs(2);
 const OVERLAP_BYTES_PER_SECOND: u64 = 140 << 20;
-/// After a pause, this much may exceed a rate. It covers an ordinary guest's batch of writeback.
-const MAX_BURST_BYTES: usize = 1 << 20;
+/// After a pause, this much may exceed the reported rate, and `OVERLAP_BYTES_PER_SECOND`. The first
+/// keeps a writer from making up for a disk's stall, and the second covers a batch of writeback.
+const MAX_BURST_BYTES: [usize; 2] = [288 << 10, 1 << 20];
 /// No part is sent beside this much. A small write of another volume can wait behind all of it.
 const MAX_IN_FLIGHT_BYTES: usize = 512 << 10;
 /// A volume is saturated while its busy time exceeds `IDLE_TIME_WEIGHT` times its idle time by this.
@@ -86,9 +87,10 @@ impl BulkPacer {
 
     pub fn record_part(&mut self, part_bytes: usize, now: Duration) {
         let rates = [self.get_rate(now).unwrap_or(u64::MAX), OVERLAP_BYTES_PER_SECOND];
-        for (time, rate) in self.next_part_times.iter_mut().zip(rates) {
+        let limits = rates.into_iter().zip(MAX_BURST_BYTES);
+        for (time, (rate, burst_bytes)) in self.next_part_times.iter_mut().zip(limits) {
             let to_duration = |bytes| Duration::from_nanos(bytes as u64 * 1_000_000_000 / rate);
-            let earliest_time = now.saturating_sub(to_duration(MAX_BURST_BYTES));
+            let earliest_time = now.saturating_sub(to_duration(burst_bytes));
             *time = (*time).clamp(earliest_time, now) + to_duration(part_bytes);
         }
     }
