@@ -96,3 +96,13 @@ Small writes waited too, because only the first of them could pass the paced par
 Every other contended volume has a limit of 512 KiB in flight, and a burst of 1 MiB without spacing. The owner now decides that when it sequences a part, so a report also applies to the requests that already wait.
 
 A write passes all waiting requests that it does not overlap, including those that wait for the fetch of a partial block. The segments of one long command count as one request, which they did not before.
+
+With this change, the changes of the checkpoints and those of the resync's pacer, a quiet machine had a healthy p99 of 9.1 ms in `bursty` and 10.4 in `bursty-bulk`. This change's own gain was measured only in the trace: the wait before sequencing of the writes around the p99 fell from 25 ms to under 1.
+
+The first version also gave the reported rate a burst of 1 MiB. Beside two unlimited writers on a disk of 410 MiB/s, three loaded runs then kept the disk at 382 to 402 MiB/s, with a p99 of 42 to 50 ms. The former pacer had 315 and 323 MiB/s, and 11 and 23 ms.
+The writers probably made up for each of the throttle's stalls, and so caused the next. That burst is 288 KiB again. Other work on the cores spoiled the p99 of the runs that should confirm it.
+
+What remains in the tail:
+- The way to the node and the commit, about 4 ms each on 12 busy cores. A shard's thread waited for a core for 2.4 ms at the 99th percentile.
+- Each commit of ext4's journal stops the shards, because a write updates its file's modification time. That is a node's log, and in a local cluster also a gateway's saved positions. These waits had a median of 0.8 ms and a p99 of 11. The mount option `lazytime` should avoid them, and was not tried.
+- A misaligned write waits about 1 ms for its partial blocks. A cache of those was not built.
