@@ -102,11 +102,18 @@ struct Run {
     trigger: Option<u32>,
 }
 
+/// A seed from this one on has the parameters of the seed that is this much lower, and its nodes queue
+/// requests, whatever the profile.
+pub const FIRST_QUEUE_SEED: u64 = 1_000_000_000_000;
+
 impl Run {
     fn new(seed: u64, workload: Workload, trace: Trace) -> Self {
         // The generator's output for consecutive seeds is used once, to decorrelate them.
-        let mut rng = Rng::with_seed(seed).fork();
+        let mut rng = Rng::with_seed(seed % FIRST_QUEUE_SEED).fork();
         let mut config = profile::generate_cluster(&mut rng);
+        if seed >= FIRST_QUEUE_SEED {
+            config.node.max_queued_bytes = 32 << 10;
+        }
         let mut profile = Profile::generate(&mut rng);
         workload.focus.adjust_parameters(&mut rng, &mut config, &mut profile);
         let timing = profile::generate_timing(&mut rng);

@@ -175,7 +175,7 @@ pub fn generate_cluster(rng: &mut Rng) -> ClusterConfig {
                 NodeConfig::default().pacing
             },
             resync_slot_count: rng.usize(1..=2),
-            // Requests then wait in their links, except in `Focus::Queues`.
+            // Requests then wait in their links, except in `Focus::Queues` and from `FIRST_QUEUE_SEED` on.
             max_queued_bytes: 0,
             ..NodeConfig::default()
         },
