@@ -37,6 +37,7 @@ Only a commit counts: a node with a hung disk still completes measurements of it
 
 The `queues` profile runs nodes with the queue. In the other seeded profiles requests wait in their links as before, so their stored seeds still reach what they were chosen for. Scripted scenarios use the default.
 With a queue of 32 KiB in all profiles, two seeds failed that do not seem to depend on it: `stale-metadata` 240, in which a wiped member voids a takeover's final position, and `general` 412, which stays unavailable after a rebuild under `majority`.
+Seeds from 1,000,000,000,000 on have that queue in every profile. Later changes have moved both seeds, so neither could become an expected failure. The first one's release no longer exists, and the second is [open](open-seeds.md).
 
 ## Result
 
@@ -46,5 +47,8 @@ A debug build on a loaded machine, with three throttled disks, one run of 70 s e
 | --- | --- | --- |
 | 60; 3 MiB/s | 0; 0; 0 | 0.64; 1.4; 3.0 s |
 | 200; 10 MiB/s, which exceeds the queue's 256 MiB | 0; 0; 0 | 0.33; 0.81; 5.9 s |
+
+On tmpfs with eight volumes, three alternating loaded runs of 3 s against 69e044ac gave 1.02 times the 4 KiB writes, 0.98 times the first fill, and 0.93 times the sequential writes (465 to 534 MiB/s against 438 to 571).
+That build had other changes too.
 
 The quiet write still waits while a checkpoint holds all writers back. Beyond 256 MiB the backlog stands in the links again, and a link whose own queue of 256 MiB overflows fails.

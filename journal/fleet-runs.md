@@ -118,3 +118,29 @@ A local cluster has no stolen time and no disk of its own for each node, so it c
 1. How far do the worst nodes' lags lie above the median node's, and which threshold keeps at most 2% of the volumes degraded without a fault? What does that cost in latency?
 2. Do 90% of a returning rack's nodes reach full redundancy within twice the limit, and if not, what holds them back?
 3. What breaks first under more load, and does it break as a delay, or as errors and ejections?
+
+### Results
+
+Two runs on different machines, with nine gateways of 4 cores. Their hosts were quieter than before: they stole under 1% of the median node's time, 4 to 10% at the 90th percentile, and up to 47% of the worst one's.
+So the gain in degraded volumes over the earlier runs is partly the machines'. Latencies are in ms, with the light probe's in parentheses.
+
+| | 68a99acb with the fair queue | 40dc1150 with the rule for noisy fleets |
+| --- | --- | --- |
+| healthy: p50; p99 | 6.1; 34 (30) | 8.0; 38 (33) |
+| resync: p50; p99 | 6.9; 33 (31) | 9.3; 134 (78) |
+| degraded volumes: healthy; after the resync | 29; 16 | 0; 0 |
+| every resync has started | 1.6 to 2.9 s | 1.4 to 1.7 s |
+| each of the three nodes is in sync | 9.3, 12.7, 29.5 s | 4.6, 4.7, 5.6 s |
+| they copied, MiB | 77, 148, 105 | 97, 103, 129 |
+| the limit, at 21 MiB/s | 7 s | 6 s |
+| a dead node's rebuild: 50%; 90%; the last | 3.3; 3.6; 3.8 s | 4.7; 8.2; 9.5 s |
+| the median returning node in the resync, %: daemon; network; steal; idle; disk busy | 23; 29; 7; 40; 54 | 28; 26; 0.3; 46; 40 |
+| four times the load: p99; degraded volumes | 156; 4.8 | 1,220; 0.75 |
+
+1. In the first run three gateways had no rule for noise, and kept one to three nodes slow. The others had [a first rule](noisy-fleets.md), which took up to a minute to apply. The final one left no volume degraded in the phases without a fault, up to twice the load.
+2. In the first run the targets' pacers stayed at 1 to 6 MiB/s for 3 to 5 s, and that of the node with 8% steal kept collapsing, although the resync moved no latency. In the second they reached 128 MiB/s within 3 s, and the nodes copied up to 37 MiB/s.
+   So the limit of 21 MiB/s is loose. None of those three nodes was on a noisy host, which leaves the collapse untested. The rebuild's last two targets were, with 21 and 28% steal, and their pacers allowed 4 to 5 MiB/s.
+   The second resync's p99 belongs to a gateway with 40% steal, and was 110 ms after the resync too.
+3. At six times the load the median gateway completed 19,200 of 20,000 writes/s with 10% of its cores idle, and at ten times 21,800 of 33,300. Writes waited for up to 15 s. None failed, no replica was ejected in those two steps, and etcd stayed 80% idle.
+
+Full size was not repeated, so a shortage of CPU on 900 nodes remains unmeasured with these rules.

@@ -39,3 +39,7 @@ So the ejections did shorten the model's tail, at the price of a quarter of the 
 
 The controller counts a replica as flapping only while it is offline or quarantined. An ejected one keeps its session and is reported as behind, so no ejection counts.
 A session still ends if an ejected replica falls 8 MiB behind its peers, and that does count.
+
+## The machines
+
+With the final rule, [no volume of 600 was degraded](fleet-runs.md#results) when healthy, at a write p99 of 1.16 times the probe's. With the first rule on six gateways and none on three, 29 were, at 1.12 times. These are single runs on different machines.

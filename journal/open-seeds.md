@@ -4,12 +4,13 @@
 
 ## Open
 
-No known seed loses data or returns a wrong answer. These waits and errors remain, and all but the last row have an expected failure.
+No known seed loses data or returns a wrong answer. These waits and errors remain, and most have an expected failure.
 
 | case | seeds, at their commits | test |
 | --- | --- | --- |
 | A lost block of an unfinished clone cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten`, `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
-| A takeover without one node [removes the fork of another](recorded-forks.md#open), which is then quarantined | 810000730 | `replica_that_answered_a_takeover_keeps_its_fork` |
+| A read-only owner's resync target [is quarantined](recorded-forks.md#open) for the write of a skipped member | 920000016 | none |
+| Under `majority`, after a restore and a rebuild of etcd, a volume stays unavailable although all members answer: two are at write 30, and the third is in a resync at 33. Its cause is not traced | 412, with [the nodes' queues](fair-admission.md#the-simulator), at a commit that did not land | none: the seed has moved |
 | After a restart of etcd during a generation change, the failure of the replicas with the last write stops the volume | 90503917, 90951657, 94512606 | [three scenarios](bugs/gap-during-generation-change.md) |
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |

@@ -245,6 +245,8 @@ pub enum OwnerReply {
     },
     /// While `is_low`, the owner reserves space before it sequences a write that may allocate.
     /// A session starts without a shortage, and this reply may precede `Opened`.
+    ///
+    /// One that changes nothing says that the session's requests wait while the disk commits others.
     Space {
         is_low: bool,
         /// The node refuses writes that allocate.
