@@ -352,15 +352,28 @@ fn silent_rack_is_ejected_soon_although_overload_tolerates_long_lags() {
     assert!(fleet.now - start < 6 * SECOND);
 }
 
-#[test]
-fn bulk_writer_keeps_to_the_rate_that_its_nodes_report_and_ejects_none() {
-    let shape = Shape { writes_per_second: 400.0, ..ONE_VOLUME };
+/// Returns the counts of 2 s of 1 MiB writes, while the nodes report a rate of 30 MiB/s.
+fn run_bulk_writer(writes_per_second: f64) -> Counts {
+    let shape = Shape { writes_per_second, ..ONE_VOLUME };
     let mut fleet = Fleet::start(shape, create_quiet_latency(), 0);
     fleet.bulk_rate = Some(30 << 20);
     fleet.run_for(SECOND / 4);
     fleet.write_bytes = 1 << 20;
     fleet.run_for(SECOND);
-    let counts = fleet.run_for(2 * SECOND);
+    fleet.run_for(2 * SECOND)
+}
+
+#[test]
+fn bulk_writer_keeps_to_the_rate_that_its_nodes_report_and_ejects_none() {
+    let counts = run_bulk_writer(400.0);
     assert!((58..=61).contains(&counts.completed_count), "{}", counts.completed_count);
+    assert_eq!(counts.generation_count, 0);
+}
+
+#[test]
+fn bulk_writer_with_idle_periods_is_not_held_to_that_rate_and_ejects_none() {
+    let counts = run_bulk_writer(60.0);
+    assert!((100..=140).contains(&counts.completed_count), "{}", counts.completed_count);
+    assert!(counts.get_percentile(100) < 20 * MILLISECOND);
     assert_eq!(counts.generation_count, 0);
 }
