@@ -307,3 +307,24 @@ A model that wrote none of them read the changes of `power_cut.rs`, `degraded.rs
 | `is_final_position_void` accepted `NewerReplicaFound` | **Too wide.** Any waiver sufficed, even an ended one or one of a node that is no member, and the named replica needed no later write. That close disconnects the clients. The exemption is deleted |
 | `interrupted-takeover-closes-connections` was deleted with its line | **Restored** on the present code. `connections-closed-with-ownership` now closes the connections after every owner, so any takeover catches it, and none tested a takeover that is fenced before its proof. `no_guest_reaches_a_volume_that_it_has_lost` catches the restored bug |
 | The other changed planted bugs | Each plants the same fault in the moved or renamed code |
+
+## Review of the changed checks after 69e044ac
+
+A model that wrote none of them read them. The verdicts are model-labelled.
+
+| change | verdict |
+| --- | --- |
+| The nodes' queues were switched off in most profiles after two seeds had failed with them | Weaker. Every profile now runs with queues from `FIRST_QUEUE_SEED` on, and the failures are among the [open seeds](open-seeds.md) |
+| Any error of a clone's parent excused a conflict mark | Too wide. The parent must now have reported that block as lost |
+| The modelled operator promotes if every usable member is past the record's final position | **Weaker, and not repaired.** It trusts the record, so a wrong position would hide its own wait |
+| `partial_write_that_needs_a_paused_member_does_not_block_later_writes` awaits the partial write's error first | **Weaker, and not repaired.** A later write now passes the partial one, and gets the paused member ejected |
+| Seed 810000730 became a scripted scenario | The seed itself no longer runs |
+| A read's check skips the members below the record's required position, and passes if it skips all | **Weaker, and not repaired.** It should then require holders in two racks |
+| `FalseQuarantine` accepts a skipped target without a write past the fork, also after an exact proof | **Weaker, and not repaired** |
+| No test sweeps the seeds with queues in the other profiles | **Not repaired.** 6,000 of them ran once, with one failure |
+| `successive_takeovers_finish_although_each_load_of_retained_writes_is_slow` lets its owner stay until the load ends | **Weaker, and not repaired.** No case crashes that owner |
+| The bulk writer that keeps to its rate offers 400 writes/s instead of 60 | The former load is a case again, with the opposite assertion: a rate binds only a saturated volume |
+| The pacer's model has reports in its former cases | **Weaker, and not repaired.** One case runs without them |
+| Two tests of a migration's destination now have an incoming front end | **Weaker, and not repaired.** No case boots a guest there without one |
+| The removed exemption for `NewerReplicaFound`, the order of reads, the racks' count, the new planted bugs | Stricter |
+| The changed set-up of three storage tests, and of the tests of forwarders and rollbacks | As strict |

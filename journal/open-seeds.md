@@ -13,6 +13,9 @@ No known seed loses data or returns wrong data. These waits, errors and wrong st
 | Under `majority`, status calls a member in sync at write 22, after a takeover has served a read of write 23 and then lost another member. Nothing was read from it. Comparing it with the takeover's loaded writes in `is_left_behind` did not change the report, for a reason that is not traced | 1000000000590 `majority` | `member_that_lacks_an_inherited_write_of_a_majority_is_not_in_sync` |
 | A read-only takeover was released when the only member at its final position was wiped. That release was removed since, and the case now waits for a promotion. The seed had moved by then, so it does not confirm that | 240 `stale-metadata`, with the nodes' queues, at a commit that did not land | none |
 | Under `majority`, after a restore and a rebuild of etcd, a volume stays unavailable although all members answer: two are at write 30, and the third is in a resync at 33. Its cause is not traced | 412, with [the nodes' queues](fair-admission.md#the-simulator), at a commit that did not land | none: the seed has moved |
+| `LostWrite`: a rebuild returns to the parent of a generation that was committed after its owner's crash, and whose members were wiped and rolled back. By the trace, only write 62 is dropped, which was not acknowledged. The oracle is not corrected | 910000005 `slow-targets --clones`, before e5377a7c | none; the seed has moved |
+| An idle `majority` volume never ends a resync. Not traced | 910000036 `slow-targets`, before e5377a7c | none |
+| After a rebuild, all replicas stay unproven and status names nobody. Not traced | 911220 `disk-faults` near 14396ce2; 170 `witnesses` with another timing | none; the seeds have moved |
 | After a restart of etcd during a generation change, the failure of the replicas with the last write stops the volume | 90503917, 90951657, 94512606 | [three scenarios](bugs/gap-during-generation-change.md) |
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |

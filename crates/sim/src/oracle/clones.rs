@@ -26,6 +26,8 @@ pub(super) struct ParentModel {
     zeroed_indexes: BTreeSet<usize>,
     /// A query of the parent has failed.
     pub has_failed: bool,
+    /// A query of the parent has failed for each of these blocks.
+    lost_blocks: BTreeSet<u64>,
 }
 
 impl ParentModel {
@@ -89,7 +91,7 @@ impl Oracle {
         })
     }
 
-    /// Returns whether a client has tried to zero `block`, which a failed parent may have lost, and of
+    /// Returns whether a client has tried to zero `block`, which the parent has lost, and of
     /// which `node` has no current data.
     pub(super) fn may_mark_unset_block(&self, node: NodeIndex, block: u64) -> bool {
         let mut indexes =
@@ -98,13 +100,17 @@ impl Oracle {
             let is_data = |stamp: &Stamp| ![Stamp::ZERO, Stamp::UNREADABLE].contains(stamp);
             it.replica.summary.is_intact() && it.image[indexes.clone()].iter().any(is_data)
         });
-        self.parent.has_failed
+        self.parent.lost_blocks.contains(&block)
             && !has_data
             && (indexes.is_empty() || indexes.any(|it| self.parent.zeroed_indexes.contains(&it)))
     }
 
     pub fn record_parent_failure(&mut self) {
         self.parent.has_failed = true;
+    }
+
+    pub fn record_lost_parent_block(&mut self, block: u64) {
+        self.parent.lost_blocks.insert(block);
     }
 
     pub fn read_parent(&self, extent: Extent) -> Bytes {

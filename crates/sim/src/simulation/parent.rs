@@ -67,6 +67,9 @@ impl Simulation {
         if result.is_err() {
             oracle.record_parent_failure();
         }
+        if let (Err(ParentError::Corrupt), Some(block)) = (&result, corrupt_block) {
+            oracle.record_lost_parent_block(block);
+        }
         self.coverage.count_state(match (&call.query, &result) {
             (_, Err(_)) => "clone: parent failed",
             (ParentQuery::Read(_, ParentPriority::Foreground), _) => {
