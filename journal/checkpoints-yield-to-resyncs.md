@@ -77,3 +77,8 @@ One build of 40dc1150, which has the later pacer, switched the pause by a variab
 So the pause shortened the resync by a third at an equal p99, in one pair. The last run waited for cores: its generator's lag had a p99 of 4.4 ms. No run had a burst afterwards: the device took 82 and 89 MiB/s with the pause, and 97 without.
 
 The early start and the random first start, which is meant for [900 nodes with equal writes](fleet-cpu-comparison.md), were not timed by themselves.
+
+## Beside bulk writers
+
+On a disk capped at 410 MiB/s, `scripts/measure-rack-outage bulk --rate 600` had a resync p99 of 26, 199 and 381 ms with the pause, against 55 and 111 at 9bd625d9. All runs were on a loaded machine.
+In the last one, the first 5 s had no write above 26 ms. I infer that the bulk writers' rate rose into the pause, and that the checkpoints then had to follow that rate. A node whose writers fill an eighth of a checkpoint each second no longer pauses, which gave 67 and 73 ms.
