@@ -169,3 +169,12 @@ fn member_that_lacks_an_inherited_write_of_a_majority_is_not_in_sync() {
     let (outcome, _) = workload.run_seed(FIRST_QUEUE_SEED + 590, Trace::default());
     assert!(matches!(outcome, Outcome::Converged), "{outcome:?}");
 }
+
+/// Known issue: a write that has failed or was abandoned takes effect after a later read of its block.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn abandoned_write_does_not_replace_a_block_that_a_later_owner_has_returned() {
+    let workload = Workload { focus: Focus::StaleMetadata, ..Workload::default() };
+    let (outcome, _) = workload.run_seed(FIRST_QUEUE_SEED + 940_000_107, Trace::default());
+    assert!(matches!(outcome, Outcome::Converged), "{outcome:?}");
+}
