@@ -31,3 +31,38 @@ The host stole CPU time in three of the six rounds: up to 1.6 cores from the fir
 The runs fall into two groups, with either build. In the slow ones the probe's p99 is 10.6 to 12.3 ms, against 7.9 to 8.7, so the pacer probably holds the copy back there. The benchmark does not record which replicas are last.
 
 **With 900 nodes, the cores are the limit.** Only 32 MiB are copied. The time is the start of 30 nodes, and the 2 s over which the gateways [reopen their sessions](rack-failure-and-return.md).
+
+## After the work on speed
+
+78555eaf ran on another machine of that kind, with the [commands of the manual](../docs/performance.md#a-racks-outage-on-one-disk). Two things differ from the runs above: the nodes of the first four columns have the production sizes of
+log and memory, and 80 GiB of the machine's memory had been touched. First touches probably caused the slow group above, so the first column does not isolate the product's gain.
+Three runs of each case were planned, and cells list all that fit into the time. The host stole 1.6 cores in the first resync of `bursty`, and 4 to 6 before it.
+
+| | `disk` | `bursty` | `bursty` at 410 MiB/s | `bursty-bulk` | 900 nodes |
+| --- | --- | --- | --- | --- | --- |
+| full redundancy, s | 6.8, 7.5 | 51, 7.2, 8.9 | 22.3, 18.6 | 18.7, 15.5 | 2.7 |
+| copied, MiB | 2,474, 2,478 | 2,202, 2,337, 2,314 | 2,262, 2,280 | 3,259, 3,178 | 32 |
+| the limit, s: those bytes at 704 MiB/s, the highest rate seen, or at the cap, less the guests' rate | 5.1 | 5.0 | 13 | 14 | about 1.3, by CPU time |
+| half of the replicas are in sync, s | 2.2, 2.4 | 7.7, 2.1, 2.0 | 2.8, 2.8 | 2.4, 2.8 | 1.5 |
+| 90% | 4.0, 4.6 | 15.9, 3.9, 4.4 | 9.0, 7.5 | 5.4, 7.6 | 2.0 |
+| write p50 in the resync | 2.2, 2.5 | 3.5, 2.6, 2.7 | 2.2, 2.5 | 2.6, 2.7 | 1.3 |
+| its p99 | 6.4, 6.6 | 11.9, 8.0, 8.7 | 9.3, 8.3 | 8.3, 8.7 | 5.2 |
+| busy cores | 9, 10 | 5, 8, 8 | 5, 6 | 7, 7 | 20 |
+| the device's MiB/s, healthy | 221, 217 | 178, 245, 242 | 234, 248 | 485, 480 | |
+| in the resync | 619, 568 | 356, 543, 485 | 360, 378 | 704, 690 | |
+| mean replication; commit, ms | 1.9–2.1; 1.1–1.2 | 2.1–2.7; 0.9–1.0 | 1.9–2.0; 0.7–0.8 | 2.1–2.2; 0.9 | |
+
+The last tenth of the replicas still takes 40 to 70% of the time on one disk. They are probably the hot volumes, which have the most to copy. Stolen CPU time lengthened one resync to 51 s, where 9bd625d9 took 12.5 s at a p99 of 18.7 ms with as much stolen in its resync.
+The p99 at the failure of 900 nodes was 46 ms, against 21 to 27 above. That is one run, and was not traced.
+
+One volume on tmpfs, through NBD, alternated for 2 s in each row. The host stole CPU time in the first run of 78555eaf.
+
+| requests/s | 9bd625d9 | 78555eaf |
+| --- | --- | --- |
+| 4 KiB writes, depth 1 | 4,190, 4,560, 3,830 | 810, 4,160, 3,740 |
+| depth 128 | 90,700, 86,000, 77,800 | 20,200, 74,300, 74,700 |
+| 4 KiB reads, depth 1 | 3,570, 3,180, 2,910 | 600, 2,890, 3,020 |
+| depth 128 | 103,600, 90,400, 86,300 | 26,700, 72,400, 80,600 |
+| 1 MiB writes | 874, 852, 876 | 290, 749, 872 |
+
+**At depth 128, both quiet runs of 78555eaf are below all of 9bd625d9:** by 4 and 14% for writes, and 7 and 20% for reads, against the run before each. That may be a regression, and was not traced.
