@@ -134,6 +134,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The detach of a stopped gateway's reader stops a writer whose gateway cannot reach etcd](reader-detach-stops-writer.md)
 - [The gateway of a takeover admitted the displaced TCP guest](takeover-admitted-displaced-tcp-guest.md)
 - [The other gateway's writes failed a migrating guest's](idle-gateway-failed-migrating-guest.md)
+- [The rate for bulk writers queued the bursts of ordinary guests](bulk-rate-queued-bursts.md)
 - [The record of a refused volume made a gateway drop its clients](refused-record-replaced-clients.md)
 - [Two anonymous TCP clients both wrote](anonymous-tcp-writers.md)
 - [Under a migration permit, a TCP guest's old write replaced a newer one](permit-delivered-old-write.md)
