@@ -81,4 +81,5 @@ The early start and the random first start, which is meant for [900 nodes with e
 ## Beside bulk writers
 
 On a disk capped at 410 MiB/s, `scripts/measure-rack-outage bulk --rate 600` had a resync p99 of 26, 199 and 381 ms with the pause, against 55 and 111 at 9bd625d9. All runs were on a loaded machine.
-In the last one, the first 5 s had no write above 26 ms. I infer that the bulk writers' rate rose into the pause, and that the checkpoints then had to follow that rate. A node whose writers fill an eighth of a checkpoint each second no longer pauses, which gave 67, 73 and 227 ms, the last with stolen time. So that case is not shown to be repaired.
+In the last one, the first 5 s had no write above 26 ms. I infer that the bulk writers' rate rose into the pause, and that the checkpoints then had to follow that rate. In c5a07f75, a node whose writers fill an eighth of a checkpoint each second did not pause, which gave 67, 73 and 227 ms, the last with stolen time. So that case is not shown to be repaired.
+On an idle machine that commit had 17 to 19 ms when healthy and 18, 22 and 42 ms in the resync, against 14 to 16 ms and 13, 19 and 23 ms at 9bd625d9. It was reverted: its gain is unproven, and its timing made [two seeds](open-seeds.md) fail that are not fixed.

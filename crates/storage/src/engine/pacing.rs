@@ -26,9 +26,6 @@ const MAX_BACKOFF: f64 = 15.0 / 16.0;
 /// A checkpoint without lag pauses for this long after the I/O of a resync. It covers the gaps
 /// between the requests that one source receives.
 const RESYNC_PAUSE: Duration = Duration::from_secs(1);
-/// Faster writers would use up the slack within seconds. A bulk writer's rate would also rise into the
-/// pause, and overload the disk at its end.
-const MAX_PAUSED_FILL_RATE: f64 = FULL as f64 / 8.0;
 
 #[derive(Default)]
 pub struct CheckpointPacer {
@@ -66,7 +63,7 @@ impl CheckpointPacer {
         self.fill_rate =
             (self.fill_rate + growth / AVERAGING_SECONDS) / (1.0 + seconds / AVERAGING_SECONDS);
         self.backoff = (self.backoff - seconds / RECOVERY_SECONDS).max(0.0);
-        if std::mem::take(&mut self.has_resync_io) && self.fill_rate < MAX_PAUSED_FILL_RATE {
+        if std::mem::take(&mut self.has_resync_io) {
             self.resync_pause_end = now + RESYNC_PAUSE;
         }
     }

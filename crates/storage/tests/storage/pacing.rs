@@ -224,21 +224,6 @@ fn target_of_a_resync_defers_its_checkpoint_and_then_catches_up_without_a_burst(
 }
 
 #[test]
-fn resync_does_not_defer_the_checkpoints_of_fast_writers() {
-    let [expected, actual] = [false, true].map(|has_resync| {
-        let mut store = create_busy_store();
-        let applied_bytes = (0..120).map(|index| {
-            if has_resync && index >= 50 {
-                store.engine.defer_checkpoints();
-            }
-            run_interval(&mut store, 24)
-        });
-        applied_bytes.collect::<Vec<_>>()
-    });
-    assert_eq!(actual, expected);
-}
-
-#[test]
 fn endless_resync_does_not_stop_the_checkpoint_of_an_idle_node() {
     let mut store = create_busy_store();
     let (checkpoint_count, start_time) =
