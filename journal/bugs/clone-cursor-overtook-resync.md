@@ -10,5 +10,4 @@
 
 **Test:** `resync_target_pulls_the_cursor_only_after_the_blocks_before_it`. No test forces the second order.
 
-**Cost:** One more round trip and sync at the end of a clone's resync. The stream still delivers a cursor early if a read-only owner has inherited that write, or if the header is repaired during the resync.
-After the promotion, a missed block then has the same bytes as one that a guest zeroed under format 6, so no owner can tell them apart.
+**Cost:** One more round trip and sync at the end of a clone's resync. The stream could still deliver a cursor early, until [a later fix](clone-cursor-streamed-to-target.md) replaced the owner's rule.

@@ -11,7 +11,6 @@ use super::{
     volume::OwnedVolume,
 };
 use crate::{
-    block::Extent,
     classification::{Divergence, Verdict},
     counter::Sequence,
     discarded_writes::SavedFile,
@@ -250,17 +249,6 @@ fn awaits_other_resync(volume: &OwnedVolume, target: &RemoteReplica) -> bool {
         && volume.sessions.iter().any(|it| volume.is_head_member(it) && is_unfinished(it))
 }
 
-/// Returns whether a new stream would give a clone's cursor to a target that may lack the blocks before
-/// it. A read-only owner never acknowledges that write, and needs the resync.
-fn has_unacknowledged_cursor(volume: &OwnedVolume) -> bool {
-    let mut states = volume.record.get_stored().clone_state.iter();
-    volume.can_acknowledge()
-        && states.any(|state| {
-            let header = Extent::from_block(state.parent.map_block);
-            volume.window.list_overlapping(header).next().is_some()
-        })
-}
-
 fn begin_resync(volume: &mut OwnedVolume, index: usize, conflicts: &UnmarkedConflicts) {
     let open = volume.sessions[index].get_open().expect("the target's session is open");
     if let Some(fork_sequence) = find_uncommitted_fork(volume, open) {
@@ -268,11 +256,6 @@ fn begin_resync(volume: &mut OwnedVolume, index: usize, conflicts: &UnmarkedConf
     }
     let must_wait = |open| has_unique_writes(volume, open) || awaits_other_resync(volume, open);
     if volume.sessions[index].get_open().is_some_and(must_wait) {
-        return volume
-            .context
-            .schedule_control(volume.context.get_time() + UNIQUE_WRITES_POLL_INTERVAL);
-    }
-    if has_unacknowledged_cursor(volume) {
         return volume
             .context
             .schedule_control(volume.context.get_time() + UNIQUE_WRITES_POLL_INTERVAL);

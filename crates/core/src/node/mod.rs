@@ -66,7 +66,8 @@ pub struct Node<S> {
 }
 
 impl<S: Store> Node<S> {
-    pub fn new(config: NodeConfig, name: Name, incarnation: Incarnation, store: S) -> Self {
+    pub fn new(config: NodeConfig, name: Name, incarnation: Incarnation, mut store: S) -> Self {
+        resync::invalidate_streamed_headers(&mut store);
         Self {
             context: Context::new(name, incarnation, store, Scheduler::new(&config)),
             admission: Admission::default(),

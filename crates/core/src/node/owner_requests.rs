@@ -322,10 +322,10 @@ impl<S: Store> Node<S> {
             "the blocks must match their checksums",
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
-        self.resyncs.note_write(volume, write.extent);
         self.context.statistics.write_count += 1;
         self.context.statistics.written_bytes += write.get_data_bytes() as u64;
-        self.context.store.append_record(volume, ReplicaRecord::Write { write, acked_sequence });
+        let (extent, record) = (write.extent, ReplicaRecord::Write { write, acked_sequence });
+        self.resyncs.append_write(&mut self.context, volume, extent, record);
         let start_time = self.context.get_time();
         let action = DurableAction::ConfirmWrite { owner, sequence, start_time, is_timed };
         self.context.await_durability(action);

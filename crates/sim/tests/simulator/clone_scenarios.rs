@@ -6,14 +6,15 @@ use mirrorvol_core::{
     clones::CloneState,
     format::{ActiveFormat, Format},
     message::{OwnerRequest, PeerRequest, Request},
-    replica::Content,
+    replica::{Content, Replica, ReplicaRecord},
     snapshot::{SnapshotArea, SnapshotReadError},
+    store::Store,
 };
 use mirrorvol_sim::{
     cluster::{Message, convert_to_clone, create_record},
     content::{BLOCK_SECTORS, Layout, Stamp},
     oracle::{Operation, OperationKind},
-    simulation::{Fault, ParentBehavior, Query},
+    simulation::{Corruption, Fault, ParentBehavior, Query},
 };
 
 use crate::script::{A, B, C, SECOND, Script, get_owner_request};
@@ -104,6 +105,96 @@ fn resync_target_pulls_the_cursor_only_after_the_blocks_before_it() {
     });
     script.start_nodes(&[C]);
     script.run_for(3 * SECOND);
+    assert_promoted_c_reads_parent(&mut script);
+}
+
+/// Leaves C in a resync, whose stream has repaired the header and whose pulls are held.
+fn repair_header_during_resync() -> Script {
+    let mut script = start_clone_with_data(Format(6), 4);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.unassign_c();
+    script.simulation.parent.behavior =
+        ParentBehavior { corrupt_block: Some(3), ..Default::default() };
+    script.run_for(10 * SECOND);
+    script.release_writer();
+    script.run_for(60 * SECOND);
+    let corruption = Corruption::DataBit;
+    script.inject_fault(Fault::CorruptBlock { node: B, volume: 0, block: BLOCK_COUNT, corruption });
+    script.assign_node(C);
+    script.start_nodes(&[C]);
+    hold_pulls(&mut script);
+    script.attach_writer();
+    script.wait_until("the repair reaches C", has_streamed_header);
+    script
+}
+
+fn has_streamed_header(script: &Script) -> bool {
+    let write = script.get_replica(C).retained_writes.back();
+    write.is_some_and(|write| write.extent == Extent::from_block(BLOCK_COUNT))
+}
+
+#[test]
+fn repair_of_the_header_gives_a_resync_target_no_cursor_past_its_blocks() {
+    let mut script = repair_header_during_resync();
+    script.run_for(SECOND);
+    assert_promoted_c_reads_parent(&mut script);
+}
+
+#[test]
+fn resync_target_pulls_the_header_that_its_stream_has_written() {
+    let mut script = repair_header_during_resync();
+    script.release_messages();
+    script.wait_until_in_sync(&[A, B, C]);
+    script.cut_power(&[A, B]);
+    script.crash_writer();
+    script.simulation.parent.behavior.error_percent = 100;
+    script.force_promote(C);
+    // Only the cursor shows that this hole needs no parent.
+    assert_eq!([1, 2].map(|it| script.read_block(it)), [Some(Stamp::PARENT), Some(Stamp::ZERO)]);
+}
+
+#[test]
+fn target_that_crashes_before_it_invalidates_a_streamed_header_serves_no_zeros() {
+    let mut script = repair_header_during_resync();
+    script.run_for(SECOND);
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    // This restores the state that the streamed write alone leaves.
+    let Replica { volume, retained_writes, .. } = script.get_replica(C).clone();
+    let write = retained_writes.back().unwrap();
+    let Content::Data(blocks) = write.content.clone() else { panic!("{write:?} has no cursor") };
+    let store = script.simulation.cluster.get_store_mut(C).unwrap();
+    store.append_record(volume.id, ReplicaRecord::Install { extents: vec![write.extent], blocks });
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    assert_eq!(script.read_block(1), None);
+}
+
+#[test]
+fn inherited_cursor_of_a_read_only_owner_does_not_pass_the_blocks_of_a_resync_target() {
+    let mut script = start_clone_in_format(Format(6));
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
+    script.unassign_c();
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[B]),
+            Some(OwnerRequest::Write { write, .. }) if write.extent.first_block == BLOCK_COUNT)
+    });
+    script.simulation.parent.behavior.error_percent = 0;
+    script.wait_until("A has the cursor", |script| {
+        script.get_replica(A).retained_writes.iter().any(|it| it.extent.first_block == BLOCK_COUNT)
+    });
+    script.run_for(SECOND / 100);
+    script.cut_power(&[B]);
+    script.crash_writer();
+    script.assign_node(C);
+    hold_pulls(&mut script);
+    script.start_nodes(&[C]);
+    script.attach_writer();
+    script.wait_until("the cursor reaches C", has_streamed_header);
+    script.run_for(SECOND);
     assert_promoted_c_reads_parent(&mut script);
 }
 

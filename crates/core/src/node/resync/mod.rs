@@ -14,8 +14,8 @@ use std::{
 
 use bytes::Bytes;
 
-pub use self::comparison::encode_differing_regions;
 use self::target::{Rank, Resync, ScanProgress};
+pub use self::{comparison::encode_differing_regions, target::invalidate_streamed_headers};
 use super::{Context, OwnerAddress, require};
 use crate::{
     block::Extent,
@@ -23,6 +23,7 @@ use crate::{
     id::{Name, VolumeId},
     lineage::Lineage,
     message::{NodeError, Priority, Reply, ResyncPlan},
+    replica::ReplicaRecord,
     store::{ReadResult, ReadToken, Store, space::ReservationPurpose},
 };
 
@@ -127,9 +128,17 @@ impl Resyncs {
         }
     }
 
-    pub fn note_write(&mut self, volume: VolumeId, extent: Extent) {
-        if let Some(resync) = self.running.get_mut(&volume) {
-            resync.note_write(extent);
+    /// Appends `record`, which is an owner's write to `extent`.
+    pub fn append_write(
+        &mut self,
+        context: &mut Context<impl Store>,
+        volume: VolumeId,
+        extent: Extent,
+        record: ReplicaRecord,
+    ) {
+        match self.running.get_mut(&volume) {
+            Some(resync) => resync.append_write(context, extent, record),
+            None => context.store.append_record(volume, record),
         }
     }
 

@@ -4,11 +4,12 @@
 //! Three rules make the result exact:
 //! - A source reads at a position no earlier than the stream's start.
 //! - A source's reply is used only when the stream has passed the position at which it was read.
-//! - A block that the stream has written is never copied.
+//! - A block that the stream has written is never copied, except for a clone's header.
 //!
 //! The resync ends only after a comparison of the digest trees. So the bitmaps decide only how
 //! fast it is, and an attempt after a failure finds what the previous one left.
 
+mod clone_header;
 mod comparisons;
 mod pulls;
 mod scan;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::scan::ScanProgress;
+pub use self::{clone_header::invalidate_streamed_headers, scan::ScanProgress};
 use self::{
     comparisons::Comparisons,
     pulls::Pulls,
@@ -155,8 +156,13 @@ impl Resync {
         self.sources.set_priority(priority);
     }
 
-    pub fn note_write(&mut self, extent: Extent) {
-        self.pulls.note_write(extent);
+    pub fn append_write(
+        &mut self,
+        context: &mut Context<impl Store>,
+        extent: Extent,
+        record: ReplicaRecord,
+    ) {
+        self.pulls.append_write(context, extent, record);
     }
 
     pub fn install_repairs(
@@ -192,7 +198,9 @@ impl Resync {
     }
 
     pub fn has_token(&self, token: ReadToken) -> bool {
-        self.scan.has_token(token) || self.comparisons.has_token(token)
+        self.scan.has_token(token)
+            || self.comparisons.has_token(token)
+            || self.pulls.clone_header.as_ref().is_some_and(|it| it.read_token == Some(token))
     }
 
     pub fn finish_read(
@@ -201,7 +209,11 @@ impl Resync {
         token: ReadToken,
         result: ReadResult,
     ) {
-        if self.scan.has_token(token) {
+        if let Some(header) = &mut self.pulls.clone_header
+            && header.read_token == Some(token)
+        {
+            header.restore_header(context, result);
+        } else if self.scan.has_token(token) {
             self.scan.finish_read(context, token, result, &mut self.pulls);
         } else {
             self.comparisons.finish_read(context, token, result, &mut self.sources);
@@ -317,19 +329,18 @@ impl Resync {
             _ => return Ok(()),
         };
         if self.pulls.is_finished() {
-            let is_last_block_due =
-                next_phase == Phase::Proving && self.pulls.has_postponed_block();
+            let is_header_due = next_phase == Phase::Proving && self.pulls.clone_header.is_some();
             // The end of the resync would otherwise write those blocks again, to the log.
-            if (next_phase == Phase::Copied || is_last_block_due)
+            if (next_phase == Phase::Copied || is_header_due)
                 && !context.store.poll_install_durability(self.owner.volume)
             {
                 self.is_waiting_for_store = true;
                 return Ok(());
             }
-            if is_last_block_due {
+            if is_header_due {
                 self.pulls.check_space()?;
-                self.pulls.release_last_block();
-                return Ok(());
+                self.pulls.release_clone_header();
+                return self.advance_phase(context);
             }
             self.phase = next_phase;
             if self.phase == Phase::Proving {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use super::{
+    clone_header::CloneHeader,
     scope::Scope,
     sources::{SourceReply, Sources, report_malformed_reply},
 };
@@ -59,11 +60,10 @@ pub struct Pulls {
     unrequested_blocks: BlockSet,
     /// Only the bitmaps have asked for these. A comparison finds any that differ.
     optional_blocks: BlockSet,
-    /// A clone's header, until `release_last_block`. Its cursor is valid only with the blocks before it,
-    /// and an operator can promote the target at any time.
-    last_block: Option<u64>,
-    /// `last_block`, if it differs. Disjoint from `streamed_blocks`.
-    postponed_blocks: BlockSet,
+    /// It ends with `release_clone_header`. Until then, its block is not in `streamed_blocks`.
+    pub clone_header: Option<CloneHeader>,
+    /// The stream has written these, and the target has not kept that content.
+    reverted_blocks: BlockSet,
     /// No source knows their checksums, and the bitmaps do not prove the target's copies current.
     unproven_blocks: BlockSet,
     /// This attempt has replaced their checksums without their data.
@@ -95,8 +95,8 @@ impl Pulls {
             streamed_blocks: BlockSet::default(),
             unrequested_blocks: BlockSet::default(),
             optional_blocks: BlockSet::default(),
-            last_block: replica.label.get_parent().map(|parent| parent.map_block),
-            postponed_blocks: BlockSet::default(),
+            clone_header: CloneHeader::new(replica),
+            reverted_blocks: BlockSet::default(),
             unproven_blocks: BlockSet::default(),
             invalidated_blocks: BlockSet::default(),
             running: BTreeMap::new(),
@@ -113,6 +113,7 @@ impl Pulls {
         self.unrequested_blocks.is_empty()
             && self.running.is_empty()
             && self.unanswered_report_count == 0
+            && self.clone_header.as_ref().is_none_or(|header| header.read_token.is_none())
     }
 
     pub fn is_waiting_for_owner(&self) -> bool {
@@ -159,18 +160,36 @@ impl Pulls {
         Ok(())
     }
 
-    pub fn note_write(&mut self, extent: Extent) {
+    /// Appends `record`, which is a streamed write to `extent`.
+    pub fn append_write(
+        &mut self,
+        context: &mut Context<impl Store>,
+        extent: Extent,
+        record: ReplicaRecord,
+    ) {
+        self.note_write(extent);
+        match self.clone_header.as_mut().filter(|it| extent.to_range().contains(&it.block)) {
+            Some(header) => {
+                self.streamed_blocks.remove_range(header.block..header.block + 1);
+                self.reverted_blocks.insert_range(header.block..header.block + 1);
+                header.append_write(context, record);
+            }
+            None => context.store.append_record(self.owner.volume, record),
+        }
+    }
+
+    fn note_write(&mut self, extent: Extent) {
         self.streamed_blocks.insert_range(extent.to_range());
         self.finished_block_count += self.unrequested_blocks.count_in_range(extent.to_range());
         self.unrequested_blocks.remove_range(extent.to_range());
-        self.postponed_blocks.remove_range(extent.to_range());
         self.unproven_blocks.remove_range(extent.to_range());
         for repairs in &mut self.pending_repairs {
             repairs.retain(|(block, _)| !extent.to_range().contains(block));
         }
     }
 
-    pub fn into_streamed_blocks(self) -> BlockSet {
+    pub fn into_streamed_blocks(mut self) -> BlockSet {
+        self.streamed_blocks.insert_all(&self.reverted_blocks);
         self.streamed_blocks
     }
 
@@ -180,7 +199,7 @@ impl Pulls {
         if is_needed {
             self.unrequested_blocks.insert_range(block..block + 1);
             self.optional_blocks.remove_range(block..block + 1);
-            self.postpone_last_block();
+            self.postpone_clone_header();
         }
         is_needed
     }
@@ -189,24 +208,23 @@ impl Pulls {
         self.unrequested_blocks.insert_all(blocks);
         self.unrequested_blocks.remove_all(&self.streamed_blocks);
         self.optional_blocks.remove_all(blocks);
-        self.postpone_last_block();
+        self.postpone_clone_header();
     }
 
-    fn postpone_last_block(&mut self) {
-        if let Some(block) = self.last_block.filter(|&it| self.unrequested_blocks.contains(it)) {
-            self.unrequested_blocks.remove_range(block..block + 1);
-            self.postponed_blocks.insert_range(block..block + 1);
+    fn postpone_clone_header(&mut self) {
+        if let Some(header) = &mut self.clone_header
+            && self.unrequested_blocks.contains(header.block)
+        {
+            self.unrequested_blocks.remove_range(header.block..header.block + 1);
+            header.needs_pull = true;
         }
     }
 
-    pub fn has_postponed_block(&self) -> bool {
-        !self.postponed_blocks.is_empty()
-    }
-
     /// Requires that all other blocks are copied and durable.
-    pub fn release_last_block(&mut self) {
-        self.last_block = None;
-        self.unrequested_blocks.insert_all(&std::mem::take(&mut self.postponed_blocks));
+    pub fn release_clone_header(&mut self) {
+        if let Some(header) = self.clone_header.take().filter(|header| header.needs_pull) {
+            self.queue_block(header.block);
+        }
     }
 
     /// Queues `blocks`, except long runs. Those may be trims, which a comparison finds at less cost.
