@@ -23,7 +23,7 @@ use mirrorvol_core::{
 use crate::{
     assessment::Assessment,
     observations::{find_report, is_metadata_outdated},
-    prediction::{iter_absent_witnesses, predict_proof_without},
+    prediction::{find_wait, iter_absent_witnesses, predict_proof_without},
     view::View,
     wait_causes::{WaitCounts, describe_cause},
 };
@@ -242,7 +242,11 @@ pub fn plan_recovery(view: &View, selected: Option<&Machines>) -> RecoveryPlan {
         let assessment = Assessment::new(view, &stored.record);
         if assessment.state == VolumeState::Unavailable {
             counts.add_volume(view, &assessment);
-            volumes.push(plan_volume(view, &assessment, selected, &witnesses));
+            let plan =
+                selected.and_then(|it| plan_unreached_volume(view, &assessment, it, &witnesses));
+            volumes.push(plan.unwrap_or_else(|| {
+                plan_volume(view, &stored.record, assessment.wait.as_ref(), selected, &witnesses)
+            }));
         } else if let Some(selected) = selected {
             volumes.extend(plan_undecided_volume(view, &stored.record, selected, &witnesses));
         }
@@ -291,14 +295,39 @@ fn plan_undecided_volume(
     })
 }
 
+/// Covers a volume whose owner has not reached a registered node that is not `selected`. The owner
+/// repeats that attempt, so the plan expects the answer, and does not count the node as lost too.
+fn plan_unreached_volume(
+    view: &View,
+    assessment: &Assessment,
+    selected: &Machines,
+    witnesses: &BTreeSet<Name>,
+) -> Option<VolumePlan> {
+    let wait = assessment.wait.as_ref()?;
+    let is_unreached =
+        |node: &&Name| view.find_live_process(node).is_some() && !selected.nodes.contains(*node);
+    let nodes = Some(Vec::from_iter(wait.nodes.iter().filter(is_unreached)));
+    let nodes = nodes.filter(|nodes| !nodes.is_empty())?;
+    let mut record = assessment.record.clone();
+    record.status.report.replicas.retain(|report| !nodes.contains(&&report.node));
+    let remaining_wait = find_wait(view, &record);
+    let mut plan = plan_volume(view, &record, remaining_wait.as_ref(), Some(selected), witnesses);
+    plan.status.waiting_for = wait.iterate_names().cloned().collect();
+    if matches!(plan.status.outcome, RecoveryOutcome::Recoverable | RecoveryOutcome::Pending) {
+        plan.status.outcome = RecoveryOutcome::Pending;
+        plan.status.reason = format!("its owner has not reached {}", join_names(nodes));
+    }
+    Some(plan)
+}
+
 /// `witnesses` are the selected nodes that are down.
 fn plan_volume(
     view: &View,
-    assessment: &Assessment,
+    record: &VolumeRecord,
+    wait: Option<&Wait>,
     selected: Option<&Machines>,
     witnesses: &BTreeSet<Name>,
 ) -> VolumePlan {
-    let (record, wait) = (assessment.record, assessment.wait.as_ref());
     let status = VolumeRecovery {
         name: record.name.clone(),
         outcome: RecoveryOutcome::Pending,

@@ -34,6 +34,19 @@ struct AddressCache {
     next_query_time: Instant,
 }
 
+impl AddressCache {
+    /// The query stays in the cache until it ends. A cancelled caller would otherwise abort it, and
+    /// every connect would fail until `next_query_time`.
+    async fn finish_query(&mut self) {
+        if let Some(query) = &mut self.query
+            && let Ok(Some(address)) = query.await
+        {
+            self.address = Some(address);
+        }
+        self.query = None;
+    }
+}
+
 impl Dialer {
     pub fn new(node: Name, resolve_address: Arc<AddressResolver>) -> Self {
         let cache = AddressCache { address: None, query: None, next_query_time: Instant::now() };
@@ -68,14 +81,12 @@ impl Dialer {
     /// Waits for the resolver only if no address is cached.
     async fn get_address(&self) -> Option<String> {
         let cache = &mut *self.cache.lock().await;
+        if cache.query.as_ref().is_some_and(AbortOnDropHandle::is_finished) {
+            cache.finish_query().await;
+        }
         if cache.address.is_none() {
             self.start_query(cache);
-        }
-        let query = cache.query.take_if(|task| cache.address.is_none() || task.is_finished());
-        if let Some(query) = query
-            && let Ok(Some(address)) = query.await
-        {
-            cache.address = Some(address);
+            cache.finish_query().await;
         }
         cache.address.clone()
     }
@@ -91,4 +102,40 @@ pub(crate) async fn limit_duration<T>(
     operation: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     timeout(duration, operation).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const ADDRESS: &str = "node.invalid:1";
+    const QUERY_DURATION: Duration = Duration::from_millis(10);
+
+    fn create_dialer(is_first_query_failing: bool) -> Dialer {
+        let is_failing = AtomicBool::new(is_first_query_failing);
+        let resolve_address = move |_| {
+            let address = (!is_failing.swap(false, Relaxed)).then(|| ADDRESS.to_owned());
+            sleep(QUERY_DURATION).map(|()| address).boxed()
+        };
+        Dialer::new("node-0".parse().unwrap(), Arc::new(resolve_address))
+    }
+
+    #[tokio::test]
+    async fn cancelled_caller_does_not_abort_the_address_query() {
+        let dialer = create_dialer(false);
+        assert_eq!(dialer.get_address().now_or_never(), None);
+        assert_eq!(dialer.get_address().await.as_deref(), Some(ADDRESS));
+    }
+
+    #[tokio::test]
+    async fn earlier_failure_of_a_background_query_fails_no_connect() {
+        let dialer = create_dialer(true);
+        dialer.refresh_address();
+        sleep(2 * RESOLVE_INTERVAL).await;
+        assert_eq!(dialer.get_address().await.as_deref(), Some(ADDRESS));
+    }
 }

@@ -71,6 +71,26 @@ fn risk_depends_on_the_remaining_replicas_and_on_a_restart_of_etcd() {
 }
 
 #[test]
+fn registered_node_that_the_owner_has_not_reached_does_not_count_as_lost() {
+    let table = [(WriteQuorum::Majority, OneRollback), (WriteQuorum::All, RollbackOfAllRemaining)];
+    for (quorum, risk) in table {
+        let mut fleet = cut_power(&["node-0-0"]);
+        fleet.view.gateways.values_mut().for_each(|gateway| gateway.incarnation.0 -= 1);
+        let record = fleet.edit_record();
+        record.membership.epoch += 1;
+        record.membership.head.as_mut().unwrap().quorum = quorum;
+        record.status.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
+        let report = &mut record.status.report.replicas[1];
+        (report.state, report.incarnation) = (ReplicaState::Offline, None);
+        let plan = proceed_without(&mut fleet, &["node-0-0"]);
+        assert_eq!((plan.status.outcome, &plan.risks[..]), (Pending, &[risk][..]), "{quorum}");
+        assert_eq!(plan.status.reason, "its owner has not reached node-1-0");
+        let waived_nodes = fleet.get_record().list_waived_nodes(Some(fleet.view.continuity));
+        assert_eq!(Vec::from_iter(waived_nodes.clone()), parse_names(&["node-0-0"]));
+    }
+}
+
+#[test]
 fn cleanly_released_volume_waits_only_after_a_restart_of_etcd() {
     let mut fleet = cut_power(&["node-0-0"]);
     let record = fleet.edit_record();
