@@ -113,7 +113,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "1 certificate(s) expire within 60 days. Run `mirrorvol credentials renew`."
+              summary: "1 certificate(s) expire within 60 days. Run `mirrorvol credentials renew --dir DIR`."
   - interval: 1m
     input_series:
       - series: mirrorvol_etcd_alarms
@@ -331,3 +331,27 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "1 node(s) are much slower than their peers. Run `mirrorvol node list`."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_stalled_volumes
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolRequestsStalled, eval_time: 30m }
+      - alertname: MirrorvolRequestsStalled
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The requests of 2 volume(s) hang. Run `mirrorvol cluster status`."
+  - interval: 1m
+    input_series:
+      - series: mirrorvol_down_gateways_with_attachments
+        values: 0x29 2x90
+    alert_rule_test:
+      - { alertname: MirrorvolGatewayDown, eval_time: 30m }
+      - alertname: MirrorvolGatewayDown
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 gateway(s) with attached guests are down. Run `mirrorvol cluster status`."

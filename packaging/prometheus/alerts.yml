@@ -14,6 +14,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volume(s) have too few replicas to accept writes."
+      - alert: MirrorvolRequestsStalled
+        expr: max(mirrorvol_stalled_volumes) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The requests of {{ $value }} volume(s) hang. Run `mirrorvol cluster status`."
+      - alert: MirrorvolGatewayDown
+        expr: max(mirrorvol_down_gateways_with_attachments) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} gateway(s) with attached guests are down. Run `mirrorvol cluster status`."
       - alert: MirrorvolVolumesDegraded
         expr: max(mirrorvol_volumes{state="degraded"}) > 0
         for: 45m
@@ -51,7 +63,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} certificate(s) expire within 60 days. Run `mirrorvol credentials renew`."
+          summary: "{{ $value }} certificate(s) expire within 60 days. Run `mirrorvol credentials renew --dir DIR`."
       - alert: MirrorvolEtcdAlarm
         expr: max(mirrorvol_etcd_alarms) > 0
         labels: { severity: critical }

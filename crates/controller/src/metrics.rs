@@ -113,7 +113,18 @@ impl Collector for FleetGauges {
         let lost_counts = records.map(|record| record.status.lost_blocks.block_count);
         let corrupt_count = lost_counts.clone().filter(|&count| count > 0).count();
         let orphans: std::collections::HashSet<_> = view.orphans.values().flatten().collect();
+        let down_gateways = cluster.daemons.iter().filter(|it| !it.is_up && it.has_attachments());
         for (name, help, value) in [
+            (
+                "down_gateways_with_attachments",
+                "Gateways with attached clients that are down or cut off from etcd",
+                down_gateways.count() as u64,
+            ),
+            (
+                "stalled_volumes",
+                "Volumes with a request that is unanswered after 1 s",
+                cluster.gateways.iter().map(|it| it.stalled_volume_count).sum(),
+            ),
             (
                 "quarantined_volumes",
                 "Volumes with a quarantined replica",

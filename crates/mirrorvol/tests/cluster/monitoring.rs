@@ -121,30 +121,49 @@ fn event_history_explains_an_outage_and_outlasts_the_volume() {
     });
 }
 
-/// Known issue: only `cluster status` reports it, and its warning is no metric.
+/// Returns the controller's series that are positive, and that a critical rule compares with 0.
+fn list_critical_series(cluster: &TestCluster) -> Vec<String> {
+    let metrics = cluster.get_process("controller-0").scrape_metrics().unwrap();
+    let rule_pattern = r"expr: max\((\S+)\) > 0\s+(for: \w+\s+)?labels: \{ severity: critical";
+    let rules = Vec::from_iter(Regex::new(rule_pattern).unwrap().captures_iter(ALERT_RULES));
+    let samples = metrics.lines().filter_map(|line| line.rsplit_once(' '));
+    samples
+        .filter(|&(series, value)| value != "0" && rules.iter().any(|rule| &rule[1] == series))
+        .map(|(series, _)| series.to_owned())
+        .collect()
+}
+
+fn wait_for_critical_series(cluster: &TestCluster, expected: Option<&str>) {
+    wait_until(&format!("a critical alert has the series {expected:?}"), || {
+        let actual = list_critical_series(cluster);
+        let is_expected = expected.map_or(actual.is_empty(), |it| actual.contains(&it.into()));
+        is_expected.then_some(()).ok_or(actual)
+    });
+}
+
 #[test]
-#[should_panic(expected = "no critical alert covers the dead gateway")]
 fn dead_gateway_with_a_guest_raises_a_critical_alert() {
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", MIB);
     let (_, uri) = cluster.create_attachment("vm", "gateway-0", &[]);
     wait_until("the socket serves", || cluster.try_attach_uri(&uri, "vm")).write(0..MIB);
     cluster.kill(&["gateway-0"]);
-    cluster.wait_for_cluster("warns of the gateway", |status| {
-        status.warnings.iter().any(|it| it.contains("Gateways with attached clients that are down"))
+    wait_for_critical_series(&cluster, Some("mirrorvol_down_gateways_with_attachments"));
+    cluster.run(&["gateway", "evacuate", "gateway-0", "--yes"]);
+    wait_for_critical_series(&cluster, None);
+}
+
+#[test]
+fn stalled_request_raises_a_critical_alert() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    let disk = cluster.attach("vm");
+    disk.write(0..MIB);
+    cluster.pause(&["node"]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| disk.write(0..MIB));
+        wait_for_critical_series(&cluster, Some("mirrorvol_stalled_volumes"));
+        cluster.resume(&["node"]);
     });
-    let metrics = wait_until("the volume counts as healthy", || {
-        let metrics = cluster.get_process("controller-0").scrape_metrics().unwrap();
-        let is_healthy = metrics.contains("mirrorvol_volumes{state=\"healthy\"} 1");
-        if is_healthy { Ok(metrics) } else { Err(metrics) }
-    });
-    let rule_pattern = r"expr: max\((\S+)\) > 0\s+(for: \w+\s+)?labels: \{ severity: critical";
-    let critical_series =
-        Vec::from_iter(Regex::new(rule_pattern).unwrap().captures_iter(ALERT_RULES));
-    assert!(!critical_series.is_empty());
-    let is_firing =
-        metrics.lines().filter_map(|line| line.rsplit_once(' ')).any(|(series, value)| {
-            critical_series.iter().any(|rule| &rule[1] == series) && value != "0"
-        });
-    assert!(is_firing, "no critical alert covers the dead gateway");
+    wait_for_critical_series(&cluster, None);
 }
