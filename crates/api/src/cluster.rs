@@ -41,6 +41,9 @@ pub struct ClusterStatus {
     pub awaited: Vec<AwaitedMachine>,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
+    /// Those of `warnings` that affect no volume.
+    #[serde(default)]
+    pub advisories: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -230,10 +230,14 @@ impl WatchedState {
         self.node_registrations.values().filter_map(|node| node.latency_target_micros).min()
     }
 
-    /// Returns the disk of the node's last registration, also if the node is down.
-    pub fn find_disk_id(&self, node: &Name) -> Option<DiskId> {
+    /// Returns it also if the node is down.
+    pub fn find_last_registration(&self, node: &Name) -> Option<&NodeRegistration> {
         let recorded = self.node_records.get(node).map(|record| &record.last_registration);
-        Some(self.node_registrations.get(node).or(recorded)?.disk_id)
+        self.node_registrations.get(node).or(recorded)
+    }
+
+    pub fn find_disk_id(&self, node: &Name) -> Option<DiskId> {
+        Some(self.find_last_registration(node)?.disk_id)
     }
 
     pub fn get_position(&self) -> ViewPosition {

@@ -90,8 +90,9 @@ async function downloadBackup(volume, snapshot, since) {
       URL.revokeObjectURL(href);
     }
   } catch (error) {
+    const command = `mirrorvol backup export ${volume.name}@${snapshot}${since && ` --since ${since}`} --output FILE`;
     throw new Error(
-      `The download has failed (${error}). \`mirrorvol backup export\` resumes a stream, or names the cause.`,
+      `The download has failed (${error}). \`${command}\` resumes a stream, or names the cause.`,
       { cause: error },
     );
   }

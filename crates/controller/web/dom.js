@@ -106,6 +106,14 @@ export function createNotice(message) {
   return createMessage("p", { class: "notice" }, message);
 }
 
+/**
+ * Returns a notice that reports no fault.
+ * @param {string} message
+ */
+export function createAdvisory(message) {
+  return createMessage("p", { class: "notice advisory" }, message);
+}
+
 /** @param {string} text */
 export function createMutedText(text) {
   return createElement("span", { class: "muted" }, text);

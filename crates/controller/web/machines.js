@@ -14,6 +14,24 @@ function createFilterLink(key, name) {
   return createElement("a", { href: buildFragment(key, name) }, name);
 }
 
+/** @type {Set<string>} */
+let downGateways = new Set();
+
+/** @param {ClusterStatus["daemons"]} daemons */
+export function setDaemons(daemons) {
+  const down = daemons.filter(({ role, is_up }) => role === "gateway" && !is_up);
+  downGateways = new Set(down.map(({ name }) => name));
+}
+
+/**
+ * Returns nothing unless one of `attachments` is on a gateway that is down.
+ * @param {AttachmentStatus[]} attachments
+ */
+export function createDownGatewayBadge(attachments) {
+  const isDown = attachments.some(({ gateway }) => downGateways.has(gateway));
+  return isDown && createBadge("down", "gateway down");
+}
+
 /** @param {ClusterStatus} cluster */
 export function renderDaemonTable({ daemons, gateways, elected_controller }) {
   const loads = new Map(gateways.map((gateway) => [gateway.name, gateway]));

@@ -3,8 +3,13 @@
 import { UnauthorizedError, fetchJson, hasToken, setToken } from "./api.js";
 import { installBackupActions } from "./backups.js";
 import { trackDataAge } from "./data-age.js";
-import { createElement, createNotice, getElement, updateContent } from "./dom.js";
-import { installNodeActions, renderDaemonTable, renderSelectedNodes } from "./machines.js";
+import { createAdvisory, createElement, createNotice, getElement, updateContent } from "./dom.js";
+import {
+  installNodeActions,
+  renderDaemonTable,
+  renderSelectedNodes,
+  setDaemons,
+} from "./machines.js";
 import { describeFormat, renderAwaitedMachines, renderOverview } from "./overview.js";
 import { renderRackMap } from "./rack-map.js";
 import { buildFragment, getOpenVolume, getSelected } from "./selection.js";
@@ -84,7 +89,12 @@ function showDashboard([cluster, nodes, volumes]) {
   updateContent("controller", [
     `elected controller: ${cluster.elected_controller ?? "none"}, ${describeFormat(cluster.upgrade)}`,
   ]);
-  updateContent("warnings", cluster.warnings.map(createNotice));
+  const faults = cluster.warnings.filter((warning) => !cluster.advisories.includes(warning));
+  updateContent("warnings", [
+    ...faults.map(createNotice),
+    ...cluster.advisories.map(createAdvisory),
+  ]);
+  setDaemons(cluster.daemons);
   updateContent("awaited", renderAwaitedMachines(cluster.awaited));
   updateContent("overview", renderOverview(cluster));
   updateContent("rack-map", renderRackMap(nodes));

@@ -62,6 +62,7 @@ interface ClusterStatus {
   };
   awaited: { name: string; kind: string; rack: string | null; volume_count: number }[];
   warnings: string[];
+  advisories: string[];
 }
 
 interface NodeStatus {

@@ -13,6 +13,7 @@ import {
 } from "./dom.js";
 import { formatBytes, formatLatency, formatNumber, formatSeconds } from "./format.js";
 import { createLineageGraph } from "./lineage-graph.js";
+import { createDownGatewayBadge } from "./machines.js";
 import { createResyncBar, createVolumeBadges } from "./volume-table.js";
 
 /** @typedef {import("./api.js").VolumeClient} VolumeClient */
@@ -38,12 +39,26 @@ function createTitledTable(title, header, rows) {
 
 /** @param {AttachmentStatus[]} attachments */
 function listAttachmentRows(attachments) {
-  return attachments.map(({ id, gateway, client, is_read_only, uri }) => [
-    createElement("code", {}, id),
-    gateway,
-    client,
-    is_read_only ? "read-only" : "read-write",
-    uri !== null && createElement("code", {}, uri),
+  // The list is oldest first, and only a migration has writers on two gateways.
+  const writers = attachments.filter(({ is_read_only }) => !is_read_only);
+  const [source, destination] = new Set(writers.map(({ gateway }) => gateway));
+  /** @param {AttachmentStatus} attachment */
+  const describeAccess = ({ gateway, is_read_only }) => {
+    if (is_read_only) return "read-only";
+    if (destination === undefined) return "read-write";
+    return `read-write, migration's ${gateway === source ? "source" : "destination"}`;
+  };
+  return attachments.map((attachment) => [
+    createElement("code", {}, attachment.id),
+    createElement(
+      "div",
+      { class: "badges" },
+      attachment.gateway,
+      createDownGatewayBadge([attachment]),
+    ),
+    attachment.client,
+    describeAccess(attachment),
+    attachment.uri !== null && createElement("code", {}, attachment.uri),
   ]);
 }
 

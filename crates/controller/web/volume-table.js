@@ -9,6 +9,7 @@ import {
   createTable,
 } from "./dom.js";
 import { formatBytes, formatCount, formatNumber, formatState } from "./format.js";
+import { createDownGatewayBadge } from "./machines.js";
 import { buildFragment, getSelected } from "./selection.js";
 import { createVolumeCheckbox } from "./snapshots.js";
 
@@ -106,13 +107,26 @@ export function createVolumeBadges(volume) {
       createBadge("lost_blocks", formatCount(snapshotCount, "unreadable snapshot")),
     volume.discarded_writes.length > 0 && createBadge("discarded_writes"),
     isQuarantined && createBadge("quarantined"),
+    createDownGatewayBadge(volume.attachments),
+    volume.revert && createRevertBadge(volume.revert),
   ].filter(Boolean);
   const badges =
-    volume.state === "healthy" && volume.needs_attention
+    volume.state === "healthy" && (volume.needs_attention || faults.length > 0)
       ? faults
       : [createBadge(volume.state), ...faults];
   if (badges.length === 0) badges.push(createBadge("degraded", "needs attention"));
   return createElement("div", { class: "badges" }, ...badges);
+}
+
+/**
+ * Returns nothing once the volume accepts clients again.
+ * @param {RevertStatus} revert
+ */
+function createRevertBadge({ is_import, state }) {
+  if (state === "blocked")
+    return createBadge("failing", `${is_import ? "import" : "revert"} blocked`);
+  const isRunning = ["starting", "importing", "reverting"].includes(state);
+  return isRunning && createBadge("copying", is_import ? "importing" : "reverting");
 }
 
 /** @param {ReplicaStatus} replica */

@@ -10,7 +10,11 @@ use mirrorvol_core::id::Name;
 use tokio::{net::lookup_host, time::timeout};
 use tonic::transport::Uri;
 
+use crate::NodeRegistration;
+
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// `PROC_UTS_INIT_INO` of Linux.
+const INITIAL_UTS_NAMESPACE_INODE: u64 = 0xEFFF_FFFE;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Host {
@@ -26,12 +30,46 @@ impl Host {
         node: &Name,
         etcd_endpoints: &[String],
     ) -> Self {
+        let uts_inode = rustix::fs::stat("/proc/self/ns/uts").ok().map(|status| status.st_ino);
+        Self::detect_in_namespace(configured_name, node, etcd_endpoints, uts_inode).await
+    }
+
+    async fn detect_in_namespace(
+        configured_name: Option<Name>,
+        node: &Name,
+        etcd_endpoints: &[String],
+        uts_inode: Option<u64>,
+    ) -> Self {
+        // A container has neither the name nor the addresses of its machine.
+        let is_machine_unknown =
+            configured_name.is_none() && uts_inode != Some(INITIAL_UTS_NAMESPACE_INODE);
         let name = configured_name
             .or_else(|| parse_host_name(rustix::system::uname().nodename().to_str().ok()?))
             .unwrap_or_else(|| node.clone());
-        let may_run_etcd = may_run_etcd(etcd_endpoints, &name, is_address_local).await;
+        let may_run_etcd =
+            is_machine_unknown || may_run_etcd(etcd_endpoints, &name, is_address_local).await;
         Self { name, may_run_etcd }
     }
+}
+
+impl NodeRegistration {
+    /// Returns whether the etcd `endpoint` names this node's host, or the host of its address.
+    pub fn is_on_machine_of(&self, endpoint: &str) -> bool {
+        parse_address_host(endpoint).is_some_and(|endpoint_host| {
+            self.host.as_ref().is_some_and(|host| is_host_named(&endpoint_host, &host.name))
+                || parse_address_host(&self.address) == Some(endpoint_host)
+        })
+    }
+}
+
+/// Returns the host of the URL or `HOST:PORT` in `address`.
+fn parse_address_host(address: &str) -> Option<String> {
+    Some(address.parse::<Uri>().ok()?.host()?.trim_matches(['[', ']']).into())
+}
+
+/// Returns whether `address_host` is the name of `host`, with or without a domain.
+fn is_host_named(address_host: &str, host: &Name) -> bool {
+    address_host == host.as_str() || parse_host_name(address_host).as_ref() == Some(host)
 }
 
 /// Returns the first label of `text`, unless that is invalid or identifies no machine.
@@ -50,10 +88,9 @@ async fn is_endpoint_local(
     host: &Name,
     is_local: fn(SocketAddr) -> bool,
 ) -> Option<bool> {
-    let uri: Uri = endpoint.parse().ok()?;
-    let endpoint_host = uri.host()?.trim_matches(['[', ']']);
+    let endpoint_host = parse_address_host(endpoint)?;
     // A node in a container lacks the addresses of its machine.
-    if endpoint_host == host.as_str() || parse_host_name(endpoint_host).as_ref() == Some(host) {
+    if is_host_named(&endpoint_host, host) {
         return Some(true);
     }
     let mut addresses =
@@ -76,6 +113,20 @@ mod tests {
         assert_eq!(parse_host_name("m5.example.com").unwrap().as_str(), "m5");
         for text in ["localhost", "localhost.localdomain", "(none)", ""] {
             assert_eq!(parse_host_name(text), None, "{text}");
+        }
+    }
+
+    #[tokio::test]
+    async fn container_excludes_etcd_only_with_the_name_of_its_machine() {
+        let (endpoints, node) = (["https://192.0.2.1:2379".into()], "node".parse().unwrap());
+        for (host, uts_inode, expected) in [
+            (None, Some(INITIAL_UTS_NAMESPACE_INODE), false),
+            (None, Some(0xF000_0100), true),
+            (None, None, true),
+            ("m5".parse().ok(), Some(0xF000_0100), false),
+        ] {
+            let actual = Host::detect_in_namespace(host, &node, &endpoints, uts_inode).await;
+            assert_eq!(actual.may_run_etcd, expected, "uts_inode={uts_inode:?}");
         }
     }
 

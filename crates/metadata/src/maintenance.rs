@@ -30,6 +30,8 @@ const SURVEY_GRACE_PERIOD: Duration = Duration::from_secs(2);
 pub struct EtcdHealth {
     /// The number of configured endpoints.
     pub member_count: usize,
+    /// The endpoints that answer.
+    reachable_members: Vec<String>,
     /// The endpoints that do not answer, or have no leader.
     pub unreachable_members: Vec<String>,
     /// The reason for each of `unreachable_members` that is revoked or in a separate etcd cluster.
@@ -47,7 +49,12 @@ pub struct EtcdHealth {
 impl EtcdHealth {
     /// Returns the fault for which etcd might take no writes after one more machine stops. Each of
     /// `earlier_requests` is a maintenance that may yet stop one further member.
-    pub fn find_stop_blocker(&self, earlier_requests: &[Name]) -> Option<String> {
+    /// `is_stopped` returns whether an endpoint is known to be on a machine that is to stop.
+    pub fn find_stop_blocker(
+        &self,
+        earlier_requests: &[Name],
+        is_stopped: impl Fn(&String) -> bool,
+    ) -> Option<String> {
         if let Some(alarm) = self.alarms.first() {
             return Some(format!(
                 "etcd has raised the alarm {alarm}, so no replica can be ejected"
@@ -57,7 +64,10 @@ impl EtcdHealth {
             return Some(format!("a write to etcd failed ({error}), so no replica can be ejected"));
         }
         let absent_count = self.unreachable_members.len();
-        let is_quorum_at_risk = |lost_count| 2 * (lost_count + 1) >= self.member_count;
+        let is_own_member_absent = self.unreachable_members.iter().any(&is_stopped)
+            && !self.reachable_members.iter().any(&is_stopped);
+        let stopped_count = usize::from(!is_own_member_absent);
+        let is_quorum_at_risk = |lost_count| 2 * (lost_count + stopped_count) >= self.member_count;
         if absent_count > 0 && is_quorum_at_risk(absent_count) {
             let cause = if self.refusals.is_empty() { "does not answer" } else { "is not usable" };
             return Some(format!(
@@ -98,13 +108,6 @@ impl EtcdHealth {
                 format!("The etcd member at {endpoint} does not answer. Start or reconnect it.")
             }
         };
-        let describe_version = |version: &String| {
-            Some(format!(
-                "etcd {version} can answer reads with old data. mirrorvol does not rely on those \
-                 reads, but etcdctl does; upgrade to etcd {} or later.",
-                find_fixed_release(version)?
-            ))
-        };
         self.alarms
             .iter()
             .map(describe_alarm)
@@ -114,7 +117,18 @@ impl EtcdHealth {
                     .iter()
                     .map(|it| format!("etcd is degraded: {it}. {}.", it.get_remedy())),
             )
-            .chain(self.versions.iter().filter_map(describe_version))
+            .chain(self.list_advisories())
+    }
+
+    /// Returns those of `list_warnings` that affect no volume.
+    pub fn list_advisories(&self) -> impl Iterator<Item = String> {
+        self.versions.iter().filter_map(|version| {
+            Some(format!(
+                "etcd {version} can answer reads with old data. mirrorvol does not rely on those \
+                 reads, but etcdctl does; upgrade to etcd {} or later.",
+                find_fixed_release(version)?
+            ))
+        })
     }
 }
 
@@ -136,7 +150,11 @@ impl Client {
         answers.sort_by_key(|answer| answer.member_index);
         let is_silent =
             |&(index, _): &(usize, _)| answers.iter().all(|it| it.member_index != index);
-        let silent_members = self.transport.iter_endpoints().enumerate().filter(is_silent);
+        let (silent_members, reachable_members): (Vec<_>, Vec<_>) =
+            self.transport.iter_endpoints().enumerate().partition(is_silent);
+        let list_endpoints = |members: Vec<(_, &String)>| {
+            members.into_iter().map(|(_, endpoint)| endpoint.clone()).collect()
+        };
         let errors = answers.iter().flat_map(|answer| &answer.status.errors);
         let find_refusal = |(index, endpoint): (usize, &String)| {
             Some((endpoint.clone(), self.transport.find_refusal(index)?))
@@ -157,7 +175,8 @@ impl Client {
                 .collect(),
             member_count,
             versions: answers.iter().map(|answer| answer.status.version.clone()).collect(),
-            unreachable_members: silent_members.map(|(_, endpoint)| endpoint.clone()).collect(),
+            reachable_members: list_endpoints(reachable_members),
+            unreachable_members: list_endpoints(silent_members),
             alarms: errors
                 .filter_map(|error| Some(error.split_once("alarm:")?.1.trim().into()))
                 .collect(),

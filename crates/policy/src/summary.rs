@@ -202,6 +202,7 @@ pub fn summarize_cluster(view: &View, rates: ResyncRates) -> ClusterStatus {
         write_p99_micros: view.gateways.values().filter_map(|entry| entry.write_p99_micros).max(),
         awaited,
         warnings,
+        advisories: Vec::new(),
         racks,
     }
 }

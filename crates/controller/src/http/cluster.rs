@@ -60,6 +60,7 @@ async fn get_cluster(State(context): State<Arc<Context>>) -> Json<ClusterStatus>
     let planned_count = count_planned_moves(&state.view, context.policy.overcommit_ratio);
     status.moves = state.move_meter.summarize_moves(planned_count, context.watcher.get_time());
     status.warnings.splice(..0, state.etcd_health.list_warnings());
+    status.advisories.extend(state.etcd_health.list_advisories());
     status.warnings.extend(state.certificate_warning.clone());
     let latency_target_micros = state.find_latency_target_micros();
     describe_versions(&context, &state, &mut status);

@@ -60,8 +60,11 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
         context.metadata.probe_etcd_health()
     );
     context.refresh_view().await?;
-    let view = &context.watcher.read_state().view;
+    let state = context.watcher.read_state();
+    let view = &state.view;
     let nodes = list_target_nodes(view, target)?;
+    let machines = Vec::from_iter(nodes.iter().filter_map(|it| state.find_last_registration(it)));
+    let is_stopped = |endpoint: &String| machines.iter().any(|it| it.is_on_machine_of(endpoint));
     queue.extend_requests(|target| view.find_target_nodes(target));
     let is_silent = |node: &Name| {
         incarnations.get(node) != view.find_live_process(node).map(|process| &process.incarnation)
@@ -77,7 +80,7 @@ async fn assess_stop(context: &Context, target: &Name) -> Reply<StopSafety> {
     safety.last_copy_volumes.extend(unrecorded_volumes.first().cloned());
     let etcd_blocker = maintenance::explain_unknown_replicas(view)
         .or_else(|| explain_unrecorded_volumes(&unrecorded_volumes))
-        .or_else(|| etcd_health.find_stop_blocker(&earlier_requests));
+        .or_else(|| etcd_health.find_stop_blocker(&earlier_requests, is_stopped));
     let is_safe_to_stop = safety.is_safe_to_stop && etcd_blocker.is_none();
     Ok(Json(StopSafety { is_safe_to_stop, etcd_blocker, other_requests, ..safety }))
 }

@@ -23,10 +23,9 @@ async function runUnderLoad(action) {
   await load;
 }
 
-/** The warning of an old etcd release depends on the installed one. */
+/** The advisory on an old etcd release depends on the installed one. */
 function waitForNoFaultWarning() {
-  const warnings = page.locator("#warnings .notice", { hasNotText: "upgrade to etcd" });
-  return warnings.first().waitFor({ state: "detached" });
+  return page.locator("#warnings .notice:not(.advisory)").first().waitFor({ state: "detached" });
 }
 
 test("a dead etcd member and a dead gateway are named", async () => {
@@ -38,7 +37,7 @@ test("a dead etcd member and a dead gateway are named", async () => {
     await waitForText("#warnings", /that are down.*: gateway-0/);
     await waitForText(LOAD_PANEL, "No gateway");
     await page.getByRole("link", { name: "vm-1" }).click();
-    await waitForText("#volume-status", /Attachments.*gateway-0process \d+read-write/);
+    await waitForText("#volume-status", /Attachments.*gateway-0gateway downprocess \d+read-write/);
   });
   await runLocalCommand("start", "gateway-0");
   await waitForNoFaultWarning();
@@ -116,6 +115,33 @@ test("a volume with a fault is not shown as healthy", async () => {
   await waitForText("#volume-table", "needs attention");
   const states = await page.locator("#volume-table td:nth-child(2)").allTextContents();
   assert.deepEqual(states, ["1 unreadable snapshot", "needs attention", "healthy"]);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a reverting volume is not shown as healthy", async () => {
+  const states = ["reverting", "blocked", "completed"];
+  await page.route("**/v1/volumes?*", async (route) => {
+    const response = await route.fetch();
+    /** @type {VolumeStatus[]} */
+    const volumes = await response.json();
+    const json = volumes.map((it, index) => ({ ...it, revert: { state: states[index] } }));
+    await route.fulfill({ response, json });
+  });
+  await waitForText("#volume-table", "reverting");
+  const actual = await page.locator("#volume-table td:nth-child(2)").allTextContents();
+  assert.deepEqual(actual, ["reverting", "revert blocked", "healthy"]);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("writers on two gateways are shown as a migration", async () => {
+  await page.route("**/v1/volumes/vm-3?*", async (route) => {
+    const response = await route.fetch();
+    const writer = { id: "1", client: "user 0", is_read_only: false, uri: null };
+    const attachments = ["gateway-0", "gateway-1"].map((gateway) => ({ ...writer, gateway }));
+    await route.fulfill({ response, json: { ...(await response.json()), attachments } });
+  });
+  await page.getByRole("link", { name: "vm-3" }).click();
+  await waitForText("#volume-status", /gateway-0.*migration's source.*gateway-1.*destination/);
   await page.unrouteAll({ behavior: "wait" });
 });
 

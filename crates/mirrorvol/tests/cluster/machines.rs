@@ -51,6 +51,34 @@ fn host_is_one_target_of_maintenance_drain_and_status() {
 }
 
 #[test]
+fn rack_that_is_down_with_its_etcd_member_is_safe_to_stop() {
+    let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
+    // `localhost` is the machine of etcd-0 and node-0-0, and 127.0.0.1 that of the others.
+    let rename_host = |address: &str| address.replace("127.0.0.1", "localhost");
+    cluster.stop(&["node-0-0", "controller-0"]);
+    cluster.edit_config("node-0-0", |config| {
+        let address = rename_host(config["listen_address"].as_str().unwrap());
+        config.insert("advertised_address".into(), address.into());
+    });
+    cluster.edit_config("controller-0", |config| {
+        let endpoint = &mut config["etcd_endpoints"][0];
+        *endpoint = rename_host(endpoint.as_str().unwrap()).into();
+    });
+    cluster.start_processes(&["node-0-0", "controller-0"]);
+    let wait_for_approval = |action| {
+        let arguments = ["node", "maintenance", action, "rack-0"];
+        wait_until("the stop is approved", || cluster.run_command(&arguments));
+    };
+    wait_for_approval("check");
+    cluster.kill(&["rack-0", "etcd-0"]);
+    wait_until("the stop of another rack is refused", || {
+        let message = cluster.run_failing(&["node", "maintenance", "check", "rack-1"]);
+        message.contains("would end etcd's quorum").then_some(()).ok_or(message)
+    });
+    wait_for_approval("start");
+}
+
+#[test]
 fn daemon_that_is_down_is_listed_until_it_is_removed() {
     let topology = Topology { gateways: 2, ..Topology::default() };
     let cluster = TestCluster::start_with_options(topology, &["--controllers=2"]);
