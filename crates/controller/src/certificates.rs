@@ -29,7 +29,7 @@ fn describe_expiries(daemons: &[DaemonCertificate], now_seconds: i64) -> Option<
     let first = expiring.clone().min_by_key(count_days)?;
     Some(format!(
         "The certificate of {} expires in {} days, and {} others within {WARNING_DAYS}. Run \
-         `mirrorvol credentials renew`, and install the new files.",
+         `mirrorvol credentials renew --dir DIR`, and install the new files.",
         first.subject,
         count_days(&first),
         expiring.count() - 1

@@ -10,6 +10,8 @@ pub enum Error {
     InvalidEndpoint(String),
     #[error("etcd_endpoints is empty: list the https://HOST:PORT of every etcd member")]
     NoEndpoints,
+    #[error("etcd_endpoints has {0:?} twice: list every etcd member exactly once")]
+    RepeatedEndpoint(String),
     /// A write that fails in this way may have happened, or may still happen.
     #[error("etcd is unavailable ({0}); check that a majority of its members is running")]
     Unavailable(String),

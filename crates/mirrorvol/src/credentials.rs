@@ -9,11 +9,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use mirrorvol_core::id::Name;
 use mirrorvol_wire::{
     Role,
-    credentials::{CredentialsTree, DEFAULT_VALIDITY},
+    credentials::{CredentialsError, CredentialsTree, DEFAULT_VALIDITY},
 };
 
 use crate::cli::{
@@ -186,19 +186,35 @@ pub async fn run_command(global: GlobalOptions, command: Command) -> Result<()> 
         }
     };
     let count = directories.len();
-    // A lost key of the authority can no longer sign for a cluster that trusts it.
-    let directories =
-        [directories, vec![CredentialsTree::open(&root)?.get_authority_directory()]].concat();
-    for path in list_paths_to_sync(&directories, existing_ancestor)? {
-        let result = File::open(&path).and_then(|file| file.sync_all());
-        result.with_context(|| format!("cannot sync {path:?}"))?;
-    }
+    sync_tree(&root, directories, existing_ancestor)?;
     if !is_revocation {
         writeln!(
             stdout(),
             "Issued {count} credentials directories as {dir}/ROLE/NAME. Copy each one to its \
              machine, and keep {dir}/authority secret."
         )?;
+    }
+    Ok(())
+}
+
+/// Returns the command line that runs `mirrorvol credentials` with `arguments` on `tree`.
+pub fn format_command(tree: &CredentialsTree, arguments: &str) -> String {
+    let root = tree.get_root().to_string_lossy();
+    let root = shlex::try_quote(&root).unwrap_or("DIR".into());
+    format!("mirrorvol credentials {arguments} --dir {root}")
+}
+
+/// Makes `directories` and the authority of the tree at `root` durable.
+pub fn sync_tree(
+    root: &Path,
+    mut directories: Vec<PathBuf>,
+    existing_ancestor: &Path,
+) -> Result<()> {
+    // A lost key of the authority can no longer sign for a cluster that trusts it.
+    directories.push(CredentialsTree::open(root)?.get_authority_directory());
+    for path in list_paths_to_sync(&directories, existing_ancestor)? {
+        let result = File::open(&path).and_then(|file| file.sync_all());
+        result.with_context(|| format!("cannot sync {path:?}"))?;
     }
     Ok(())
 }
@@ -261,7 +277,14 @@ fn issue_credentials(
     validity: Duration,
 ) -> Result<Vec<PathBuf>> {
     let issue = |(role, Subject { name, hosts }): &(Role, Subject)| {
-        tree.issue_credentials(*role, name, hosts, validity).with_context(|| {
+        let result = match tree.issue_credentials(*role, name, hosts, validity) {
+            Err(CredentialsError::AlreadyExists { .. }) => Err(anyhow!(
+                "it has credentials already; for a machine that replaces it, run `{}`",
+                format_command(tree, &format!("renew {role}/{name}"))
+            )),
+            result => result.map_err(Into::into),
+        };
+        result.with_context(|| {
             format!("stopped at {role} {name} (`mirrorvol credentials issue` can add the rest)")
         })
     };

@@ -17,7 +17,7 @@ use serde_json::Value as Schema;
 use toml::{Table, Value};
 
 use crate::{
-    cli::{parse_duration, parse_size},
+    cli::{parse_duration, parse_rate, parse_size},
     text_file::{read_text_file, truncate_error},
 };
 
@@ -95,7 +95,11 @@ impl Setting {
             anyhow::Ok(match self.kind {
                 Kind::Text | Kind::Path => text.into(),
                 Kind::List => text.split(',').map(str::trim).collect::<Vec<_>>().into(),
-                Kind::Size => i64::try_from(parse_size(text).map_err(anyhow::Error::msg)?)?.into(),
+                Kind::Size => {
+                    let is_rate = self.key.ends_with("_per_second");
+                    let size = if is_rate { parse_rate(text) } else { parse_size(text) };
+                    i64::try_from(size.map_err(anyhow::Error::msg)?)?.into()
+                }
                 Kind::Duration => {
                     let duration = parse_duration(text).map_err(anyhow::Error::msg)?;
                     humantime::format_duration(duration).to_string().into()

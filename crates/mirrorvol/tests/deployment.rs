@@ -205,3 +205,27 @@ fn package_holds_a_working_binary_and_the_files_that_the_guide_uses() {
         assert!(fs::read(root.join(path)).is_ok_and(|bytes| !bytes.is_empty()), "{path}");
     }
 }
+
+#[test]
+fn credentials_of_a_replaced_machine_are_renewed_as_the_refusal_advises() {
+    let directory = TempDir::new().unwrap();
+    let root = directory.path().join("credentials of the cluster");
+    let run_action = |action| {
+        let mut command = Command::new(BINARY);
+        run_command(command.args(["credentials", action, "--node=store-1", "--dir"]).arg(&root))
+    };
+    run_action("create").unwrap();
+    let read_key = || fs::read(root.join("node/store-1/key.pem")).unwrap();
+    let (error, former_key) = (run_action("issue").unwrap_err(), read_key());
+    let advice = error.split('`').find(|part| part.contains("renew")).expect(&error);
+    run_command(Command::new(BINARY).args(&shlex::split(advice).unwrap()[1..])).unwrap();
+    assert_ne!(read_key(), former_key);
+}
+
+#[test]
+fn rate_may_be_written_per_second() {
+    let directory = TempDir::new().unwrap();
+    let text = read_example("node") + "resync_bytes_per_second = '125MB/s'";
+    let config = load_config(directory.path(), "node", &text, &[]).unwrap();
+    assert_eq!(config["resync_bytes_per_second"].as_integer(), Some(125_000_000));
+}

@@ -75,7 +75,7 @@ pub struct Config {
 pub enum ConfigError {
     #[error("listen_address {0} is a wildcard: set advertised_address to this node's HOST:PORT")]
     MissingAdvertisedAddress(SocketAddr),
-    #[error("invalid advertised_address {0:?}: use HOST:PORT")]
+    #[error("invalid advertised_address {0:?}: use the HOST:PORT at which others reach this node")]
     InvalidAdvertisedAddress(String),
     #[error("latency_target and resync_bytes_per_second are both set: remove one")]
     ConflictingPacing,
@@ -109,7 +109,9 @@ impl Config {
         }
         let has_host_and_port = |address: &str| {
             let (host, port) = address.rsplit_once(':').unwrap_or_default();
-            !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
+            let is_wildcard = address.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified());
+            let is_host = !host.is_empty() && !host.contains(['/', ' ']) && !is_wildcard;
+            is_host && port.parse::<u16>().is_ok_and(|port| port != 0)
         };
         match &self.advertised_address {
             Some(address) if !has_host_and_port(address) => {
@@ -176,6 +178,9 @@ mod tests {
         for (extra_keys, expected_text) in [
             ("listen_address = '0.0.0.0:1'", "set advertised_address"),
             ("advertised_address = 'host'", "invalid advertised_address"),
+            ("advertised_address = '0.0.0.0:7810'", "invalid advertised_address"),
+            ("advertised_address = '[::]:7810'", "invalid advertised_address"),
+            ("advertised_address = 'https://store-4:7810'", "invalid advertised_address"),
             ("latency_target = '0s'", "latency_target is 0"),
             ("resync_bytes_per_second = 1", "resync_bytes_per_second is 1"),
             ("latency_target = '1ms'\nresync_bytes_per_second = 9000000", "both set"),

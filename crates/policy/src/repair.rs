@@ -177,8 +177,8 @@ pub fn find_drain_blocker(
         return None;
     } else if !offline.is_empty() {
         &format!(
-            "waits for {}, whose replica is offline and has no replacement; start that node, or add \
-             one",
+            "waits for {}, whose replica is offline and has no replacement; start that node, check \
+             that its address is reachable, or add one",
             join_names(offline.iter().map(|(entry, _)| &entry.node))
         )
     } else {

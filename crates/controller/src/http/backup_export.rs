@@ -83,7 +83,8 @@ impl Source {
                 ErrorCode::SnapshotDamaged,
                 format!(
                     "{volume}@{name} needs a lost block: {error}. Run `mirrorvol volume scrub {volume}`, \
-                     or save the rest with `mirrorvol volume export {volume}@{name} --skip-corrupt-blocks`"
+                     or save the rest with `mirrorvol volume export {volume}@{name} --output FILE \
+                     --skip-corrupt-blocks`"
                 ),
             ),
             _ => Failure::new(ErrorCode::Unavailable, error.to_string()),

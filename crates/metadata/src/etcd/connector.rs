@@ -33,8 +33,8 @@ const MAX_METRICS_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the member's certificate is revoked; run `mirrorvol credentials renew etcd/NAME`, and install \
-     the new files"
+    "the member's certificate is revoked; run `mirrorvol credentials renew --dir DIR etcd/NAME`, \
+    and install the new files"
 )]
 pub struct RevokedMember;
 

@@ -4,8 +4,6 @@
 //! endpoints. At most one part of a split cluster does. Cluster ids cannot show a split: a correct
 //! restore changes them, and restores with the default options give separate clusters the same one.
 
-use std::collections::BTreeSet;
-
 use parking_lot::Mutex;
 
 use super::connections::ConnectionCounts;
@@ -36,7 +34,7 @@ pub struct Membership {
 
 impl Membership {
     pub fn new(endpoints: &[String], connections: ConnectionCounts) -> Self {
-        let endpoint_count = BTreeSet::from_iter(endpoints).len();
+        let endpoint_count = endpoints.len();
         Self { connections, endpoint_count, checks: vec![None; endpoints.len()].into() }
     }
 

@@ -176,6 +176,10 @@ impl Transport {
         if endpoints.is_empty() {
             return Err(Error::NoEndpoints);
         }
+        let mut listed_endpoints = std::collections::BTreeSet::new();
+        if let Some(endpoint) = endpoints.iter().find(|it| !listed_endpoints.insert(*it)) {
+            return Err(Error::RepeatedEndpoint(endpoint.clone()));
+        }
         let terms = Arc::new(TermTracker::new(endpoints.len()));
         let connection_counts = ConnectionCounts::new(endpoints.len());
         let members = endpoints.iter().enumerate().map(|(index, endpoint)| {

@@ -14,8 +14,8 @@ use super::{
     GlobalOptions, client::ApiClient, cluster_file::ClusterFile, format::print_line,
     revocation::renew_list_signature,
 };
+use crate::credentials::format_command;
 
-const CONTINUE_COMMAND: &str = "mirrorvol credentials rotate-authority continue";
 const MAX_LISTED_OBSTACLES: usize = 20;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -41,11 +41,13 @@ pub async fn rotate_authority(
     options: RotateOptions,
     validity: Duration,
 ) -> Result<()> {
+    let continue_command = format_command(tree, "rotate-authority continue");
     match (options.action, tree.get_rotation().map(|rotation| rotation.step)) {
         (Action::Start, None) => {}
-        (Action::Start, Some(_)) => bail!("a rotation is in progress: run `{CONTINUE_COMMAND}`"),
+        (Action::Start, Some(_)) => bail!("a rotation is in progress: run `{continue_command}`"),
         (Action::Continue, None) => {
-            bail!("no rotation is in progress: run `mirrorvol credentials rotate-authority start`")
+            let start_command = format_command(tree, "rotate-authority start");
+            bail!("no rotation is in progress: run `{start_command}`")
         }
         (Action::Continue, Some(step)) => {
             // The command that started `step` may have been interrupted.
@@ -69,8 +71,8 @@ pub async fn rotate_authority(
         ));
     };
     let result = tree.apply_rotation_step(validity);
-    result.with_context(|| format!("the step is incomplete: run `{CONTINUE_COMMAND}`"))?;
-    print_line(&format!("{} Then run `{CONTINUE_COMMAND}`.", describe_step(step)))
+    result.with_context(|| format!("the step is incomplete: run `{continue_command}`"))?;
+    print_line(&format!("{} Then run `{continue_command}`.", describe_step(step)))
 }
 
 fn format_step(step: RotationStep) -> String {
@@ -157,7 +159,8 @@ fn list_obstacles(
         {
             obstacles.push(format!(
                 "{subject} is not registered in etcd: start it, or if it is no longer used, run \
-                 `mirrorvol credentials revoke {subject}`"
+                 `{}`",
+                format_command(tree, &format!("revoke {subject} --yes"))
             ));
         }
     }

@@ -10,7 +10,7 @@ use mirrorvol_core::id::Name;
 use super::{
     Context,
     format::{format_bytes, format_list},
-    parse_duration, parse_size,
+    parse_duration, parse_rate,
 };
 
 #[derive(Args)]
@@ -19,7 +19,7 @@ pub struct LimitOptions {
     #[arg(long, value_name = "COUNT", value_parser = |text: &str| parse_limit(text, "unlimited", parse_count))]
     iops: Option<Limit>,
     /// Bytes per second, such as 100MiB, or "unlimited"
-    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, "unlimited", parse_size))]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, "unlimited", parse_rate))]
     bandwidth: Option<Limit>,
     /// Requests per second while the volume has credits, which it earns below --iops, or "none"
     #[arg(long, value_name = "COUNT", value_parser = |text: &str| parse_limit(text, "none", parse_count))]

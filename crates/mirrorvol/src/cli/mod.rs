@@ -50,7 +50,10 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 
 use self::{client::ApiClient, cluster_file::ClusterFile};
-pub use self::{duration::parse_duration, size::parse_size};
+pub use self::{
+    duration::parse_duration,
+    size::{parse_rate, parse_size},
+};
 
 /// How often a command that waits asks for the status.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

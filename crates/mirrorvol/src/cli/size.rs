@@ -15,6 +15,11 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     })
 }
 
+/// Parses a size per second, such as `125MB` or `125MB/s`.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    parse_size(text.strip_suffix("/s").unwrap_or(text))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -34,6 +39,13 @@ mod tests {
         for (text, expected) in cases {
             assert_eq!(parse_size(text), Ok(expected), "{text}");
         }
+    }
+
+    #[test]
+    fn only_a_rate_may_end_in_per_second() {
+        assert_eq!(["125MB/s", "125MB"].map(parse_rate), [Ok(125_000_000), Ok(125_000_000)]);
+        assert!(parse_rate("100Mb/s").unwrap_err().contains("bits or bytes"));
+        assert!(parse_size("125MB/s").is_err());
     }
 
     #[test]

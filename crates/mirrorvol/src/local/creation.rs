@@ -170,7 +170,9 @@ fn create_cluster(directory: &Path, options: &Options) -> Result<Manifest> {
         let hosts = vec!["127.0.0.1".into(), "localhost".into()];
         (process.role, Subject { name: process.name.clone(), hosts })
     });
-    credentials::create_tree(&directory.join("credentials"), subjects.collect(), DEFAULT_VALIDITY)?;
+    let root = directory.join("credentials");
+    let directories = credentials::create_tree(&root, subjects.collect(), DEFAULT_VALIDITY)?;
+    credentials::sync_tree(&root, directories, directory)?;
     etcd::request_initialization(directory, options.cluster_format.unwrap_or(Format::NEWEST))?;
     manifest.save()?;
     Ok(manifest)

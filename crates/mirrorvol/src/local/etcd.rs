@@ -16,6 +16,7 @@ use mirrorvol_wire::{
     credentials::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, METADATA_CLIENT_HOST_NAME, REVOCATION_FILE,
     },
+    durable_file::replace_file,
 };
 
 use super::manifest::{Manifest, Process};
@@ -106,7 +107,7 @@ pub fn build_command(manifest: &Manifest, member: &Process) -> Result<Command> {
 }
 
 pub fn request_initialization(directory: &Path, format: Format) -> Result<()> {
-    Ok(fs::write(directory.join(INITIALIZATION_REQUEST_FILE), format.to_string())?)
+    Ok(replace_file(&directory.join(INITIALIZATION_REQUEST_FILE), format.to_string().as_bytes())?)
 }
 
 /// Returns once etcd answers, and initializes it if the cluster is new.

@@ -220,6 +220,7 @@ fn step_is_refused_while_a_daemon_is_stopped_or_lacks_its_files() {
     assert_contains(&message, "a rotation is in progress");
     restart_member(&cluster, "etcd-0");
     wait_for_sole_obstacle(&cluster, &format!("{subject} is not registered"));
+    wait_for_sole_obstacle(&cluster, &format!("credentials revoke {subject} --yes --dir /"));
     cluster.start_processes(&[NODE_C]);
     wait_for_sole_obstacle(&cluster, &format!("{subject} does not trust"));
     install_files();

@@ -28,7 +28,9 @@ pub enum TokenError {
          or viewer credentials"
     )]
     Invalid,
-    #[error("the token of {0} has expired; replace it with `mirrorvol credentials renew`")]
+    #[error(
+        "the token of {0} has expired; replace it with `mirrorvol credentials renew --dir DIR`"
+    )]
     Expired(Name),
     #[error("the token of {0} was revoked")]
     Revoked(Name),

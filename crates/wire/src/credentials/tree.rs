@@ -120,6 +120,10 @@ impl CredentialsTree {
         self.root.join(AUTHORITY_DIRECTORY)
     }
 
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
     pub fn get_directory(root: &Path, role: Role, name: &str) -> PathBuf {
         root.join(role.as_str()).join(name)
     }

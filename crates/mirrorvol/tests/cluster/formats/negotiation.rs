@@ -258,6 +258,12 @@ fn checks_name_each_failed_precondition_and_do_not_raise_the_format() {
         let (is_ready, report) = check_daemon(role, name, &[]);
         assert!(is_ready, "{report}");
     }
+    let endpoints = [cluster.read_manifest_field("etcd-0", "address").as_str(); 2]
+        .map(|address| format!("https://{address}"));
+    let (is_ready, report) =
+        check_daemon("node", NODES[0], &["--etcd-endpoints", &endpoints.join(",")]);
+    assert!(!is_ready);
+    assert_contains(&report, "twice: list every etcd member exactly once");
     assert_eq!(read_stored_format(&cluster), "4");
     store_value(&cluster, FORMAT_KEY, b"8");
     let file = cluster.read_manifest_field("gateway-0", "config_file");
