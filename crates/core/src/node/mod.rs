@@ -19,6 +19,7 @@ mod resync;
 mod scheduler;
 mod sessions;
 mod space;
+mod verified_blocks;
 mod verifier;
 
 use std::{collections::BTreeMap, time::Duration};

@@ -18,7 +18,7 @@ use crate::{
     counter::Sequence,
     id::VolumeId,
     lineage::Generation,
-    message::{NodeError, OwnerReply, OwnerRequest},
+    message::{NodeError, OwnerReply, OwnerRequest, Priority},
     replica::{Content, MAX_WINDOW_WRITES, Replica, ReplicaRecord, VolumeDescriptor, Write},
     store::Store,
 };
@@ -183,7 +183,12 @@ impl<S: Store> Node<S> {
                 self.reads.start_foreground(&mut self.context, job);
             }
             OwnerRequest::Inspect { id, extent, verify } => {
-                let requester = Requester::Inspection { id, verify: verify.is_some() };
+                let (verified_blocks, now) = (&self.reads.verified_blocks, self.context.get_time());
+                let verify = verify.filter(|&priority| {
+                    priority == Priority::Scrub
+                        || !verified_blocks.contains_extent(volume, extent, now)
+                });
+                let requester = Requester::Inspection { id, verify };
                 let job = self.create_owner_job(owner, extent, requester)?;
                 if let Some(priority) = verify {
                     self.reads.check_queue(volume, priority)?;
@@ -193,7 +198,12 @@ impl<S: Store> Node<S> {
                 }
             }
             OwnerRequest::ListChanges { id, extent, sequence } => {
-                let blocks = replica.bitmap.list_changes(extent, sequence);
+                let mut blocks = replica.bitmap.list_changes(extent, sequence);
+                if let Some(pool) = replica.volume.snapshot_area.map(|area| area.get_pool()) {
+                    let (verified, now) =
+                        (&mut self.reads.verified_blocks, self.context.get_time());
+                    verified.filter_changes(volume, sequence, pool, &mut blocks, now);
+                }
                 self.context.reply_to_owner(owner, OwnerReply::Changes { id, blocks });
             }
             OwnerRequest::Confirm { round } => {
@@ -247,6 +257,7 @@ impl<S: Store> Node<S> {
                 self.context.store.append_record(volume, ReplicaRecord::AddSnapshotArea(area));
             }
             OwnerRequest::BeginResync(plan) => {
+                self.reads.verified_blocks.forget_volume(volume);
                 self.resyncs.begin_resync(&mut self.context, owner, *plan)?
             }
             OwnerRequest::SetResyncPriority(priority) => {

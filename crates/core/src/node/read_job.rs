@@ -19,7 +19,7 @@ use crate::{
     lineage::Position,
     message::{
         AdminReply, IntactReadOptions, MAX_INTACT_READ_BLOCKS, NodeError, OwnerReply, PeerReply,
-        PeerRequest, Reply, SessionId,
+        PeerRequest, Priority, Reply, SessionId,
     },
     replica::ReplicaRecord,
     store::{ReadResult, Store},
@@ -32,7 +32,7 @@ pub enum Requester {
     },
     Inspection {
         id: u64,
-        verify: bool,
+        verify: Option<Priority>,
     },
     /// Needs no read, but must wait for `min_sequence` like one.
     Bitmap {
@@ -171,7 +171,7 @@ impl ReadJob {
     pub fn is_table_read(&self) -> bool {
         matches!(
             self.requester,
-            Requester::Inspection { verify: false, .. }
+            Requester::Inspection { verify: None, .. }
                 | Requester::Comparison { .. }
                 | Requester::Admin { is_table_read: true, .. }
         )

@@ -7,6 +7,7 @@ use super::{
     read_job::{ReadJob, Requester, answer_job, refuse_job},
     require,
     scheduler::{Direction, Permit, PriorityQueue},
+    verified_blocks::VerifiedBlocks,
 };
 use crate::{
     counter::Sequence,
@@ -63,6 +64,7 @@ pub struct Reads {
     next_admin_deferral_time: Option<Duration>,
     running: BTreeMap<ReadToken, RunningRead>,
     running_bytes: u64,
+    pub verified_blocks: VerifiedBlocks,
 }
 
 impl Reads {
@@ -301,6 +303,11 @@ impl Reads {
         }
         self.running_bytes -= job.count_blocks() * job.get_entry_bytes();
         let now = context.get_time();
+        if let Requester::Inspection { verify: Some(priority), .. } = job.requester
+            && priority != Priority::Scrub
+        {
+            self.verified_blocks.record_result(job.volume, job.extents[0], &result, now);
+        }
         match read.permit {
             Some(permit) => context.scheduler.return_permit(permit),
             None => {

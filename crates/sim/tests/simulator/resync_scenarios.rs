@@ -401,7 +401,6 @@ fn interrupted_scan_skips_no_corrupt_block() {
 }
 
 #[test]
-#[should_panic(expected = "owner changes starve the dependency check")]
 fn replica_with_a_snapshot_is_resynced_during_periodic_owner_changes() {
     let mut script = Script::start(1);
     write_long_run(&mut script);
