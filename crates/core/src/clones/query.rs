@@ -10,7 +10,7 @@ use crate::{
     bitmap::BlockSet,
     block::{BLOCK_BYTES, BlockHasher, Checksum, Extent, MAX_MESSAGE_BLOCKS, ZERO_BLOCK},
     id::SnapshotId,
-    lineage::Position,
+    lineage::{Lineage, Position},
     message::AdminReply,
     record::VolumeRecord,
     snapshot::{QueryError, ReplicaRead, Sample, SnapshotArea, SnapshotQuery},
@@ -145,6 +145,10 @@ impl<Q: SnapshotQuery> SnapshotQuery for CloneQuery<Q> {
         reply: AdminReply,
     ) -> Result<(), QueryError> {
         self.query.handle_checksums(position, reply)
+    }
+
+    fn handle_lineage(&mut self, lineage: &Lineage) -> Result<(), QueryError> {
+        self.query.handle_lineage(lineage)
     }
 }
 

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use super::{Directory, SnapshotArea};
 use crate::{
     block::{BLOCK_BYTES, BlockHasher, Checksum, Checksums, Extent, ZERO_BLOCK},
-    lineage::Position,
+    lineage::{Lineage, Position},
     message::AdminReply,
     record::VolumeRecord,
 };
@@ -29,7 +29,7 @@ pub enum QueryError {
     Corrupt { block: u64 },
     #[error("block {block} of the snapshot differs from another replica's copy")]
     Conflict { block: u64 },
-    #[error("the replica's generation or its snapshots changed during the query")]
+    #[error("the replica's history or its snapshots changed during the query")]
     Interrupted,
     #[error("the node sent an invalid reply")]
     InvalidReply,
@@ -74,6 +74,7 @@ pub enum ReplicaRead {
     Blocks(BlockSelection),
     /// The extents are ascending.
     Checksums(Vec<Extent>),
+    Lineage,
 }
 
 /// A sequence of requests to one replica. `QueryRunner` chooses the replicas.
@@ -94,6 +95,10 @@ pub trait SnapshotQuery {
     fn handle_blocks(&mut self, sample: &Sample) -> Result<Option<Self::Output>, QueryError>;
 
     fn handle_checksums(&mut self, _: Position, _: AdminReply) -> Result<(), QueryError> {
+        Err(QueryError::InvalidReply)
+    }
+
+    fn handle_lineage(&mut self, _: &Lineage) -> Result<(), QueryError> {
         Err(QueryError::InvalidReply)
     }
 }

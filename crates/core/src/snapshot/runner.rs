@@ -274,11 +274,17 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
     }
 
     fn build_call(&self) -> RunnerStep<Q::Output> {
+        let (node, timeout) = (self.get_called_node(), self.reply_timeout);
+        let volume = self.record.volume.id;
         let (extents, checksum_indexes, is_table_read) = match self.get_next_read() {
             ReplicaRead::Blocks(it) => {
                 (Extent::merge_blocks(it.indexes), it.checksum_indexes, false)
             }
             ReplicaRead::Checksums(extents) => (extents, Vec::new(), true),
+            ReplicaRead::Lineage => {
+                let request = AdminRequest::QueryReplica { volume };
+                return RunnerStep::CallNode { node, request, timeout };
+            }
         };
         let options = self.priority.map(|priority| {
             priority.map(|priority| IntactReadOptions {
@@ -286,18 +292,20 @@ impl<Q: SnapshotQuery> QueryRunner<Q> {
                 is_foreground: priority == ReadPriority::Foreground,
             })
         });
-        let volume = self.record.volume.id;
         let head_epoch =
             self.record.membership.head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
         let request =
             AdminRequest::ReadIntact { volume, head_epoch, extents, is_table_read, options };
-        RunnerStep::CallNode { node: self.get_called_node(), request, timeout: self.reply_timeout }
+        RunnerStep::CallNode { node, request, timeout }
     }
 
     fn apply_reply(
         &mut self,
         reply: Result<AdminReply, String>,
     ) -> Result<Option<Q::Output>, QueryError> {
+        if let Ok(AdminReply::Replica(details)) = &reply {
+            return self.query.handle_lineage(&details.summary.lineage).map(|()| None);
+        }
         let reply = reply.map_err(QueryError::Node).and_then(|reply| match reply {
             AdminReply::Intact { position, content, checksums } => {
                 Ok((position, *content, checksums.as_deref().cloned().unwrap_or_default()))

@@ -18,7 +18,7 @@ use crate::{
     bitmap::BlockSet,
     block::{Checksum, Extent, MAX_CHECKSUM_BLOCKS, MAX_MESSAGE_BLOCKS, iterate_blocks},
     id::SnapshotId,
-    lineage::Position,
+    lineage::{Lineage, Position},
     lost_blocks::LostBlocks,
     message::AdminReply,
     record::VolumeRecord,
@@ -43,6 +43,8 @@ pub struct SnapshotScan {
     lost_blocks: LostBlocks,
     /// `None` until a reply has shown that the replica holds the snapshots.
     position: Option<Position>,
+    /// The last position of an earlier generation, until the lineage shows that `position` continues it.
+    former_position: Option<Position>,
     /// `None` until the volume's own blocks are scanned, and the directory has been read after them.
     layers: Option<Vec<DirectoryEntry>>,
     /// The index in `layers` of the oldest map that is being scanned.
@@ -104,6 +106,7 @@ impl SnapshotScan {
             needs_all_replicas: !record.membership.are_members_compared,
             lost_blocks: record.status.lost_blocks.clone(),
             position: None,
+            former_position: None,
             layers: None,
             layer_index: 0,
             unread_pages: BlockSet::default(),
@@ -132,10 +135,16 @@ impl SnapshotScan {
 
     /// Within one generation, a later sequence continues the same history.
     fn check_position(&mut self, position: Position) -> Result<(), QueryError> {
-        let is_continued = self.position.replace(position).is_none_or(|previous| {
-            previous.generation == position.generation && previous.sequence <= position.sequence
-        });
-        if is_continued { Ok(()) } else { Err(QueryError::Interrupted) }
+        match self.position.replace(position) {
+            Some(previous) if previous.sequence > position.sequence => {
+                return Err(QueryError::Interrupted);
+            }
+            Some(previous) if previous.generation != position.generation => {
+                self.former_position.get_or_insert(previous);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn add_checksums(&mut self, content: AdminReply) -> Result<(), QueryError> {
@@ -236,6 +245,7 @@ impl SnapshotQuery for SnapshotScan {
 
     fn restart_query(&mut self) {
         (self.position, self.layers, self.layer_index) = (None, None, 0);
+        self.former_position = None;
         self.unscanned.clear();
         self.unread_pages = BlockSet::default();
         if !self.needs_all_replicas {
@@ -245,6 +255,7 @@ impl SnapshotQuery for SnapshotScan {
 
     fn get_next_read(&self) -> ReplicaRead {
         match self.unscanned.is_empty() {
+            _ if self.former_position.is_some() => ReplicaRead::Lineage,
             false => ReplicaRead::Checksums(self.list_table_extents()),
             true => ReplicaRead::Blocks(BlockSelection::from_indexes(self.list_next_blocks())),
         }
@@ -266,7 +277,7 @@ impl SnapshotQuery for SnapshotScan {
             return Ok(None);
         }
         self.add_pages(sample, present)?;
-        if self.layer_index == 0 && self.unread_pages.is_empty() {
+        if self.layer_index == 0 && self.unread_pages.is_empty() && self.former_position.is_none() {
             return Ok(Some(self.result.clone()));
         }
         self.advance_layers();
@@ -282,5 +293,16 @@ impl SnapshotQuery for SnapshotScan {
         self.add_checksums(content)?;
         self.advance_layers();
         Ok(())
+    }
+
+    /// A takeover may have discarded writes that the scan has seen, which moves blocks backwards.
+    fn handle_lineage(&mut self, lineage: &Lineage) -> Result<(), QueryError> {
+        let positions = self.former_position.take().zip(self.position);
+        let (former, present) = positions.ok_or(QueryError::InvalidReply)?;
+        let numbers = [former, present]
+            .map(|it| lineage.find_since_promotion(it.generation).map(|entry| entry.number));
+        let is_continued = matches!(numbers, [Some(first), Some(last)] if first < last
+            && lineage.iter_from(first + 1).all(|entry| entry.start_sequence >= former.sequence));
+        if is_continued { Ok(()) } else { Err(QueryError::Interrupted) }
     }
 }

@@ -9,14 +9,14 @@ use mirrorvol_core::{
     snapshot::{Creation, QueryError, Snapshot, SnapshotArea, SnapshotReadError, SnapshotRequest},
 };
 use mirrorvol_sim::{
-    cluster::Message,
-    content::BLOCK_SECTORS,
+    cluster::{Message, Process},
+    content::{BLOCK_SECTORS, Stamp},
     naming::{HostIndex, NodeIndex},
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault, Query, QueryOutcome, SnapshotReader},
 };
 
-use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script};
+use crate::script::{A, B, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
 
 /// No owner of these scenarios runs on it.
 const READER_HOST: HostIndex = 5;
@@ -161,6 +161,54 @@ fn lagging_member_reports_no_hole_from_before_the_snapshot() {
     assert_eq!(script.get_record().get_head_id(), head);
     let Err(SnapshotReadError::Unavailable(failures)) = outcome else { panic!("{outcome:?}") };
     assert_eq!(failures[0].1, QueryError::NotFound);
+}
+
+#[test]
+fn scan_continues_after_a_change_of_the_owner() {
+    for request_count in 1..4 {
+        let mut script = Script::start_with_snapshot();
+        script.write_block(0);
+        let mut reader = script.start_query(Query::FindData(script.get_snapshot(0)), Some(C));
+        for _ in 0..request_count {
+            assert_eq!(reader.poll_query(&mut script.simulation).unwrap(), None);
+            script.run_for(SECOND / 100);
+        }
+        let head_id = script.get_record().get_head_id();
+        script.crash_writer();
+        script.attach_writer();
+        script.write_block(1);
+        assert_ne!(script.get_summary(C).lineage.get_last_id(), head_id);
+        let outcome = reader.wait_for_outcome(&mut script.simulation).unwrap();
+        assert_eq!(outcome, Ok(()), "request_count={request_count}");
+    }
+}
+
+/// The scan finds block 1 trimmed on C, and after the resync no map has an entry for it.
+#[test]
+fn scan_does_not_continue_after_a_takeover_that_discards_a_write() {
+    let mut script = Script::start_with_snapshot();
+    script.write_block(0);
+    let sequence = script.get_summary(C).sequence;
+    script.hold_messages(move |channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]),
+            Some(OwnerRequest::Write { write, .. }) if write.sequence > sequence)
+    });
+    let kind = OperationKind::WriteZeros { keep_allocated: false };
+    script.submit_operation(script.host, Operation::from_block(kind, 1));
+    script.wait_until("C has the trim", |it| it.get_stored_stamp(C, 1) == Stamp::ZERO);
+    script.abandon_writer();
+    let mut reader = script.start_query(Query::FindData(script.get_snapshot(0)), Some(C));
+    for _ in 0..2 {
+        assert_eq!(reader.poll_query(&mut script.simulation).unwrap(), None);
+        script.run_for(SECOND / 100);
+    }
+    script.cut_off_host(script.host + 1, &[Process::Node(C)]);
+    script.attach_writer();
+    script.wait_until_in_sync(&[A, B]);
+    (0..8).for_each(|_| _ = script.write_block(0));
+    script.reconnect_host(script.host, &[Process::Node(C)]);
+    script.wait_until_in_sync(&[A, B, C]);
+    assert_refused(reader.wait_for_outcome(&mut script.simulation).unwrap(), "history");
 }
 
 #[test]
