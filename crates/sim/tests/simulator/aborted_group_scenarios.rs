@@ -29,6 +29,15 @@ fn take_group_snapshot(script: &mut Script, area: SnapshotArea) {
     }
 }
 
+/// Leaves all nodes stopped. Only C, which is behind, has the first snapshot's map page.
+fn lose_page_without_c(script: &mut Script) {
+    script.write_block(0);
+    script.inject_fault(Fault::BackUpDisk(C));
+    script.write_block(2);
+    script.inject_fault(Fault::RestoreDisk(C));
+    script.lose_blocks_without_c(&[script.get_area().get_map_block(0, 0)]);
+}
+
 /// The volume needs three replicas to write. C is behind, and A and B have lost the map page of a
 /// snapshot that is no longer needed. Returns whether C is resynced.
 fn is_replica_resynced(is_group: bool) -> bool {
@@ -42,11 +51,7 @@ fn is_replica_resynced(is_group: bool) -> bool {
         script.request_snapshot("first");
         script.wait_for_snapshot_count(1);
     }
-    script.write_block(0);
-    script.inject_fault(Fault::BackUpDisk(C));
-    script.write_block(2);
-    script.inject_fault(Fault::RestoreDisk(C));
-    script.lose_blocks_without_c(&[area.get_map_block(0, 0)]);
+    lose_page_without_c(&mut script);
     match is_group {
         true => script.update_record(|record| record.snapshots.abort_group()),
         false => script.request_snapshot_deletion("first"),
@@ -57,10 +62,28 @@ fn is_replica_resynced(is_group: bool) -> bool {
     script.are_in_sync(&[A, B, C])
 }
 
-/// Known issue: only a deletion request releases a snapshot, and an unlisted one cannot get any.
 #[test]
-#[should_panic(expected = "the resync waits for the aborted snapshot")]
 fn resync_does_not_preserve_the_snapshot_of_an_aborted_group() {
     assert!(is_replica_resynced(false));
     assert!(is_replica_resynced(true), "the resync waits for the aborted snapshot");
+}
+
+#[test]
+fn unlisted_snapshot_that_delays_a_resync_is_listed_and_can_be_deleted() {
+    let mut script = Script::start_with(1, 3, 3);
+    (0..3).for_each(|block| _ = script.write_block(block));
+    script.request_snapshot("first");
+    script.wait_for_snapshot_count(1);
+    lose_page_without_c(&mut script);
+    // The creation's owner has ended before it could list the snapshot.
+    script.update_record(|record| {
+        let snapshot = record.snapshots.published.remove(0);
+        record.snapshots.open_creations.insert(snapshot.name, snapshot.created_millis);
+    });
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.wait_until("the list", |it| it.get_record().snapshots.published.len() == 1);
+    assert!(script.get_summary(C).is_intact());
+    script.request_snapshot_deletion("first");
+    script.wait_until_in_sync(&[A, B, C]);
 }

@@ -18,8 +18,8 @@ use crate::{
         dependencies::Dependencies,
         io::session_batch::{SessionBatch, SessionEnded},
     },
-    id::SnapshotId,
     message::{OwnerReply, OwnerRequest, SessionId},
+    snapshot::{DirectoryEntry, SnapshotList},
 };
 
 /// The most inspections in one batch.
@@ -49,7 +49,7 @@ pub struct DependencyCheck {
     page_indexes: BlockSet,
     /// An absent replica may have lost entries for these snapshots of the target. The stream would
     /// apply them, and the overwrites of their blocks, without a check.
-    endangered_snapshots: Vec<SnapshotId>,
+    endangered_snapshots: Vec<DirectoryEntry>,
 }
 
 /// A source's answer for one extent.
@@ -106,6 +106,13 @@ impl DependencyCheck {
         }
     }
 
+    /// Returns whether the resync waits for a snapshot that the record does not list.
+    pub fn is_blocked_by_unlisted_snapshot(&self, list: &SnapshotList) -> bool {
+        let Stage::Restoring(restorer) = &self.stage else { return false };
+        let mut ids = restorer.list_blocking_snapshots().iter();
+        ids.any(|&id| list.published.iter().all(|snapshot| snapshot.id != id))
+    }
+
     /// Returns false once it has no more work. `may_have_lost_entries` is about `SavedBlock::Lost`.
     pub fn advance_check(
         &mut self,
@@ -130,9 +137,9 @@ impl DependencyCheck {
             },
             Stage::Restoring(restorer) => {
                 match restorer.poll_permission(io, index, &self.changed_blocks, access) {
-                    Some(()) => (self.endangered_snapshots.iter().copied())
-                        .find(|&id| io.may_inherit_writes() && io.is_snapshot_kept(id))
-                        .map_or(Dependencies::Readable, Dependencies::UnsettledLoss),
+                    Some(()) => (self.endangered_snapshots.iter())
+                        .find(|entry| io.may_inherit_writes() && io.is_entry_kept(entry))
+                        .map_or(Dependencies::Readable, |it| Dependencies::UnsettledLoss(it.id)),
                     None => match restorer.list_blocking_snapshots() {
                         [] => Dependencies::Checking,
                         ids => Dependencies::OnlyCopy(ids.into()),

@@ -14,7 +14,7 @@ use crate::{
     coordinator::{io::session_batch::SessionBatch, volume_access::VolumeAccess},
     id::SnapshotId,
     message::{OwnerReply, SessionId},
-    snapshot::Directory,
+    snapshot::{Directory, DirectoryEntry},
 };
 
 /// Follows a failed read, and each result that delays the resync.
@@ -36,7 +36,7 @@ pub struct DirectoryCheck {
     /// The snapshots that only the replica holds, according to the last result.
     blocking_snapshots: Vec<SnapshotId>,
     /// The replica's snapshots, if the source's directory has a loss intent.
-    endangered_snapshots: Vec<SnapshotId>,
+    endangered_snapshots: Vec<DirectoryEntry>,
     step: Step,
 }
 
@@ -60,9 +60,9 @@ fn may_lose_snapshot(
 }
 
 /// Yields the readable snapshots of a directory that has a loss intent.
-fn list_loss_intents(directory: Option<&Directory>) -> impl Iterator<Item = SnapshotId> {
+fn list_loss_intents(directory: Option<&Directory>) -> impl Iterator<Item = DirectoryEntry> {
     let entries = directory.into_iter().flat_map(|directory| &directory.0);
-    entries.filter(|it| it.has_loss_intent && !it.is_deleted && !it.is_damaged).map(|it| it.id)
+    entries.filter(|it| it.has_loss_intent && !it.is_deleted && !it.is_damaged).copied()
 }
 
 /// Returns the snapshots that are intact in the replica's `directory`, and that its resync would damage.
@@ -96,7 +96,7 @@ impl DirectoryCheck {
         &self.blocking_snapshots
     }
 
-    pub fn take_endangered_snapshots(&mut self) -> Vec<SnapshotId> {
+    pub fn take_endangered_snapshots(&mut self) -> Vec<DirectoryEntry> {
         std::mem::take(&mut self.endangered_snapshots)
     }
 
@@ -150,7 +150,9 @@ impl DirectoryCheck {
                         .or_else(|| (!batch.has_read_error()).then(Directory::default));
                     let directory = directory.as_ref();
                     self.endangered_snapshots = list_loss_intents(source_directory.as_ref())
-                        .filter(|&id| directory.is_none_or(|it| it.find_layers(id).is_some()))
+                        .filter(|entry| {
+                            directory.is_none_or(|it| it.find_layers(entry.id).is_some())
+                        })
                         .collect();
                     self.blocking_snapshots =
                         find_blocking_snapshots(io, directory, source_directory.as_ref());

@@ -412,9 +412,13 @@ impl Snapshots {
         let is_recovered = io.area.get_directory_blocks().into_iter().any(is_recovered);
         Some(match &mut self.state {
             State::Unknown { retry_time } => {
-                let is_needed = is_writable
-                    || (matches!(io_state, IoState::ReadOnly)
-                        && io.volume.get_record().snapshots.is_unconfirmed);
+                let list = &io.volume.get_record().snapshots;
+                // An operator can delete only a listed snapshot.
+                let is_list_incomplete = list.is_unconfirmed
+                    || (self.dependency_checks.iter())
+                        .any(|check| check.is_blocked_by_unlisted_snapshot(list));
+                let is_needed =
+                    is_writable || (matches!(io_state, IoState::ReadOnly) && is_list_incomplete);
                 if !is_needed || !io.volume.get_context().poll_deadline(*retry_time) {
                     return None;
                 }

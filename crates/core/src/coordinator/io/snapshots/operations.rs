@@ -20,7 +20,7 @@ use crate::{
         window::Serial,
     },
     id::{Name, SnapshotId},
-    snapshot::{SnapshotArea, SnapshotRequest},
+    snapshot::{DirectoryEntry, GroupPhase, SnapshotArea, SnapshotRequest},
 };
 
 /// The answer to an allocation query.
@@ -149,6 +149,18 @@ impl SnapshotIo<'_, '_> {
     /// Returns whether no operator has requested the deletion of `snapshot`.
     pub fn is_snapshot_kept(&self, snapshot: SnapshotId) -> bool {
         !self.volume.get_record().snapshots.requests.contains(&SnapshotRequest::Delete(snapshot))
+    }
+
+    /// Like `is_snapshot_kept`, for an `entry` of the members' directory. It is also false for the
+    /// snapshot of an aborted group, which only a writable owner can delete.
+    pub fn is_entry_kept(&self, entry: &DirectoryEntry) -> bool {
+        let list = &self.volume.get_record().snapshots;
+        // The tentative snapshot of an earlier, committed group is pending or listed.
+        let is_aborted = entry.is_tentative
+            && list.group.as_ref().is_some_and(|group| group.phase == GroupPhase::Aborted)
+            && list.iterate_pending().next().is_none()
+            && list.published.iter().all(|snapshot| snapshot.id != entry.id);
+        !is_aborted && self.is_snapshot_kept(entry.id)
     }
 
     /// Returns whether a replica may still supply writes of an earlier owner.

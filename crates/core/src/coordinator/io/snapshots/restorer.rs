@@ -452,8 +452,7 @@ impl Restorer {
             page.update_lost_blocks(page_index, &mut lost_blocks, |it| {
                 io.losses.has_suspect_block(it..it + 1)
             });
-            let is_needed =
-                directory.find_layers(entry.id).is_some() && io.is_snapshot_kept(entry.id);
+            let is_needed = directory.find_layers(entry.id).is_some() && io.is_entry_kept(entry);
             let may_be_held = self.is_replica_directory_unknown
                 || self.replica_directory.as_ref()?.find_layers(entry.id).is_some();
             if !is_needed || !may_be_held || self.postponed_snapshots.contains(&entry.id) {
