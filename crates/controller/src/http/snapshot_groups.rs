@@ -47,7 +47,8 @@ pub fn build_routes() -> ApiRouter {
 }
 
 /// Takes snapshots of up to 32 volumes at one point in time. They exist on all volumes or on none,
-/// and each attempt holds the volumes' writes for at most 50 ms.
+/// and the first attempt holds the volumes' writes for at most 50 ms. If etcd is too slow for that,
+/// later attempts hold them for up to 1 s.
 #[utoipa::path(post, path = CREATE_SNAPSHOT_GROUP.path, request_body = CreateSnapshotGroup, responses((status = OK, body = SnapshotGroup)))]
 async fn create_snapshot_group(
     State(context): State<Arc<Context>>,
@@ -86,6 +87,8 @@ struct GroupCommand<'a> {
     volumes: Vec<Name>,
     /// Of the volumes that had no owner.
     ownerships: Vec<Ownership>,
+    /// It has sent the change that confirms the snapshots.
+    may_be_confirmed: bool,
 }
 
 impl<'a> GroupCommand<'a> {
@@ -121,7 +124,7 @@ impl<'a> GroupCommand<'a> {
             members.push((id, member.name));
         }
         let creation = GroupCreation::new(group_id, get_request_time_millis(), members);
-        Ok(Self { context, creation, volumes, ownerships: Vec::new() })
+        Ok(Self { context, creation, volumes, ownerships: Vec::new(), may_be_confirmed: false })
     }
 
     /// The view shows one revision. Each member has `None` if its volume is gone or renamed.
@@ -261,21 +264,43 @@ impl<'a> GroupCommand<'a> {
         if records.iter().any(|it| self.creation.shows_commit(&it.record)) {
             return Ok(());
         }
-        self.wait_for_cleanup().await;
+        self.wait_for_cleanup(|record| !self.creation.has_request(record)).await;
         Err(failure)
     }
 
-    async fn wait_for_cleanup(&self) {
+    async fn wait_for_cleanup(&self, is_clean: impl Fn(&VolumeRecord) -> bool) {
         let mut changes = self.context.watcher.subscribe_to_changes();
-        let is_met = || {
-            self.list_records().iter().flatten().all(|it| !self.creation.has_request(&it.record))
-        };
+        let is_met = || self.list_records().iter().flatten().all(|it| is_clean(&it.record));
         let wait = async { while !is_met() && changes.changed().await.is_ok() {} };
         _ = timeout_at(Instant::now() + CLEANUP_TIMEOUT, wait).await;
     }
 
+    /// Returns whether every volume has the request to delete its committed snapshot.
+    async fn withdraw_snapshots(&self) -> bool {
+        let (metadata, deadline) =
+            (self.context.metadata.create_idempotent_client(), Instant::now() + CLEANUP_TIMEOUT);
+        loop {
+            let stored = Vec::from_iter(self.list_records().into_iter().flatten());
+            let mut records = Vec::from_iter(stored.iter().map(|it| it.record.clone()));
+            if self.may_be_confirmed || !self.creation.withdraw_snapshots(&mut records) {
+                return false;
+            }
+            if stored.iter().map(|it| &it.record).eq(&records) {
+                return true;
+            }
+            let previous = Vec::from_iter(stored.iter().map(|it| &**it));
+            let store = async {
+                let revision = metadata.replace_records(&previous, &records).await?;
+                self.context.watcher.wait_for_revision(revision).await
+            };
+            if Instant::now() >= deadline || store.await.is_err() {
+                return false;
+            }
+        }
+    }
+
     /// Follows the commit. Returns the records once every owner has stored its confirmation.
-    async fn wait_for_confirmations(&self) -> Result<Vec<VolumeRecord>, Failure> {
+    async fn wait_for_confirmations(&mut self) -> Result<Vec<VolumeRecord>, Failure> {
         let mut changes = self.context.watcher.subscribe_to_changes();
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         loop {
@@ -286,6 +311,7 @@ impl<'a> GroupCommand<'a> {
             match step.map_err(|refusal| self.describe_refusal(refusal))? {
                 ConfirmationStep::Confirmed => return Ok(records),
                 ConfirmationStep::Confirming => {
+                    self.may_be_confirmed = true;
                     self.store_records(&self.context.metadata, &stored, &records).await?
                 }
                 ConfirmationStep::Waiting { member_index } if Instant::now() >= deadline => {
@@ -303,12 +329,22 @@ impl<'a> GroupCommand<'a> {
         }
     }
 
-    async fn confirm_snapshots(&self) -> Result<SnapshotGroup, Failure> {
-        let records = self.wait_for_confirmations().await.map_err(|mut failure| {
-            failure.0.message += ". The group's snapshots were taken. Unless `mirrorvol snapshot \
-                                  list` shows each as ready, delete them and take another group";
-            failure
-        })?;
+    async fn clean_up_commit(&self, mut failure: Failure) -> Failure {
+        failure.0.message += if self.withdraw_snapshots().await {
+            self.wait_for_cleanup(|record| self.creation.find_snapshot(record).is_none()).await;
+            ". The group is withdrawn, and each volume deletes its snapshot once it is writable"
+        } else {
+            ". The group's snapshots were taken. Unless `mirrorvol snapshot list` shows each as \
+             ready, delete them and take another group"
+        };
+        failure
+    }
+
+    async fn confirm_snapshots(&mut self) -> Result<SnapshotGroup, Failure> {
+        let records = match self.wait_for_confirmations().await {
+            Ok(records) => records,
+            Err(failure) => return Err(run_in_attempt(None, self.clean_up_commit(failure)).await),
+        };
         let mut snapshots = Vec::new();
         for record in &records {
             let snapshot = self.creation.find_snapshot(record).expect("it is confirmed");
@@ -345,7 +381,7 @@ fn describe_abort(record: &VolumeRecord) -> String {
         return describe_wait(&record.name);
     }
     format!(
-        "volume {} ended its hold of 50 ms before all owners had reported theirs, so etcd, a node or \
+        "volume {} ended its hold before all owners had reported theirs, so etcd, a node or \
          an owner is slow; see `mirrorvol cluster status`",
         record.name
     )

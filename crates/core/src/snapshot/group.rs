@@ -227,6 +227,11 @@ impl GroupCreation {
             let is_open = list.open_creations.contains_key(name);
             let is_current = !list.is_unconfirmed && !list.is_provisional;
             match self.find_snapshot(record).filter(|_| is_current) {
+                Some(snapshot)
+                    if is_open && list.requests.contains(&SnapshotRequest::Delete(snapshot.id)) =>
+                {
+                    return Err((member_index, SnapshotError::NotFound(name.clone())));
+                }
                 Some(snapshot) if is_open => open_ids.push((member_index, snapshot.id)),
                 Some(snapshot)
                     if list.requests.contains(&SnapshotRequest::Confirm(snapshot.id)) =>
@@ -248,6 +253,30 @@ impl GroupCreation {
             Some(member_index) => ConfirmationStep::Waiting { member_index },
             None => ConfirmationStep::Confirmed,
         })
+    }
+
+    /// Requests the deletion of the committed snapshots, for a command that fails before any
+    /// `ConfirmationStep::Confirming`. `records` are those of the members that still exist. Returns
+    /// false, without a change, if the snapshots are unknown or one of them is complete or needed.
+    pub fn withdraw_snapshots(&self, records: &mut [VolumeRecord]) -> bool {
+        let find_id = |record: &VolumeRecord| {
+            let index = self.members.iter().position(|(id, _)| *id == record.volume.id)?;
+            let id = *self.taken_ids.get(index)?;
+            let is_open = record.snapshots.open_creations.contains_key(&self.members[index].1);
+            let is_complete = !is_open && self.find_snapshot(record).is_some();
+            (!is_complete && !record.refuses_deletion(id)).then_some(id)
+        };
+        let Some(ids) = records.iter().map(find_id).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        for (VolumeRecord { snapshots: list, .. }, id) in records.iter_mut().zip(ids) {
+            // An owner that has answered the request has ended the creation too.
+            let is_open = list.open_creations.values().any(|&it| it == self.created_millis);
+            if is_open && !list.requests.contains(&SnapshotRequest::Delete(id)) {
+                list.requests.push(SnapshotRequest::Delete(id));
+            }
+        }
+        true
     }
 
     fn submit_requests(

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mirrorvol_api::SnapshotStatus;
+use mirrorvol_api::{CreationState, SnapshotStatus};
 use mirrorvol_bench::client::Client;
 use mirrorvol_core::{
     format::{ActiveFormat, Feature, Format},
@@ -275,7 +275,9 @@ fn command_fails_unless_every_owner_confirms_its_snapshot() {
             list_snapshots(&cluster, volume).into_iter().map(|it| (it.name, it.creation)),
         )
     });
-    assert_eq!(root, data, "{}", String::from_utf8_lossy(&output.stderr));
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(root, data, "{message}");
+    assert!(root.iter().all(|it| it.1 == CreationState::Complete), "{root:?}: {message}");
 }
 
 #[test]

@@ -376,6 +376,18 @@ fn requester_that_dies_in_any_phase_holds_writes_for_50_ms_at_most_and_leaves_no
     }
 }
 
+#[test]
+fn group_is_created_although_etcd_is_slower_than_the_first_hold() {
+    let mut run = GroupRun::start(1);
+    run.simulation.timing.metadata = Latency::from_micros(40_000..60_000);
+    run.write_gap = 5 * MILLISECOND;
+    run.begin_command();
+    let start_time = run.simulation.get_time();
+    run.run_command_until(|_| false);
+    assert!(run.simulation.get_time() - start_time < 15 * SECOND);
+    assert_eq!(run.check_groups(), 1);
+}
+
 /// The successor has acknowledged writes during the other volumes' hold.
 #[test]
 fn takeover_during_the_hold_aborts_the_attempt() {
@@ -471,6 +483,19 @@ fn requester_that_dies_after_the_commit_leaves_unconfirmed_snapshots_until_it_is
     run.creations.push(GroupCreation::new(group_id, created_millis, members));
     run.run_confirmation_until(ConfirmationStep::Confirmed);
     assert_eq!(run.check_groups(), 1);
+}
+
+#[test]
+fn command_that_fails_after_the_commit_leaves_no_snapshot() {
+    let (mut run, _) = GroupRun::start_before_commit();
+    let process = Process::Host(run.find_host(0));
+    run.pause_first_owner();
+    assert_eq!(run.advance_command(), GroupStep::Committing);
+    run.run_for(4 * MAX_HOLD);
+    assert!(run.change_records(|creation, records| creation.withdraw_snapshots(records)));
+    run.creations.clear();
+    run.inject_fault(Fault::SetPaused(process, false));
+    assert_eq!(run.check_groups(), 0);
 }
 
 /// Known issue: an owner that has missed the commit deletes its snapshot, and the others list theirs.

@@ -12,7 +12,11 @@ use crate::{
 };
 
 /// Leaves 5 ms of the promised 50 for the resolution of timers.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(45);
+const FIRST_HOLD_TIMEOUT: Duration = Duration::from_millis(45);
+/// Two writes to etcd must fit into a hold. So after each one that has expired, the next attempt of
+/// that group gets this multiple of its timeout, up to `MAX_HOLD_TIMEOUT`.
+const HOLD_TIMEOUT_FACTOR: u32 = 4;
+const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request that stays in one phase for this long is aborted. A live requester repeats it.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,6 +41,8 @@ pub struct GroupMember {
     is_overdue: bool,
     /// The snapshot could be created at once.
     is_ready: bool,
+    /// The group of the last hold that has expired, and the timeout of its next one.
+    retry_timeout: Option<(u64, Duration)>,
 }
 
 fn is_hold_phase(phase: &GroupPhase) -> bool {
@@ -89,9 +95,12 @@ impl GroupMember {
             .then(|| catalog.plan_group_creation(&record.snapshots, reached_goal))
             .flatten();
         let (phase, now) = (request.phase.clone(), volume.get_time());
+        let group_id = request.group_id;
+        let timeout =
+            self.retry_timeout.filter(|it| it.0 == group_id).map_or(FIRST_HOLD_TIMEOUT, |it| it.1);
         let hold = match (self.hold, &phase) {
             (Hold::Idle, GroupPhase::HoldRequested) if creation.is_some() => {
-                Hold::Active { end_time: now + HOLD_TIMEOUT }
+                Hold::Active { end_time: now + timeout }
             }
             // The others are holding, and a snapshot from an earlier owner's hold proves nothing.
             (Hold::Idle, GroupPhase::HoldRequested) => Hold::Failed,
@@ -100,6 +109,8 @@ impl GroupMember {
         };
         let hold = match hold {
             Hold::Active { end_time } if volume.get_context().poll_deadline(end_time) => {
+                self.retry_timeout =
+                    Some((group_id, MAX_HOLD_TIMEOUT.min(timeout * HOLD_TIMEOUT_FACTOR)));
                 Hold::Failed
             }
             hold => hold,
