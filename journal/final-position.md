@@ -40,6 +40,21 @@ The position is now final, and the node gets no fork, so both paths end alike. A
 Each member prepares its own, so a hung one delays no read, and none can disprove another's. Two gaps remain, in which no reachable byte shows the read:
 etcd is lost together with every member that has served, or while all of those have full disks, which prepare nothing.
 
+## A restart of etcd
+
+A restore may have erased the commit of any prepared generation, so the confirmation requires its members' position. That can [contradict the final position](bugs/etcd-restart-voided-final-position.md).
+Two runs leave the same record and the same entry after P. In one, an earlier owner prepared it and lost the record. In the other, the owner that served at P raised its position, committed the entry and answered reads there, and a restore erased both.
+
+| option | objection |
+| --- | --- |
+| Prefer the higher position | That was the bug |
+| Prefer the final position | It drops a returned write in the second run |
+| Ignore entries below the record's epoch | Every takeover after the restore raises that epoch |
+| Store the epoch beside the final position | It needs a format, so it protects no cluster before its upgrade |
+| **Order the entries by their epochs, and wait if that does not decide** | Chosen. The head's owner never made a position final before a commit, and an entry at P with a higher epoch shows that a later owner has served |
+
+My first version stored both bounds and waited for a promotion as soon as the member that had served was waived. In seed 1000956000287 of `power-cut` that member returned, and the volume stayed unavailable. So the confirmation now waits for it.
+
 ## One replica
 
 A retained write may have been acknowledged, so a read must not return the older block. It may return the write once no takeover can drop it, and `min_takeover_position` ensures that without a cost for writes.

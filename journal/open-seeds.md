@@ -4,15 +4,13 @@
 
 ## Open
 
-No known seed loses an acknowledged write. These late writes, waits, errors and wrong states remain, and most have an expected failure.
+No known seed loses an acknowledged write. These waits, errors and wrong states remain, and most have an expected failure.
 
 | case | seeds, at their commits | test |
 | --- | --- | --- |
-| **`StaleRead`:** an abandoned write replaces what a later read had returned, in 3 of the 13,200 runs of 300 seeds in 44 modes. In the second, a partitioned owner's write has timed out on two members, its successor reads from the third, and `cluster recover` proceeds without that one. Why the final position does not stop that proof is not traced, nor are the others | 1000940000107 `stale-metadata`, 1000940000052 `power-cut --clones`, 1000940000197 `queues --snapshots --clones`, at 08364849 | `abandoned_write_does_not_replace_a_block_that_a_later_owner_has_returned` |
 | Another such `StaleRead`, and a `FalseQuarantine`. Both appear with the checkpoints' timing of c5a07f75. Its revert hides them, and fixes neither. Not traced | 70 `queues --snapshots`, and 76 `--snapshots`, at a3de72e9 | none |
 | A lost block of an unfinished clone cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten`, `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
 | A read-only owner's resync target [is quarantined](recorded-forks.md#open) for the write of a skipped member | 920000016 | none |
-| Under `majority`, status calls a member in sync at write 22, after a takeover has served a read of write 23 and then lost another member. Nothing was read from it. Comparing it with the takeover's loaded writes in `is_left_behind` did not change the report, for a reason that is not traced | 1000000000590 `majority` | `member_that_lacks_an_inherited_write_of_a_majority_is_not_in_sync` |
 | A read-only takeover was released when the only member at its final position was wiped. That release was removed since, and the case now waits for a promotion. The seed had moved by then, so it does not confirm that | 240 `stale-metadata`, with the nodes' queues, at a commit that did not land | none |
 | Under `majority`, after a restore and a rebuild of etcd, a volume stays unavailable although all members answer: two are at write 30, and the third is in a resync at 33. Its cause is not traced | 412, with [the nodes' queues](fair-admission.md#the-simulator), at a commit that did not land | none: the seed has moved |
 | `LostWrite`: a rebuild returns to the parent of a generation that was committed after its owner's crash, and whose members were wiped and rolled back. By the trace, only write 62 is dropped, which was not acknowledged. The oracle is not corrected | 910000005 `slow-targets --clones`, before e5377a7c | none; the seed has moved |

@@ -167,6 +167,8 @@ pub struct NodeSurvey<'a> {
     /// The members of the head's prepared children. A restore may hide the commit of such an entry,
     /// and any of its members may have continued from it.
     successors: BTreeSet<&'a Name>,
+    /// Those children.
+    children: Vec<&'a Generation>,
     /// The last sequence of each intact replica that holds the head.
     sequences: BTreeMap<&'a Name, Sequence>,
     /// An operator proceeds without the answers of these nodes.
@@ -181,6 +183,7 @@ impl<'a> NodeSurvey<'a> {
             record,
             histories: BTreeMap::new(),
             successors: BTreeSet::new(),
+            children: Vec::new(),
             sequences: BTreeMap::new(),
             waived_nodes: BTreeSet::new(),
             abandoned_epoch: None,
@@ -196,6 +199,7 @@ impl<'a> NodeSurvey<'a> {
         let head_id = self.record.get_head_id();
         let child = summary.prepared.iter().filter(|entry| entry.parent_id == head_id);
         let child = child.filter(|entry| Some(entry.epoch) != self.abandoned_epoch);
+        self.children.extend(child.clone());
         self.successors.extend(child.flat_map(|entry| &entry.members).map(|member| &member.node));
         let mut settled = summary.clone();
         settle_prepared(self.record, None, &mut settled);
@@ -208,16 +212,32 @@ impl<'a> NodeSurvey<'a> {
     /// Returns each replica's last write that a prepared child of the head may have acknowledged. A member of
     /// the head can lack it and still have a proof, since it may not be a member of that child.
     /// A member without its history may have been the last one with that entry, so any replica may then
-    /// have been in the child. That child starts no later than the record's `get_max_takeover_sequence`.
+    /// have been in the child. No write after the record's `get_max_takeover_sequence` counts, unless
+    /// `may_have_raised_position` holds.
     pub fn list_successor_sequences(&self) -> BTreeMap<Name, Sequence> {
         let may_lack_entry = !self.list_uncertain_members().is_empty();
         let max_sequence = self.record.get_max_takeover_sequence().unwrap_or(Sequence::MAX);
         let find_sequence = |(&node, &sequence): (&&Name, &Sequence)| {
             let is_successor = self.successors.contains(node);
-            let sequence = if is_successor { sequence } else { sequence.min(max_sequence) };
+            let is_raised = (self.children.iter()).any(|child| {
+                child.find_member(node).is_some()
+                    && self.may_have_raised_position(child, max_sequence)
+            });
+            let sequence = if is_raised { sequence } else { sequence.min(max_sequence) };
             (is_successor || may_lack_entry).then(|| (node.clone(), sequence))
         };
         self.sequences.iter().filter_map(find_sequence).collect()
+    }
+
+    /// Returns whether the owner that made `max_sequence` final may have raised it and committed `child`,
+    /// both of which a restore has erased. That owner follows the head's, and no later one has served
+    /// at `max_sequence`. Any earlier owner had lost the record before it could commit.
+    fn may_have_raised_position(&self, child: &Generation, max_sequence: Sequence) -> bool {
+        let is_later_service =
+            |other: &&Generation| other.epoch > child.epoch && other.start_sequence == max_sequence;
+        child.start_sequence > max_sequence
+            && self.record.membership.head.as_ref().is_some_and(|head| child.epoch > head.epoch)
+            && !self.children.iter().any(is_later_service)
     }
 
     pub fn add_history(&mut self, node: &'a Name, history: NodeHistory) {
@@ -284,6 +304,16 @@ impl<'a> NodeSurvey<'a> {
             return Ok(());
         }
         let members = BTreeSet::from_iter(self.iterate_members());
+        // A confirmation would store contradictory bounds, which only a promotion ends. The entry of a
+        // waived member may show which one is right.
+        let max_sequence = record.get_max_takeover_sequence().unwrap_or(Sequence::MAX);
+        let waived_members =
+            BTreeSet::from_iter(self.iterate_members().filter(|it| is_waived(it)).cloned());
+        if !waived_members.is_empty()
+            && self.children.iter().any(|it| self.may_have_raised_position(it, max_sequence))
+        {
+            return Err(ConfirmationWait::AbsentNodes(waived_members));
+        }
         let continuing_nodes = &members | &self.successors;
         let uncertain_nodes: BTreeSet<_> = (continuing_nodes.iter().copied().chain(assigned()))
             .filter(|node| self.get_history(node) != NodeHistory::Intact)

@@ -108,7 +108,10 @@ impl<'a> Evidence<'a> {
             (is_usable(it) && it.sequence >= self.recorded_acked_sequence, it.sequence)
         });
         let candidate = candidate.ok_or(MissingProof::NoMemberAtAckedPosition)?;
-        if !is_usable(candidate) {
+        // One of the two bounds is wrong, and a client may have read the volume at either.
+        let are_bounds_contradictory =
+            max_sequence.is_some() && max_sequence < self.record.get_min_takeover_sequence();
+        if !is_usable(candidate) || are_bounds_contradictory {
             return Err(MissingProof::ReadPositionUnavailable);
         }
         let proof = self.find_proof(head, candidate)?;
@@ -123,12 +126,10 @@ impl<'a> Evidence<'a> {
         Ok(Current::Member { proof, source })
     }
 
-    /// Returns `VolumeRecord::get_max_takeover_sequence`, unless other evidence contradicts it.
+    /// Returns `VolumeRecord::get_max_takeover_sequence`, unless a later write was acknowledged.
     pub fn get_max_sequence(&self) -> Option<Sequence> {
-        self.record.get_max_takeover_sequence().filter(|&sequence| {
-            sequence >= self.recorded_acked_sequence
-                && Some(sequence) >= self.record.get_min_takeover_sequence()
-        })
+        let max_sequence = self.record.get_max_takeover_sequence();
+        max_sequence.filter(|&sequence| sequence >= self.recorded_acked_sequence)
     }
 
     /// Returns whether an operator has waived or removed a node. Unless the proof is exact, that node may

@@ -427,9 +427,10 @@ impl Coordinator {
         match reply {
             OwnerReply::Durable { sequence } if sequence <= open.sent_sequence => {
                 let counted = self.membership.abandonments.limit_sequence(session_id, sequence);
-                let acked_sequence = self.volume.window.get_acked_sequence();
-                let has_caught_up =
-                    open.durable_sequence < acked_sequence && counted >= acked_sequence;
+                let window = &self.volume.window;
+                let has_caught_up = [window.get_acked_sequence(), window.get_inherited_sequence()]
+                    .iter()
+                    .any(|&required| open.durable_sequence < required && counted >= required);
                 open.durable_sequence = open.durable_sequence.max(counted);
                 open.backlog.confirm_writes(sequence);
                 if has_caught_up && !self.volume.can_acknowledge() {

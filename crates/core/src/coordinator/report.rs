@@ -379,17 +379,23 @@ impl Reporter<'_> {
         }
     }
 
-    /// Returns whether a majority has acknowledged writes that this member is not about to store.
+    /// Returns whether this member lacks an inherited write that a read may have returned, or a majority
+    /// has acknowledged writes that it is not about to store.
     fn is_left_behind(&self, session: &ReplicaSession) -> bool {
         let volume = self.volume;
         let is_delayed =
             session.get_latency_state() != LatencyState::Normal || !volume.can_acknowledge();
         let lacks_acked_write = (session.get_open())
             .is_some_and(|open| open.durable_sequence < volume.window.get_acked_sequence());
-        volume.record.get_stored().has_majority_head()
-            && (!volume.is_awaited(session)
-                || (is_delayed && lacks_acked_write)
-                || (self.is_final && session.has_unconfirmed_writes()))
+        let lacks_inherited_write = !volume.owns_head()
+            && self.membership.get_committable_entry(volume).is_none()
+            && (session.get_open())
+                .is_some_and(|open| open.durable_sequence < volume.window.get_inherited_sequence());
+        lacks_inherited_write
+            || (volume.record.get_stored().has_majority_head()
+                && (!volume.is_awaited(session)
+                    || (is_delayed && lacks_acked_write)
+                    || (self.is_final && session.has_unconfirmed_writes())))
     }
 
     fn explain_missing_proof(&self, summary: &ReplicaSummary) -> String {

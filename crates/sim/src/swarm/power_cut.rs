@@ -142,12 +142,12 @@ impl Run {
         let Some(host) = gateway.filter(|&host| !self.simulation.cluster.is_releasing(host)) else {
             return Ok(false);
         };
-        let block = self.find_block_without_retained_write(volume);
+        let block = self.find_block_without_unacknowledged_write(volume);
         let first_block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
         let operation = Operation::from_block(OperationKind::Read, block.unwrap_or(first_block));
         let result = self.simulation.execute_operation(host, operation)?;
         self.handle_notifications();
-        // Below `min_write_replicas`, a read waits for the retained writes that it depends on.
+        // Below `min_write_replicas`, a read waits for the unacknowledged writes that it depends on.
         let record = self.simulation.cluster.get_record(volume);
         let assigned = record.membership.assignments.iter().map(|it| &it.node);
         let dead_name = get_node_name(dead_node);
@@ -158,10 +158,10 @@ impl Run {
         Ok(matches!(result, Some(Ok(_))) || must_wait)
     }
 
-    /// Returns a tracked block whose read depends on no write that a running replica retains. Any block
-    /// can depend on the snapshot directory, which follows the client's blocks. A clone has no such
-    /// block, since its layer also holds reads behind the writes that wait.
-    fn find_block_without_retained_write(&self, volume: VolumeIndex) -> Option<u64> {
+    /// Returns a tracked block whose read depends on no write that a running replica retains, or that
+    /// another client waits for. Any block can depend on the snapshot directory, which follows the
+    /// client's blocks. A clone has no such block, since its layer also holds reads behind its own writes.
+    fn find_block_without_unacknowledged_write(&self, volume: VolumeIndex) -> Option<u64> {
         let cluster = &self.simulation.cluster;
         let record = Some(cluster.get_record(volume)).filter(|it| it.clone_state.is_none())?;
         let replicas = (record.membership.assignments.iter())
@@ -174,6 +174,9 @@ impl Run {
             extent.to_range().contains(&block)
                 || extent.get_end() > record.volume.get_client_block_count()
         };
-        iterate_blocks(&extents).find(|&block| !retained.iter().any(|it| is_affected(block, it)))
+        iterate_blocks(&extents).find(|&block| {
+            !retained.iter().any(|it| is_affected(block, it))
+                && !cluster.get_oracle(volume).has_pending_write(block)
+        })
     }
 }

@@ -17,6 +17,7 @@ mod confirmation_scenarios;
 mod conflict_scenarios;
 mod corruption_report_scenarios;
 mod crash_scenarios;
+mod departed_client_scenarios;
 mod disk_fault_scenarios;
 mod erased_commit_scenarios;
 mod exhaustive_search;

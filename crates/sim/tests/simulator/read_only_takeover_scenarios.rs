@@ -1,15 +1,22 @@
 //! A new owner serves reads without a generation of its own, while an absent member has a later write.
 
-use mirrorvol_core::{counter::Sequence, rebuild::RebuildRefusal, record::VolumeRecord};
+use mirrorvol_core::{
+    coordinator::IoReply,
+    counter::Sequence,
+    message::{OwnerReply, OwnerRequest, Reply},
+    rebuild::RebuildRefusal,
+    record::{Availability, ReplicaState, VolumeRecord},
+};
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
     content::Stamp,
+    oracle::{Operation, OperationKind},
     simulation::Fault,
 };
 
 use crate::{
     protocol_scenarios::is_copy_report,
-    script::{A, B, BLOCKS, C, SECOND, Script},
+    script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request},
     waiver_scenarios::waive_node,
 };
 
@@ -172,6 +179,126 @@ fn rebuild_record(script: &mut Script) {
     }
     let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
     script.update_record(|record| *record = VolumeRecord { version: record.version, ..rebuilt });
+}
+
+/// The new owner has enough followers, so it makes no position final, and holds the reply until its commit.
+#[test]
+fn read_that_waits_for_the_first_commit_includes_the_write_of_a_late_member() {
+    for is_read_answered in [true, false] {
+        let (mut script, [_, late_stamp]) = crash_with_late_write(2);
+        script.start_nodes(&[B]);
+        script.hold_messages(move |channel, message| {
+            let is_reply = matches!(message, Message::Reply(Reply::Owner { body, .. })
+                if matches!(body, OwnerReply::Read { .. }));
+            let request = get_owner_request(channel, message, &[A]);
+            (is_reply && !is_read_answered) || matches!(request, Some(OwnerRequest::Prepare(_)))
+        });
+        script.wait_until("the proposal", |script| script.get_summary(B).prepared.is_some());
+        let read = Operation::from_block(OperationKind::Read, BLOCKS[0]);
+        let read = script.submit_operation(script.host, read);
+        script.run_for(SECOND / 10);
+        script.start_nodes(&[C]);
+        script
+            .wait_until("the later position", |it| it.get_stored_stamp(B, BLOCKS[0]) == late_stamp);
+        script.release_messages();
+        let reply = expect_no_violation(script.simulation.wait_for_reply(read));
+        assert!(matches!(reply, Some(Ok(IoReply::Data(_)))), "{reply:?}");
+        script.assert_converged(&[(BLOCKS[0], late_stamp)]);
+    }
+}
+
+/// B and C have prepared a generation after the late write, which their owner could not commit. Returns
+/// the stamp that the next owner has served from A, before a restart of etcd and of every node.
+fn start_with_abandoned_entry(is_of_takeover: bool) -> (Script, Stamp) {
+    let mut script = Script::start(1);
+    let served_stamp = script.write_block(BLOCKS[0]);
+    script.run_for(3 * SECOND);
+    script.cut_off_host(script.host, &[Process::Node(A)]);
+    script.hold_messages(|channel, message| match (channel, message) {
+        (Channel::MetadataRequest(_), Message::SwapRecord { record, .. }) => {
+            record.membership.head.as_ref().is_some_and(|head| head.members.len() == 2)
+        }
+        _ => false,
+    });
+    script.submit_write(BLOCKS[0]);
+    if is_of_takeover {
+        script.run_for(SECOND / 200);
+        script.crash_writer();
+        script.cut_off_host(script.host + 1, &[Process::Node(A)]);
+        script.attach_writer();
+    }
+    script.run_for(SECOND);
+    let entry = script.get_summary(B).prepared.clone().expect("B has prepared an entry");
+    assert_eq!(entry.epoch, script.get_record().membership.epoch);
+    script.crash_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp));
+    script.crash_writer();
+    script.release_messages();
+    script.cut_power(&[A]);
+    script.simulation.cluster.restart_metadata();
+    (script, served_stamp)
+}
+
+#[test]
+fn abandoned_entry_does_not_replace_a_block_that_was_read_after_an_etcd_restart() {
+    for is_of_takeover in [false, true] {
+        let (mut script, served_stamp) = start_with_abandoned_entry(is_of_takeover);
+        script.start_nodes(&[A, B, C]);
+        script.attach_writer();
+        script.assert_converged(&[(BLOCKS[0], served_stamp)]);
+    }
+}
+
+#[test]
+fn abandoned_entry_does_not_replace_a_block_that_was_read_from_a_waived_member() {
+    for is_of_takeover in [false, true] {
+        let (mut script, served_stamp) = start_with_abandoned_entry(is_of_takeover);
+        script.start_nodes(&[B, C]);
+        script.attach_writer();
+        script.assert_awaited(&[A]);
+        waive_node(&mut script, A);
+        script.assert_awaited(&[A]);
+        script.start_nodes(&[A]);
+        script.assert_converged(&[(BLOCKS[0], served_stamp)]);
+    }
+}
+
+/// Without the entry of A, the takeover looks like an owner that has raised its final position.
+#[test]
+fn abandoned_entry_of_a_takeover_needs_a_promotion_if_the_member_that_served_is_lost() {
+    let (mut script, _) = start_with_abandoned_entry(true);
+    script.start_nodes(&[B, C]);
+    script.remove_node(A);
+    script.attach_writer();
+    script.assert_awaited(&[]);
+    script.release_writer();
+    script.force_promote(B);
+    script.wait_until_in_sync(&[B, C]);
+}
+
+#[test]
+fn member_that_lacks_an_inherited_write_is_not_in_sync() {
+    let mut script = Script::start_with(1, 3, 3);
+    script.hold_writes([(A, Sequence::ZERO)]);
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[0]));
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_off_host(script.host + 1, &[Process::Node(A)]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+    script.cut_power(&[C]);
+    script.hold_writes([(A, Sequence::ZERO)]);
+    script.reconnect_host(script.host, &[Process::Node(A)]);
+    script.wait_until("the report of A", |script| {
+        let report = &script.get_record().status.report;
+        report.availability == Availability::ReadOnly
+            && !script.list_nodes(ReplicaState::Offline).contains(&A)
+    });
+    assert_eq!(script.list_nodes(ReplicaState::InSync), [B]);
+    script.release_messages();
+    script.wait_until("A to be in sync", |it| it.list_nodes(ReplicaState::InSync).contains(&A));
 }
 
 /// The stopped B and C have a write to a block that the new owner has served from A.

@@ -2,7 +2,7 @@
 
 use mirrorvol_sim::{
     simulation::Coverage,
-    swarm::{FIRST_QUEUE_SEED, Focus, Outcome, Workload, run_seeds},
+    swarm::{Focus, Outcome, Workload, run_seeds},
     trace::Trace,
 };
 
@@ -158,23 +158,4 @@ fn mutated_messages_cause_no_panic() {
     let (failures, coverage) = run_seeds(fuzz_messages, 0..SEED_COUNT, 1);
     assert_eq!(failures, [], "`mirrorvol-sim trace --fuzz SEED` prints the trace");
     assert!(coverage.get_count("fuzz: message mutated") > SEED_COUNT);
-}
-
-/// Known issue: a slow member lacks the last writes of a crashed owner, and its successor reports it as
-/// in sync after the loss of another member. See `journal/open-seeds.md`.
-#[test]
-#[should_panic(expected = "StaleReplicaUsed")]
-fn member_that_lacks_an_inherited_write_of_a_majority_is_not_in_sync() {
-    let workload = Workload { focus: Focus::Majority, ..Workload::default() };
-    let (outcome, _) = workload.run_seed(FIRST_QUEUE_SEED + 590, Trace::default());
-    assert!(matches!(outcome, Outcome::Converged), "{outcome:?}");
-}
-
-/// Known issue: a write that has failed or was abandoned takes effect after a later read of its block.
-#[test]
-#[should_panic(expected = "StaleRead")]
-fn abandoned_write_does_not_replace_a_block_that_a_later_owner_has_returned() {
-    let workload = Workload { focus: Focus::StaleMetadata, ..Workload::default() };
-    let (outcome, _) = workload.run_seed(FIRST_QUEUE_SEED + 940_000_107, Trace::default());
-    assert!(matches!(outcome, Outcome::Converged), "{outcome:?}");
 }

@@ -3,6 +3,7 @@
 mod bulk_pacer;
 mod clone_host;
 mod comparison;
+mod held_reads;
 mod inspection;
 mod loss_tracker;
 mod read_assembly;
@@ -23,6 +24,7 @@ pub use state::IoState;
 
 use self::{
     comparison::Comparison,
+    held_reads::HeldReads,
     inspection::{InspectionIo, Inspections},
     loss_tracker::LossTracker,
     reads::{Reads, UnreadableBlock},
@@ -54,6 +56,7 @@ pub struct Io {
     state: IoState,
     requests: Requests,
     reads: Reads,
+    held_reads: HeldReads,
     writes: Writes,
     reservations: Reservations,
     inspections: Inspections,
@@ -82,7 +85,7 @@ impl Io {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.requests.is_empty()
+        !self.requests.is_empty() || !self.held_reads.is_empty()
     }
 
     pub fn get_oldest_request_time(&self) -> Option<std::time::Duration> {
@@ -153,8 +156,26 @@ impl Io {
             let completion = Action::Complete { id, result, issue_time: None };
             return volume.get_context().push_action(completion);
         }
+        let is_write = matches!(request, IoRequest::Write { .. } | IoRequest::WriteZeros { .. });
+        let serial = self.requests.get_next_serial();
+        if let Some(request) = self.held_reads.admit_request(&self.requests, id, request) {
+            self.route_request(volume, id, request);
+        }
+        if is_write && !bytes.is_empty() {
+            self.requests.record_client_write(serial, id.client, bytes);
+        }
+    }
+
+    fn route_request(&mut self, volume: &mut VolumeAccess, id: RequestId, request: IoRequest) {
         if let Some(request) = self.submit_to_layer(volume, id, request) {
             self.start_request(volume, id, request);
+        }
+    }
+
+    fn release_held_reads(&mut self, volume: &mut VolumeAccess) {
+        for (id, request) in self.held_reads.release_reads(&self.requests) {
+            self.route_request(volume, id, request);
+            volume.get_context().request_io();
         }
     }
 
@@ -228,6 +249,8 @@ impl Io {
         self.requests.cancel_client(client);
         self.discard_layer_orphans(volume);
         self.discard_orphaned_parts();
+        self.held_reads.cancel_client(client);
+        self.release_held_reads(volume);
     }
 
     pub fn restart_timeouts(&mut self, now: std::time::Duration) {
@@ -239,6 +262,7 @@ impl Io {
             self.discard_layer_orphans(volume);
             self.discard_orphaned_parts();
         }
+        self.release_held_reads(volume);
     }
 
     /// Stops waiting for the members that are slow to answer a read or an inspection.
@@ -402,6 +426,7 @@ impl Io {
         }
         scrubber.start_verifications(io, inspections);
         self.sequence_conflict_marks(volume);
+        self.release_held_reads(volume);
     }
 
     /// Marks precede the waiting writes, since a repair among those would choose one copy.
@@ -498,6 +523,7 @@ impl Io {
         self.comparison.note_write(write.extent);
         self.snapshots.note_write(write.extent);
         if origin.is_none() {
+            self.reads.restart_reads(write.extent);
             self.snapshots.restart_dependency_checks(volume);
             self.note_inherited_write(volume, write.extent);
         }

@@ -180,6 +180,23 @@ impl Reads {
         self.next_id
     }
 
+    /// Starts the clients' reads of `extent` again, after a late member has supplied an earlier owner's
+    /// write to it. Their data may precede that write, and their replies would follow it.
+    pub fn restart_reads(&mut self, extent: Extent) {
+        let is_affected = |read: &Read| {
+            matches!(read.purpose, Purpose::Client { .. }) && read.extent.overlaps(extent)
+        };
+        let answered = self.answered.extract_if(.., |(read, _)| is_affected(read));
+        let mut reads = Vec::from_iter(answered.map(|(read, _)| read));
+        let sent = self.pending.iter().filter(|(_, read)| read.round > 0 && is_affected(read));
+        for id in Vec::from_iter(sent.map(|(&id, _)| id)) {
+            reads.extend(self.remove_read(id));
+        }
+        for read in reads {
+            self.queue_read(read.purpose, read.extent, &[]);
+        }
+    }
+
     pub fn cancel_read(&mut self, id: u64) {
         self.remove_read(id);
     }

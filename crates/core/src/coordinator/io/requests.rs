@@ -4,7 +4,7 @@
 //! request succeeds, or a node that the volume waits for reports progress on other volumes. Later
 //! requests do not count, or they could keep a blocked one waiting for ever.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 pub use crate::block::{BLOCK_LENGTH, cover_bytes, split_bytes};
 use crate::coordinator::{
@@ -35,6 +35,8 @@ struct PendingRequest {
 pub struct Requests {
     next_serial: Serial,
     pending: BTreeMap<Serial, PendingRequest>,
+    /// The client and the bytes of each pending write of a guest.
+    client_writes: BTreeMap<Serial, (u64, Range<u64>)>,
     own_results: BTreeMap<Serial, Result<IoReply, IoError>>,
     /// No timeout started before this time.
     restart_time: Duration,
@@ -85,6 +87,23 @@ impl Requests {
     pub fn list_writes(&self) -> Vec<Serial> {
         let writes = self.pending.iter().filter(|(_, request)| request.reply == IoReply::Written);
         writes.map(|(&serial, _)| serial).collect()
+    }
+
+    /// Requires that the request `serial` is pending.
+    pub fn record_client_write(&mut self, serial: Serial, client: u64, bytes: Range<u64>) {
+        self.client_writes.insert(serial, (client, bytes));
+    }
+
+    /// Returns the pending writes to `bytes` of other clients than `client`.
+    pub fn list_foreign_writes(&self, client: u64, bytes: Range<u64>) -> Vec<Serial> {
+        let writes = self.client_writes.iter().filter(|(_, (writer, written))| {
+            *writer != client && written.start.max(bytes.start) < written.end.min(bytes.end)
+        });
+        writes.map(|(&serial, _)| serial).collect()
+    }
+
+    pub fn get_next_serial(&self) -> Serial {
+        self.next_serial
     }
 
     pub fn allocate_serial(&mut self) -> Serial {
@@ -153,6 +172,7 @@ impl Requests {
 
     pub fn cancel_client(&mut self, client: u64) {
         self.pending.retain(|_, request| request.id.is_none_or(|id| id.client != client));
+        self.client_writes.retain(|_, write| write.0 != client);
     }
 
     /// Fails the requests whose deadline has passed, and returns whether there were any.
@@ -191,6 +211,7 @@ impl Requests {
 
     fn remove_request(&mut self, serial: Serial) -> Option<PendingRequest> {
         let request = self.pending.remove(&serial)?;
+        self.client_writes.remove(&serial);
         if let Some((_, next)) = self.pending.range_mut(serial..).next() {
             next.success_time = next.success_time.max(request.success_time);
         }
