@@ -14,8 +14,8 @@ The list's epoch gave a reader three guarantees, and each has a replacement:
 | guarantee | replacement |
 | --- | --- |
 | No gateway serves it after the detach | Only the owner's process can serve it, and that confirms the end. The entry stays, marked as ended, until then. So a repeated command cannot succeed without a confirmation or a fence |
-| A rebuild neither loses it nor brings it back | An attach waits for `min_write_replicas` replicas, and a detach for every member. A rebuild takes the readers that all newest labels of the newest list have |
-| A restored record cannot replace the replicas' state | A node refuses an owner with the same list, other readers, and no later version of the settings |
+| A rebuild neither loses it nor brings it back | An attach waits for `min_write_replicas` replicas, and a detach for every member. A rebuild takes the readers that all labels without a descendant have |
+| A restored record cannot replace the replicas' state | A node refuses an owner whose [chain of the readers' changes](list-ancestry.md#divergent-labels) lacks its own last one |
 
 A reader belongs to one list, whose next change adds it to the entries. That keeps the settings out of the rules that order lists. Every unusual state takes the former path: a migration, a volume that is not writable or not open, a silent member, and an interrupted detach.
 
@@ -27,4 +27,4 @@ These are test builds on a memory file system, run alternately on 13 reserved co
 | with takeovers | 35, 60 and 50 ms | 78 ms |
 | without | 10, 8 and 8 ms | 16 ms |
 
-**Limits.** With a silent member, a detach takes 5 s longer. The versions of the settings have no ancestors. So an owner that a restore has erased can replace the readers, if it reaches the nodes late with a higher version. The seeded model of attachments does not take the new path.
+**Limits.** With a silent member, a detach takes 5 s longer. The seeded model of attachments does not take the new path.

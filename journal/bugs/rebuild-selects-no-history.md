@@ -28,7 +28,7 @@ The record now goes through a list of retained fields: settings, counters, and e
 
 ## Cost
 
-A volume with an unresolved quarantine needs `--keep-generation` in every rebuild, and its clients are fenced then.
+A volume with an unresolved quarantine needs `--keep-generation` in every rebuild. Its clients were fenced then, which [has changed](kept-generation-ends-attachments.md).
 
 ## What failed
 

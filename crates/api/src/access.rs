@@ -56,8 +56,11 @@ pub struct ServerCertificate {
 /// The certificate of an open NBD connection, or of an attached client that may reconnect.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ClientCertificate {
-    /// In hexadecimal.
+    /// In hexadecimal. It is `unknown` if the client has not connected since a rebuild.
     pub serial: String,
+    /// The client's name, if `serial` is unknown. It may use any certificate of that name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client_name: Option<String>,
     /// Who uses the certificate, as a clause.
     pub usage: String,
     /// How to end that use.

@@ -19,7 +19,7 @@ pub(crate) use self::head::list_recent_members;
 pub use self::selection::HeadDescription;
 use self::{
     head::{Candidate, list_heads},
-    selection::{check_other_histories, select_head},
+    selection::{check_other_histories, has_live_alternative, select_head},
 };
 use crate::{
     block::Extent,
@@ -36,7 +36,7 @@ use crate::{
 
 /// A rebuilt epoch exceeds every known one by this, and so also those of owners that only absent nodes
 /// have seen.
-const REBUILD_EPOCH_STEP: u64 = 1_000_000;
+pub(crate) const REBUILD_EPOCH_STEP: u64 = 1_000_000;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum RebuildRefusal {
@@ -150,26 +150,30 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
             rebuilt.membership.stored_positions.raise_position(&member.node, position);
         }
     }
-    let has_given_up_writes = may_give_up_writes(input, head);
-    if has_given_up_writes {
+    let has_lost_nodes = may_lose_writes(input, head);
+    let is_selected = input.kept_generations.contains(&head.entry.id);
+    if has_lost_nodes || is_selected {
         rebuilt.membership.min_acked_position_epoch = Some(rebuilt.membership.epoch);
         rebuilt.raise_min_takeover_position(&list_unannounced_sequences(input, head, sequence));
     }
-    let is_complete = rebuilt.has_running_members(input.replicas)
-        && !input.kept_generations.contains(&head.entry.id);
+    // The clients of a history that was quarantined before have ended with that quarantine.
+    let has_given_up_replicas = if is_selected {
+        has_lost_nodes || has_live_alternative(input, head, &heads, &rebuilt)
+    } else {
+        has_lost_nodes && !rebuilt.has_running_members(input.replicas)
+    };
     rebuilt.rebuild_settings(input.replicas);
-    rebuilt.rebuild_attachments(input.replicas, has_given_up_writes && !is_complete);
+    rebuilt.rebuild_attachments(input.replicas, has_given_up_replicas);
     Ok(rebuilt)
 }
 
-/// Returns whether a lost node or another history may have writes that the intact members of `head` lack.
-fn may_give_up_writes(input: &RebuildInput, head: Candidate) -> bool {
+/// Returns whether a lost node may have writes that the intact members of `head` lack.
+fn may_lose_writes(input: &RebuildInput, head: Candidate) -> bool {
     let members: BTreeSet<_> = head.entry.members.iter().map(|it| it.node.clone()).collect();
     let intact_members = &members - &list_uncertain_members(input, head);
     let mut nodes = list_involved_nodes(input, head);
     nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
     !(&nodes - &intact_members).is_disjoint(input.lost_nodes)
-        || input.kept_generations.contains(&head.entry.id)
 }
 
 /// Returns the last write of each remaining intact holder of `head`, if it follows `acked_sequence`.

@@ -4,7 +4,7 @@
 //! `version` changes, so a change interrupts no client.
 
 use crate::{
-    attachment::ListEntry,
+    attachment::{ListVersion, UnlistedState},
     clones::{CloneParent, CloneState},
     format::{ActiveFormat, Feature, FeatureDisabled, Gated},
     id::{Name, OwnerId},
@@ -22,6 +22,8 @@ pub struct VolumeProperties {
     /// A Unix time. `None` for a volume of format 5.
     pub created_millis: Option<u64>,
     pub labels: Labels,
+    /// The last changes of the unlisted readers, newest first. Each `epoch` is the count of such changes.
+    pub reader_versions: Option<Gated<Vec<ListVersion>, 7>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,8 +32,8 @@ pub struct VolumeSettings {
     pub limits: IoLimits,
     /// Of a clone. It never changes.
     pub parent: Option<CloneParent>,
-    /// The explicit attachments that the label's list lacks.
-    pub readers: Vec<Gated<ListEntry, 7>>,
+    /// Present together with `VolumeProperties::reader_versions`.
+    pub unlisted: Option<Gated<UnlistedState, 7>>,
 }
 
 impl VolumeLabel {
@@ -77,9 +79,8 @@ impl VolumeRecord {
 
     pub fn build_settings(&self) -> Option<Box<Gated<VolumeSettings>>> {
         let parent = self.clone_state.as_ref().map(|state| state.parent.clone());
-        let (limits, readers) =
-            (self.specification.limits, self.attachments.build_unlisted_readers());
-        let build_settings = |properties| VolumeSettings { properties, limits, parent, readers };
+        let (limits, unlisted) = (self.specification.limits, self.build_unlisted_state());
+        let build_settings = |properties| VolumeSettings { properties, limits, parent, unlisted };
         Some(self.specification.properties.clone()?.map(build_settings).into())
     }
 

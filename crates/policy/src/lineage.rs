@@ -128,7 +128,10 @@ fn explain_outdated_record(record: &VolumeRecord, details: &ReplicaDetails) -> O
         Some(format!("metadata outdated: it has seen epoch {epoch}, later than the recorded one"))
     } else if size_bytes > record.volume.size_bytes {
         Some(format!("metadata outdated: it has {size_bytes} bytes, more than the recorded size"))
-    } else if !record.attachments.build_list().can_follow(&details.label.attachments)
+    } else if !record
+        .attachments
+        .build_list()
+        .can_replace(&details.label.attachments, &details.summary)
         || record.build_label().has_outdated_readers(&details.label)
     {
         Some("metadata outdated: it has later attachments than the recorded ones".into())

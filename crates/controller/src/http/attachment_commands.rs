@@ -165,6 +165,9 @@ pub async fn write_command(
             result => result.map_err(|error| explain_error(name, &error))?,
         };
         let format = context.metadata.get_active_format();
+        if continuity.covers_record(record) || changed.attachments.is_empty() {
+            changed.note_reservation(record, format);
+        }
         if let Some(without_takeover) = record.apply_reader_command(command, format)
             && has_answered
             && continuity.covers_record(record)

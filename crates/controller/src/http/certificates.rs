@@ -6,7 +6,10 @@ use axum::{Json, extract::State};
 use mirrorvol_api::{
     CertificateUsage, ClientCertificate, ServerCertificate, ServerUsage, routes::GET_CERTIFICATES,
 };
-use mirrorvol_core::record::VolumeRecord;
+use mirrorvol_core::{
+    attachment::{Principal, UNKNOWN_SERIAL},
+    record::VolumeRecord,
+};
 use mirrorvol_metadata::GatewayRegistration;
 use mirrorvol_wire::credentials::{AuthorityName, CertificateSummary};
 use utoipa_axum::routes;
@@ -62,6 +65,7 @@ pub async fn list_clients(context: &Context) -> Result<Vec<ClientCertificate>, F
         let GatewayRegistration { name, client_certificates, .. } = stored.value;
         clients.extend(client_certificates.iter().map(|(serial, subject)| ClientCertificate {
             serial: serial.to_string(),
+            client_name: None,
             usage: format!("{subject} is connected to {name}"),
             remedy: "install its renewed credentials and restart or migrate its guests".into(),
         }));
@@ -71,7 +75,18 @@ pub async fn list_clients(context: &Context) -> Result<Vec<ClientCertificate>, F
         for attachment in attachments.iter_all() {
             clients.extend(attachment.certificate_serials.iter().map(|serial| ClientCertificate {
                 serial: serial.clone(),
-                usage: format!("{attachment} may reconnect"),
+                client_name: match &attachment.principal {
+                    Principal::Certificate { name: Some(name) } if serial == UNKNOWN_SERIAL => {
+                        Some(name.to_string())
+                    }
+                    _ => None,
+                },
+                usage: match serial == UNKNOWN_SERIAL {
+                    true => {
+                        format!("{attachment} has not connected since a rebuild, and may do so")
+                    }
+                    false => format!("{attachment} may reconnect"),
+                },
                 remedy: format!(
                     "restart or migrate that guest with its renewed credentials, run `mirrorvol \
                      volume detach {name} --attachment {}` if it has exited",

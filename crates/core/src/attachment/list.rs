@@ -1,15 +1,14 @@
 //! The part of the attachments that the replicas store, and that outlasts the metadata store.
 
-use super::{
-    Access, Attachment, AttachmentState, Attachments, Principal,
-    unlisted_readers::rebuild_unlisted_readers,
-};
+use super::{Access, Attachment, AttachmentState, Attachments, Principal};
 use crate::{
     counter::Epoch,
     id::{AttachmentId, Name},
     lineage::Generation,
     message::ReplicaDetails,
+    rebuild::REBUILD_EPOCH_STEP,
     record::VolumeRecord,
+    replica::ReplicaSummary,
 };
 
 /// An attachment without its gateway's reports.
@@ -23,15 +22,29 @@ pub struct ListEntry {
     pub listed_epoch: Epoch,
 }
 
+impl ListEntry {
+    pub(super) fn is_writer(&self) -> bool {
+        self.access == Access::ReadWrite
+    }
+}
+
 /// An owner that a restore has erased is recognized if it made at most this many changes that reached
 /// no replica.
-const MAX_ANCESTOR_COUNT: usize = 4;
+pub(super) const MAX_ANCESTOR_COUNT: usize = 4;
 
 /// Identifies an earlier state of a list. `epoch` alone can repeat after a restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ListVersion {
     pub epoch: Epoch,
     pub digest: u32,
+}
+
+impl ListVersion {
+    pub(super) fn from_hasher(epoch: Epoch, hasher: &blake3::Hasher) -> Self {
+        let mut digest = [0; 4];
+        hasher.finalize_xof().fill(&mut digest);
+        Self { epoch, digest: u32::from_le_bytes(digest) }
+    }
 }
 
 /// The writers, and the explicit readers that a takeover has added. Any other reader's arrival interrupts
@@ -42,7 +55,7 @@ pub struct AttachmentList {
     pub epoch: Epoch,
     pub is_shared: bool,
     pub entries: Vec<ListEntry>,
-    /// The last lists before this one, newest first. A rebuilt list has none.
+    /// The last lists before this one, newest first. A rebuilt list has those of all replicas.
     pub ancestors: Vec<ListVersion>,
 }
 
@@ -51,27 +64,53 @@ impl AttachmentList {
     /// epoch does not suffice: an owner that a restore has erased may reach the replicas late.
     pub fn can_follow(&self, earlier: &Self) -> bool {
         self == earlier
-            || (self.may_descend_from(earlier)
-                && !self.entries.iter().any(|it| earlier.has_ended(it)))
+            || self.has_ancestor(earlier)
+            || (self.may_descend_from(earlier) && !self.reverts_end(earlier))
+    }
+
+    /// Returns whether a replica with `stored` and `summary` accepts this list. An owner from before a
+    /// rebuild may have stored an addition after the survey, and cannot have committed that.
+    pub fn can_replace(&self, stored: &Self, summary: &ReplicaSummary) -> bool {
+        let is_rebuilt = self.epoch.0.saturating_sub(stored.epoch.0) > REBUILD_EPOCH_STEP / 2;
+        let is_committed = summary.lineage.get_last().is_some_and(|it| it.epoch >= stored.epoch);
+        self.can_follow(stored) || (is_rebuilt && !is_committed && !self.reverts_end(stored))
+    }
+
+    fn reverts_end(&self, earlier: &Self) -> bool {
+        self.entries.iter().any(|it| earlier.has_ended(it))
+    }
+
+    pub(super) fn has_ancestor(&self, earlier: &Self) -> bool {
+        self.ancestors.contains(&earlier.compute_version())
     }
 
     /// Every list before the oldest known ancestor counts as one.
-    fn may_descend_from(&self, earlier: &Self) -> bool {
+    pub(super) fn may_descend_from(&self, earlier: &Self) -> bool {
         let oldest_epoch = self.ancestors.last().map_or(self.epoch, |oldest| oldest.epoch);
-        earlier.epoch < oldest_epoch || self.ancestors.contains(&earlier.compute_version())
+        earlier.epoch < oldest_epoch || self.has_ancestor(earlier)
+    }
+
+    /// Yields this list's version, and then those of its ancestors.
+    pub(super) fn iterate_recent_versions(&self) -> impl Iterator<Item = ListVersion> {
+        let ancestors = self.ancestors.iter().copied().take(MAX_ANCESTOR_COUNT);
+        [self.compute_version()].into_iter().chain(ancestors)
+    }
+
+    /// Returns the epoch of the last version that both lists are known to have had.
+    pub(super) fn find_fork_epoch(&self, other: &Self) -> Option<Epoch> {
+        let is_common = |version: &_| other.iterate_recent_versions().any(|it| it == *version);
+        self.iterate_recent_versions().find(is_common).map(|version| version.epoch)
     }
 
     /// Replicas store the result, so its computation is part of the format.
-    fn compute_version(&self) -> ListVersion {
+    pub(super) fn compute_version(&self) -> ListVersion {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&[self.is_shared.into()]);
         for ListEntry { id, gateway, access, .. } in &self.entries {
             hasher.update(&id.0.to_le_bytes()).update(gateway.as_str().as_bytes());
             hasher.update(&[0, (*access == Access::ReadWrite).into()]);
         }
-        let mut digest = [0; 4];
-        hasher.finalize_xof().fill(&mut digest);
-        ListVersion { epoch: self.epoch, digest: u32::from_le_bytes(digest) }
+        ListVersion::from_hasher(self.epoch, &hasher)
     }
 
     /// Returns whether the ancestors show that no change after `epoch` has ended an entry or the sharing.
@@ -86,7 +125,7 @@ impl AttachmentList {
     }
 
     /// Returns whether this list lacks `entry`, although that is not newer.
-    fn has_ended(&self, entry: &ListEntry) -> bool {
+    pub(super) fn has_ended(&self, entry: &ListEntry) -> bool {
         entry.listed_epoch <= self.epoch && self.entries.iter().all(|it| it.id != entry.id)
     }
 }
@@ -126,32 +165,38 @@ impl VolumeRecord {
     /// Follows each change from `previous` that a gateway or a command has decided on. The removal
     /// of an implicit reader counts too, since only a fence stops a gateway that cannot read it.
     pub(super) fn note_list_change(&mut self, previous: &Attachments) {
-        let attachments = &mut self.attachments;
-        let set_listed_epochs = |attachments: &mut Attachments| {
-            for entry in attachments.entries.iter_mut().filter(|entry| entry.is_listed()) {
-                let former = previous.entries.iter().find(|it| it.id == entry.id && it.is_listed());
-                entry.listed_epoch =
-                    former.map_or(self.membership.epoch.get_next(), |it| it.listed_epoch);
-            }
-        };
-        set_listed_epochs(attachments);
+        self.set_listed_epochs(previous);
+        let attachments = &self.attachments;
         let is_revoked = |entry: &Attachment| {
             attachments.find_by_id(entry.id).is_none_or(|it| it.gateway != entry.gateway)
         };
-        let previous_list = previous.build_list();
-        if attachments.build_list() != previous_list
+        if attachments.build_list() != previous.build_list()
             || previous.iter_all().any(is_revoked)
             || attachments.lacks_unlisted_reader(previous)
         {
-            attachments.epoch = self.membership.epoch.get_next();
-            // The changes of one swap share an epoch.
-            if previous.epoch < attachments.epoch {
-                attachments.ancestors.insert(0, previous_list.compute_version());
-                attachments.ancestors.truncate(MAX_ANCESTOR_COUNT);
-            }
-            attachments.remove_entries(|entry| entry.state == AttachmentState::Ended);
-            attachments.list_unlisted_readers(previous);
-            set_listed_epochs(attachments);
+            self.start_list_version(previous);
+        }
+    }
+
+    /// Makes the next takeover store the list with its own epoch.
+    pub(super) fn start_list_version(&mut self, previous: &Attachments) {
+        let attachments = &mut self.attachments;
+        attachments.epoch = self.membership.epoch.get_next();
+        // The changes of one swap share an epoch.
+        if previous.epoch < attachments.epoch {
+            attachments.ancestors.insert(0, previous.build_list().compute_version());
+            attachments.ancestors.truncate(MAX_ANCESTOR_COUNT);
+        }
+        attachments.remove_entries(|entry| entry.state == AttachmentState::Ended);
+        attachments.list_unlisted_readers(previous);
+        self.set_listed_epochs(previous);
+    }
+
+    fn set_listed_epochs(&mut self, previous: &Attachments) {
+        for entry in self.attachments.entries.iter_mut().filter(|entry| entry.is_listed()) {
+            let former = previous.entries.iter().find(|it| it.id == entry.id && it.is_listed());
+            entry.listed_epoch =
+                former.map_or(self.membership.epoch.get_next(), |it| it.listed_epoch);
         }
     }
 
@@ -222,41 +267,5 @@ impl VolumeRecord {
             nodes.contains(&&details.member.node) && details.label.attachments == list
         });
         stored.count() >= required_count.min(nodes.len())
-    }
-
-    /// Returns whether `replicas` have every write that the head has acknowledged, whichever nodes are
-    /// lost: all members, or all but one of three or more, have not restarted, and so were not rolled
-    /// back. One of them has each successful detach too; see `is_list_durable`.
-    pub fn has_running_members(&self, replicas: &[ReplicaDetails]) -> bool {
-        self.membership.head.as_ref().is_some_and(|head| {
-            let is_running =
-                |it: &&ReplicaDetails| head.members.contains(&it.member) && it.summary.is_intact();
-            let required_count = head.members.len().min(2).max(head.members.len() - 1);
-            replicas.iter().filter(is_running).count() >= required_count
-        })
-    }
-
-    /// Replaces the attachments of a rebuilt record by the newest list of `replicas`. None remains if
-    /// the rebuild `has_given_up_replicas` that may hold a later detach, or writes that a client has seen.
-    pub fn rebuild_attachments(
-        &mut self,
-        replicas: &[ReplicaDetails],
-        has_given_up_replicas: bool,
-    ) {
-        let lists = replicas.iter().map(|details| &details.label.attachments);
-        // Nothing orders the lists of two histories, so sharing needs the consent of both.
-        let tips = lists.clone().filter(|list| !lists.clone().any(|it| it.may_descend_from(list)));
-        let newest = tips.max_by_key(|list| (!list.is_shared, list.epoch));
-        let newest = newest.filter(|_| !has_given_up_replicas);
-        let mut list = newest.cloned().unwrap_or_default();
-        list.entries.retain(|entry| !lists.clone().any(|other| other.has_ended(entry)));
-        let readers =
-            newest.map_or(Vec::new(), |newest| rebuild_unlisted_readers(newest, replicas));
-        self.attachments = Attachments {
-            epoch: self.membership.epoch,
-            entries: list.entries.into_iter().map(Attachment::from).chain(readers).collect(),
-            is_shared: list.is_shared,
-            ..Attachments::default()
-        };
     }
 }

@@ -17,6 +17,7 @@ mod commands;
 mod format_4;
 mod list;
 mod manager;
+mod rebuild;
 mod repetition;
 mod requests;
 mod table;
@@ -31,7 +32,9 @@ pub use manager::{
     Action, AttachmentManager, Binding, BindingKind, Client, CloseCause, ConnectionId,
     MetadataFailure, Observation, OpenRequest, ProcessIdentity, RetainedConnection, WriterScope,
 };
+pub use rebuild::UNKNOWN_SERIAL;
 pub use repetition::{FirstAttempt, ForeignWrites, find_foreign_writes};
 pub use requests::{ClientConnection, ClientRequest, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};
+pub use unlisted_readers::UnlistedState;
 pub use unread_logs::UnreadLog;

@@ -14,7 +14,7 @@ use super::{
     },
 };
 use crate::{
-    attachment::{Access, AttachmentList, ListEntry, ListVersion, Principal},
+    attachment::{Access, AttachmentList, ListEntry, ListVersion, Principal, UnlistedState},
     bitmap::{BlockSet, ChangedBlocks, Changes, PeerDirtySet, RegionSet},
     block::{Blocks, Extent},
     clones::CloneParent,
@@ -53,14 +53,21 @@ define_stored_struct!(StoredSettings for VolumeSettings {
     properties: StoredProperties,
     limits: StoredIoLimits,
     parent: Option<StoredCloneParent>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    readers: Vec<Gated<StoredListEntry, 7>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unlisted: Option<Gated<StoredUnlistedState, 7>>,
+});
+
+define_stored_struct!(StoredUnlistedState for UnlistedState {
+    readers: Vec<StoredListEntry>,
+    reserved_gateway: Option<Name>,
 });
 
 define_stored_struct!(StoredProperties for VolumeProperties {
     version: u64,
     created_millis: Option<u64>,
     labels: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reader_versions: Option<Gated<Vec<StoredListVersion>, 7>>,
 });
 
 define_stored_struct!(StoredCloneParent for CloneParent {

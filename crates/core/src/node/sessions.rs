@@ -149,7 +149,7 @@ impl Sessions {
         let is_outdated = epoch <= replica.fence.epoch
             || !descriptor.can_follow(&replica.volume)
             || label.has_outdated_readers(&replica.label)
-            || !label.attachments.can_follow(&replica.label.attachments);
+            || !label.attachments.can_replace(&replica.label.attachments, &replica.summary);
         if !is_same_owner && is_outdated {
             return Err(NodeError::Fenced { epoch: replica.fence.epoch });
         }

@@ -75,6 +75,28 @@ pub fn check_other_histories<'a>(
     if input.kept_generations.contains(&head.entry.id) {
         return Ok(());
     }
+    check_replicas(input, head, rebuilt, input.replicas.iter())
+}
+
+/// Returns whether clients may have used another history than `head`, which is not quarantined yet.
+pub fn has_live_alternative<'a>(
+    input: &RebuildInput<'a>,
+    head: Candidate<'a>,
+    heads: &[Candidate<'a>],
+    rebuilt: &VolumeRecord,
+) -> bool {
+    let live_replicas = input.replicas.iter().filter(|it| !it.summary.is_quarantined);
+    heads.iter().any(|it| it.can_serve(input) != (it.entry.id == head.entry.id))
+        || check_replicas(input, head, rebuilt, live_replicas).is_err()
+}
+
+/// Fails if the stored record or one of `replicas` has another history than `head`.
+fn check_replicas<'a>(
+    input: &RebuildInput<'a>,
+    head: Candidate<'a>,
+    rebuilt: &VolumeRecord,
+    replicas: impl Iterator<Item = &'a ReplicaDetails>,
+) -> Result<(), RebuildRefusal> {
     if let Some(recorded) = input.record.and_then(|record| record.membership.head.as_ref())
         && recorded.id != head.entry.id
         && !head.descends_from(recorded)
@@ -92,7 +114,7 @@ pub fn check_other_histories<'a>(
         let verdict = classify_replica(rebuilt, ancestry.as_ref(), member, &summary);
         matches!(verdict, Verdict::Diverged(_))
     };
-    let diverged = input.replicas.iter().filter(has_diverged);
+    let diverged = replicas.filter(has_diverged);
     let nodes = BTreeSet::from_iter(diverged.map(|details| details.member.node.clone()));
     if nodes.is_empty() {
         return Ok(());

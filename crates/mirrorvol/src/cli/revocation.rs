@@ -61,6 +61,9 @@ pub async fn revoke_credentials(
     ensure!(!serials.is_empty(), "nothing to revoke: name a ROLE/NAME, or renew before --replaced");
     ensure!(options.yes, "nothing was changed: add --yes to revoke {amount}");
     let api = ApiClient::new(&ClusterFile::load(global.cluster.as_deref())?)?;
+    if options.replaced && !options.force {
+        check_unknown_certificates(&api, tree, &serials).await?;
+    }
     let directories =
         extend_revocations(&api, tree, serials, options.force, options.replaced).await?;
     print_line(&format!(
@@ -69,6 +72,31 @@ pub async fn revoke_credentials(
          controller or a gateway, also give each operator and viewer ROLE/NAME/{REVOCATION_FILE}."
     ))?;
     Ok(directories)
+}
+
+/// Fails if an attached client whose serial a rebuild has lost may use one of `serials`. Only the tree
+/// shows to whom each was issued.
+async fn check_unknown_certificates(
+    api: &ApiClient,
+    tree: &CredentialsTree,
+    serials: &BTreeSet<Serial>,
+) -> Result<()> {
+    let added_serials = serials - tree.read_revocation_list()?.get_serials();
+    let subjects = tree.list_subjects();
+    for client in api.fetch_value(routes::GET_CERTIFICATES, &[]).await?.clients {
+        let is_client = |(role, name): &&(Role, Name)| {
+            *role == Role::NbdClient && client.client_name.as_deref() == Some(name.as_str())
+        };
+        if let Some((role, name)) = subjects.iter().find(is_client) {
+            ensure!(
+                tree.list_serials(*role, name)?.is_disjoint(&added_serials),
+                "{} with a certificate that this would revoke; {}, or add --force to lock it out",
+                client.usage,
+                client.remedy
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Replaces the cluster's list if another authority than the tree's present one has signed it.

@@ -506,9 +506,7 @@ fn refused_deletion_of_a_live_successor_advises_no_force() {
     assert!(!error.contains("--force"), "the advice deletes a live volume: {error}");
 }
 
-/// Known issue: journal/bugs/reservation-lost-with-etcd.md.
 #[test]
-#[should_panic(expected = "the rebuild lost reserved_gateway")]
 fn unused_reservation_survives_a_loss_of_etcd() {
     let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
     cluster.create_volume(VOLUME, VOLUME_BYTES);
@@ -517,6 +515,14 @@ fn unused_reservation_survives_a_loss_of_etcd() {
     rebuild_metadata(&cluster, None);
     let status = cluster.wait_for_state(VOLUME, VolumeState::Healthy);
     assert_eq!(status.reserved_gateway, Some(expected), "the rebuild lost reserved_gateway");
+
+    drop(wait_until("a client is served", || cluster.try_attach("gateway-1", VOLUME)));
+    rebuild_metadata(&cluster, None);
+    assert_eq!(
+        cluster.get_status(VOLUME).reserved_gateway,
+        None,
+        "a used reservation has returned"
+    );
 }
 
 /// These are a gateway's two reads, with a rebuild between them.

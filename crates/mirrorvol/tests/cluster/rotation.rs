@@ -31,7 +31,7 @@ use crate::{
         scenario::{NODE_A, NODE_C, VOLUME, assert_contains, get_region},
         wait_until,
     },
-    metadata_loss::{REBUILD, replace_etcd, wait_for_detection, wait_for_nodes},
+    metadata_loss::{REBUILD, rebuild_metadata, replace_etcd, wait_for_detection, wait_for_nodes},
 };
 
 const FAILED_CALLS: &str = "mirrorvol_etcd_failed_calls_total";
@@ -181,6 +181,31 @@ fn rotation_does_not_lock_out_a_disconnected_tls_guest() {
         "the rotation locked out an attached guest: {refusal:?}, {result:?}"
     );
     guest.write_block(2);
+}
+
+#[test]
+fn rotation_after_a_rebuild_waits_for_the_certificate_of_a_disconnected_tls_guest() {
+    let (cluster, _) = start_with_nbd_tls();
+    cluster.run(&["volume", "detach", VOLUME]);
+    let (_, uri) = cluster.create_tcp_attachment(VOLUME, "gateway-0", &["--certificate=backup"]);
+    let uri = add_certificates(&uri, &cluster.get_credentials_dir("nbd-client/backup"));
+    let guest = Guest::start(&uri);
+    guest.write_block(1);
+    cluster.restart_tcp_gateway("gateway-0");
+    rebuild_metadata(&cluster, None);
+    let rotate = |subject| {
+        cluster.run_credentials_command(&["renew", subject]).unwrap();
+        cluster.run_credentials_command(&["revoke", subject, "--replaced", "--yes"])
+    };
+    let error = rotate("nbd-client/backup").expect_err("the rotation locks out an attached guest");
+    assert!(error.contains("has not connected since a rebuild"), "{error}");
+    cluster.run_credentials_command(&["issue", "--nbd-client", "other"]).unwrap();
+    rotate("nbd-client/other").unwrap();
+
+    drop(guest);
+    wait_until("a guest with the renewed certificate starts", || Guest::try_start(&uri, |it| it));
+    let revoke = ["revoke", "nbd-client/backup", "--replaced", "--yes"];
+    wait_until("the rotation succeeds", || cluster.run_credentials_command(&revoke));
 }
 
 #[test]

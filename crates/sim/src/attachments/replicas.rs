@@ -18,12 +18,12 @@ fn get_fence(record: &VolumeRecord) -> Fence {
 }
 
 fn accepts_owner(
-    ReplicaDetails { fence, label, .. }: &ReplicaDetails,
+    ReplicaDetails { fence, label, summary, .. }: &ReplicaDetails,
     record: &VolumeRecord,
 ) -> bool {
     *fence == get_fence(record)
         || (record.membership.epoch > fence.epoch
-            && record.attachments.build_list().can_follow(&label.attachments))
+            && record.attachments.build_list().can_replace(&label.attachments, summary))
 }
 
 impl Replicas {

@@ -4,14 +4,14 @@ use mirrorvol_core::{
     attachment::{Access, Attachment, Command, Principal},
     continuity::Continuity,
     coordinator::{Action, Coordinator},
-    format::{ActiveFormat, Feature, Format},
+    format::{ActiveFormat, Format},
     id::{AttachmentId, Incarnation, OwnerId, VolumeId},
     lineage::WriteQuorum,
     message::ReplicaDetails,
     rebuild::RebuildRefusal,
     record::{Owner, OwnerKind, StoredRecord, SwapOutcome, VolumeRecord},
 };
-use mirrorvol_policy::assessment::is_marked_outdated;
+use mirrorvol_policy::{assessment::is_marked_outdated, lineage::is_newer_than_record};
 use mirrorvol_sim::{
     cluster::Process,
     naming::{HostIndex, NodeIndex},
@@ -34,6 +34,18 @@ fn list_ids(record: &VolumeRecord) -> Vec<u64> {
     record.attachments.iter_all().map(|entry| entry.id.0).collect()
 }
 
+fn build_format() -> ActiveFormat {
+    ActiveFormat::new(Format::NEWEST)
+}
+
+/// The simulated owners have other names than the attachments' gateway.
+fn apply_reader_command(record: &mut VolumeRecord, command: &Command) {
+    let mut served = record.clone();
+    served.membership.owner.as_mut().unwrap().name = get_gateway_name(0);
+    let changed = served.apply_reader_command(command, &build_format()).unwrap();
+    (record.attachments, record.specification) = (changed.attachments, changed.specification);
+}
+
 impl Script {
     /// Starts with the writer 1 and the reader 2.
     fn start_with_attachments() -> Self {
@@ -49,6 +61,39 @@ impl Script {
         self.update_record(|record| *record = record.apply_command(&command, true).unwrap());
         self.attach_writer();
         self.run_for(3 * SECOND);
+    }
+
+    /// Also has the unlisted reader 3.
+    fn start_with_unlisted_reader() -> Self {
+        let mut script = Script::start_with_attachments();
+        script.run_reader_command(build_attach_command(3, Access::ReadOnly));
+        script
+    }
+
+    fn run_reader_command(&mut self, command: Command) {
+        self.update_record(|record| apply_reader_command(record, &command));
+        self.run_for(SECOND);
+    }
+
+    /// Replaces the owner by one from a history that a restore has erased.
+    fn start_erased_owner(&mut self, erased: StoredRecord) {
+        if self.simulation.cluster.get_coordinator(self.host).is_some() {
+            self.crash_writer();
+        }
+        self.simulation.cluster.restore_record(0, erased);
+        self.attach_writer();
+        self.run_for(SECOND);
+    }
+
+    fn list_rebuilt_ids(&self) -> Vec<u64> {
+        list_ids(&self.simulation.cluster.derive_record(&[]).unwrap())
+    }
+
+    fn assert_rebuilt_record_is_accepted(&self) {
+        let rebuilt = self.simulation.cluster.derive_record(&[]).unwrap();
+        for details in self.query_replicas(&[A, B, C]) {
+            assert!(!is_newer_than_record(&rebuilt, &details), "{:?} refuses it", details.member);
+        }
     }
 
     fn query_replicas(&self, nodes: &[NodeIndex]) -> Vec<ReplicaDetails> {
@@ -129,30 +174,48 @@ fn replica_with_a_later_list_marks_a_record_with_a_higher_epoch_as_outdated() {
 
 #[test]
 fn replica_refuses_a_record_that_has_lost_the_end_of_an_unlisted_reader() {
-    let (mut script, format) =
-        (Script::start_with_attachments(), ActiveFormat::new(Format::NEWEST));
-    let mut command = build_attach_command(3, Access::ReadOnly);
-    if let Command::Attach { attachment, .. } = &mut command {
-        attachment.is_unlisted = format.gate_value(Feature::UnlistedReaders, true).ok();
-    }
-    script.update_record(|record| {
-        *record = record.apply_command(&command, true).unwrap();
-        record.edit_properties(&format).unwrap();
-    });
-    script.run_for(SECOND);
-    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[]).unwrap()), [1, 2, 3]);
+    let mut script = Script::start_with_unlisted_reader();
+    assert_eq!(script.list_rebuilt_ids(), [1, 2, 3]);
     let mut backup = script.simulation.cluster.read_record(0);
-    script.update_record(|record| {
-        record.attachments.end_refused_attachment(AttachmentId(3));
-        record.edit_properties(&format).unwrap();
-    });
-    script.run_for(SECOND);
-    script.crash_writer();
+    script.run_reader_command(Command::Detach(Some(AttachmentId(3))));
     backup.record.membership.epoch += 5;
-    script.simulation.cluster.restore_record(0, backup);
-    script.attach_writer();
-    assert_eq!(script.read_block(BLOCKS[0]), None);
-    assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[]).unwrap()), [1, 2]);
+    script.start_erased_owner(backup);
+    assert!(is_marked_outdated(script.get_record()));
+    assert_eq!(script.list_rebuilt_ids(), [1, 2]);
+}
+
+/// The erased owner has later settings, later readers or a later list. B may have missed the detach.
+#[test]
+fn erased_owner_does_not_revert_the_detach_of_an_unlisted_reader() {
+    let changes: [fn(&mut VolumeRecord); 3] = [
+        |record| (0..3).for_each(|_| _ = record.edit_properties(&build_format()).unwrap()),
+        |record| {
+            for id in 4..7 {
+                apply_reader_command(record, &build_attach_command(id, Access::ReadOnly));
+            }
+        },
+        |record| {
+            let command = build_attach_command(4, Access::ReadOnly);
+            *record = record.apply_command(&command, true).unwrap();
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        for absent_nodes in [&[][..], &[B]] {
+            let mut script = Script::start_with_unlisted_reader();
+            let mut erased = script.simulation.cluster.read_record(0);
+            change(&mut erased.record);
+            erased.record.membership.epoch += 5;
+            script.cut_power(absent_nodes);
+            script.write_block(BLOCKS[0]);
+            script.run_reader_command(Command::Detach(Some(AttachmentId(3))));
+            script.crash_writer();
+            script.start_nodes(absent_nodes);
+            script.start_erased_owner(erased);
+            let context = format!("index={index}, absent_nodes={absent_nodes:?}");
+            assert_eq!(script.list_rebuilt_ids(), [1, 2], "the reader has returned: {context}");
+            script.assert_rebuilt_record_is_accepted();
+        }
+    }
 }
 
 #[test]
@@ -234,9 +297,8 @@ fn later_list_of_an_erased_history_does_not_end_an_attachment() {
     assert!(!rebuilt.attachments.build_list().is_shared);
 }
 
-/// Known issue: B's list is later, and nothing shows that its history is the erased one.
+/// B's list has a higher epoch, and diverges from those of the members.
 #[test]
-#[should_panic(expected = "the attachment is lost")]
 fn erased_list_on_a_node_that_missed_an_attach_does_not_end_that_attachment() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
@@ -253,9 +315,53 @@ fn erased_list_on_a_node_that_missed_an_attach_does_not_end_that_attachment() {
     assert_eq!(list_ids(&rebuilt), [1, 2, 3], "the attachment is lost");
 }
 
-/// Known issue, from seed 530072720: a rebuilt list has no ancestors, so it follows any earlier one.
+/// No generation has the attach, so the erased list is on a member too.
+#[test]
+fn erased_list_on_a_member_does_not_end_an_uncommitted_attachment() {
+    let mut script = Script::start_with_attachments();
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record.membership.epoch += 5;
+    let command = build_attach_command(4, Access::ReadOnly);
+    erased.record = erased.record.apply_command(&command, true).unwrap();
+    script.cut_power(&[B, C]);
+    script.run_command(build_attach_command(3, Access::ReadOnly));
+    script.crash_writer();
+    script.start_nodes(&[B, C]);
+    script.start_erased_owner(erased);
+    assert_eq!(script.list_rebuilt_ids(), [1, 2, 4, 3], "the attachment is lost");
+    script.assert_rebuilt_record_is_accepted();
+}
+
+#[test]
+fn rebuild_takes_only_one_writer_from_divergent_lists() {
+    let mut script = Script::start(1);
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record.membership.epoch += 5;
+    let command = build_attach_command(2, Access::ReadWrite);
+    erased.record = erased.record.apply_command(&command, true).unwrap();
+    script.cut_power(&[B, C]);
+    script.run_command(build_attach_command(1, Access::ReadWrite));
+    script.crash_writer();
+    script.start_nodes(&[B, C]);
+    script.start_erased_owner(erased);
+    assert_eq!(script.list_rebuilt_ids().len(), 1);
+    script.assert_rebuilt_record_is_accepted();
+}
+
+/// Known issue, from seed 530072720: to a replica, the attach equals a late one from before the rebuild.
 #[test]
 #[should_panic(expected = "the attachment is lost")]
+fn list_of_an_erased_rebuild_does_not_end_an_uncommitted_attachment() {
+    let mut script = Script::start_with_attachments();
+    let mut erased = script.simulation.cluster.read_record(0);
+    erased.record = script.simulation.cluster.derive_record(&[]).unwrap();
+    script.cut_off_host(script.host + 1, &[Process::Node(B), Process::Node(C)]);
+    script.run_command(build_attach_command(3, Access::ReadOnly));
+    script.start_erased_owner(erased);
+    assert_eq!(script.list_rebuilt_ids(), [1, 2, 3], "the attachment is lost");
+}
+
+#[test]
 fn list_of_an_erased_rebuild_does_not_end_a_later_attachment() {
     let mut script = Script::start_with_attachments();
     let mut erased = script.simulation.cluster.read_record(0);
@@ -269,6 +375,29 @@ fn list_of_an_erased_rebuild_does_not_end_a_later_attachment() {
     script.run_for(SECOND);
     let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
     assert_eq!(list_ids(&rebuilt), [1, 2, 3], "the attachment is lost");
+}
+
+/// Returns whether the replicas accept a rebuilt record, if an owner from before the rebuild stores
+/// `command` on A after the survey.
+fn is_rebuilt_record_accepted_after(command: Command) -> bool {
+    let mut script = Script::start_with_attachments();
+    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
+    script.cut_off_host(script.host + 1, &[Process::Node(B), Process::Node(C)]);
+    script.run_command(command);
+    script.query_replicas(&[A, B, C]).iter().all(|it| !is_newer_than_record(&rebuilt, it))
+}
+
+#[test]
+fn rebuilt_list_replaces_a_late_addition() {
+    assert!(is_rebuilt_record_accepted_after(build_attach_command(3, Access::ReadOnly)));
+}
+
+/// Known issue: the rebuilt record may be the erased one, and would then revert a detach.
+#[test]
+#[should_panic(expected = "the rebuild must be repeated")]
+fn rebuilt_list_replaces_a_late_detach() {
+    let is_accepted = is_rebuilt_record_accepted_after(Command::Detach(Some(AttachmentId(1))));
+    assert!(is_accepted, "the rebuild must be repeated");
 }
 
 /// The erased owner enabled sharing, and reaches only nodes that have missed the later change.
@@ -299,6 +428,28 @@ fn rebuild_without_one_member_keeps_the_attachments_while_both_others_have_run()
         script.start_nodes(restarted_nodes);
         assert_eq!(list_ids(&script.simulation.cluster.derive_record(&[A]).unwrap()), expected_ids);
     }
+}
+
+#[test]
+fn kept_generation_ends_the_attachments_only_beside_a_history_that_is_not_quarantined() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[0]);
+    script.crash_writer();
+    script.cut_power(&[A, B]);
+    script.start_nodes(&[C]);
+    script.force_promote(C);
+    script.run_command(build_attach_command(1, Access::ReadWrite));
+    script.write_block(BLOCKS[0]);
+    let list_kept_ids = |script: &Script| {
+        list_ids(&script.simulation.cluster.derive_record_of_node(&[], C).unwrap())
+    };
+    script.crash_writer();
+    script.start_nodes(&[A, B]);
+    assert!(list_kept_ids(&script).is_empty());
+    script.attach_writer();
+    script.wait_until_quarantined(&[A, B]);
+    assert_eq!(list_kept_ids(&script), [1]);
 }
 
 #[test]
