@@ -92,5 +92,4 @@ Deleting the 2,000 with six parallel commands took 47 s in one run on that clust
 
 ## Open
 
-- An event is stored after the response. A crash in between leaves only "has started", and an attempt that continues after a retryable error repeats its event.
 - A promotion's swap is not recorded. Its preview prevents a second one, and the repetition answers `interrupted`.

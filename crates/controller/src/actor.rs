@@ -12,6 +12,8 @@ pub struct Effects {
     pub events: Vec<Event>,
     /// It was sent to etcd before the change, and `events` replace it.
     pub provisional_event: Option<Event>,
+    /// A keyed request has stored its events itself.
+    pub has_stored_events: bool,
     /// A write of a volume's record was sent. Its outcome may be unknown.
     pub has_record_write: bool,
     /// The response is a stored one, so nothing was executed.

@@ -14,7 +14,7 @@ use mirrorvol_core::id::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Client, Error,
+    Client, Error, RequestId,
     entry::{encode_value, format_key, format_prefix},
     etcd::messages::{KeyValue, RequestOp},
     get_unix_time_ms,
@@ -86,7 +86,11 @@ impl Event {
     }
 
     fn format_key(&self) -> String {
-        let (subject, time_ms, hash) = (self.format_subject(), self.time_ms, self.compute_hash());
+        self.format_key_with_hash(self.compute_hash())
+    }
+
+    fn format_key_with_hash(&self, hash: u32) -> String {
+        let (subject, time_ms) = (self.format_subject(), self.time_ms);
         format_key(TABLE, format_args!("{subject}/{time_ms:015}-{hash:08x}"))
     }
 
@@ -112,6 +116,29 @@ impl Client {
         } else if let Some(event) = replaced_event {
             let _ = self.write_unconditionally(RequestOp::new_delete(&event.format_key())).await;
         }
+    }
+
+    /// Stores the `events` of the keyed request `id`. If it `is_resumed`, those are omitted that an
+    /// earlier attempt has stored.
+    pub async fn store_request_events(
+        &self,
+        id: RequestId,
+        is_resumed: bool,
+        events: &[Event],
+    ) -> Result<(), Error> {
+        let store_event = async |event: &Event| {
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((id.0, &event.message));
+            let key = event.format_key_with_hash(hash as u32);
+            if is_resumed {
+                let (pairs, _) = self.list_prefix(&format!("{}/", split_key(&key).0), true).await?;
+                if pairs.iter().any(|pair| has_same_hash(&pair.key, &key)) {
+                    return Ok(());
+                }
+            }
+            self.write_unconditionally(RequestOp::new_put(&key, encode_value(event), 0)).await
+        };
+        let writes = stream::iter(Vec::from_iter(events.iter().map(store_event)));
+        writes.buffer_unordered(MAX_CONCURRENT_OPERATIONS).try_collect().await
     }
 
     pub async fn store_event(&self, event: &Event) -> Result<(), Error> {
@@ -208,15 +235,19 @@ fn find_repetitions<'a>(keys: impl Iterator<Item = &'a str>) -> HashSet<&'a str>
     let mut repetitions = HashSet::new();
     for keys in keys_by_subject.values() {
         for (index, key) in keys.iter().enumerate() {
-            let has_same_hash = |other: &&str| other.rsplit('-').next() == key.rsplit('-').next();
-            if keys[..index].iter().rev().take(MAX_CYCLE_LENGTH).any(has_same_hash)
-                && keys[index + 1..].iter().take(MAX_CYCLE_LENGTH).any(has_same_hash)
+            let is_equal = |other: &&str| has_same_hash(other, key);
+            if keys[..index].iter().rev().take(MAX_CYCLE_LENGTH).any(is_equal)
+                && keys[index + 1..].iter().take(MAX_CYCLE_LENGTH).any(is_equal)
             {
                 repetitions.insert(*key);
             }
         }
     }
     repetitions
+}
+
+fn has_same_hash(key: &str, other_key: &str) -> bool {
+    key.rsplit('-').next() == other_key.rsplit('-').next()
 }
 
 /// Returns the subject's prefix and the time.

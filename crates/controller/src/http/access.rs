@@ -100,7 +100,10 @@ pub async fn authorize_request(
                 .await;
         let provisional_event = effects.provisional_event.take();
         let is_success = response.status().is_success() && !effects.is_replay;
-        if effects.events.is_empty() && (is_success || effects.has_record_write) {
+        if effects.events.is_empty()
+            && !effects.has_stored_events
+            && (is_success || effects.has_record_write)
+        {
             let suffix = if is_success { "" } else { " failed, but may have taken effect" };
             let publish =
                 async { context.publish_event(volume.as_ref(), None, description + suffix) };

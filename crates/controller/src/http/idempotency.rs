@@ -303,6 +303,7 @@ async fn run_attempt(
         }
         Err(error) => Failure::from(error.clone()).into_response(),
     };
+    store_events(context, id, is_resumed).await;
     let (parts, body) = response.into_parts();
     let body = to_bytes(body, usize::MAX).await.expect("the response of a change is in memory");
     let ended = replace_state(&record, build_final_state(&parts, &body));
@@ -324,6 +325,18 @@ async fn run_attempt(
         }
     }
     Response::from_parts(parts, body.into())
+}
+
+/// Precedes the end of the attempt, since no repetition of a finished request has its events. After a
+/// failure, they are stored like those of a request without a key.
+async fn store_events(context: &Context, id: RequestId, is_resumed: bool) {
+    let mut events = Vec::new();
+    edit_effects(|effects| events.clone_from(&effects.events));
+    if !events.is_empty()
+        && context.metadata.store_request_events(id, is_resumed, &events).await.is_ok()
+    {
+        edit_effects(|effects| (effects.events, effects.has_stored_events) = (Vec::new(), true));
+    }
 }
 
 /// A refusal would tell the client that nothing has changed, although an earlier attempt has.

@@ -244,6 +244,30 @@ fn resumed_bulk_deletion_spares_a_later_volume_of_a_name_that_it_had_not_reached
 }
 
 #[test]
+fn interrupted_deletion_has_one_event() {
+    let cluster = TestCluster::start(Topology::default());
+    let (trigger, api) = (Trigger::install(&cluster), Api::new(&cluster, CONTROLLER));
+    for write_count in 1.. {
+        let volume = &format!("vm-{write_count}");
+        create_volume(&api, volume);
+        let request = api.add_prefixed_key(build_deletion(volume));
+        trigger.arm(&cluster, write_count, Signal::KILL);
+        let is_answered = api.try_send(&request).is_ok();
+        if trigger.disarm() {
+            cluster.kill(&[CONTROLLER]);
+            cluster.start_processes(&[CONTROLLER]);
+        }
+        assert_eq!(api.send_until_final(&request).status, 200);
+        let messages = list_fields(&api.query(&format!("/v1/volumes/{volume}/events")), "/message");
+        let event_count = messages.iter().filter(|message| **message == "deleted").count();
+        assert_eq!(event_count, 1, "write_count={write_count}: {messages:?}");
+        if is_answered {
+            break;
+        }
+    }
+}
+
+#[test]
 fn interrupted_attachment_has_one_effect() {
     check_every_crash(&[ATTACHMENT, Scenario { revert_effect: |_, _| false, ..ATTACHMENT }]);
 }
