@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use mirrorvol_api::DaemonRole;
-use mirrorvol_core::format::Feature;
-use mirrorvol_metadata::{ControllerRecord, DaemonRecord, Error, GatewayRecord};
+use mirrorvol_core::{format::Feature, id::Name};
+use mirrorvol_metadata::{ControllerRecord, DaemonRecord, Error, GatewayRecord, WriteOutcome};
 use tokio::time::sleep;
 
 use crate::context::Context;
@@ -24,16 +24,25 @@ pub async fn record_daemons(context: Arc<Context>) {
     }
 }
 
-async fn create_missing_records(context: &Context) -> Result<(), Error> {
+/// Also adds `has_snapshot_leases` to the record of each registered gateway that holds those.
+pub async fn create_missing_records(context: &Context) -> Result<(), Error> {
     let format = context.metadata.get_active_format();
     let missing: Vec<_> = {
-        let view = &context.watcher.read_state().view;
-        (view.iter_live_daemons().map(|(role, name)| (role, name.clone())))
-            .filter(|daemon| !view.recorded_daemons.contains(daemon))
-            .filter_map(|(role, name)| {
-                Some((role, format.gate_value(Feature::Inventory, DaemonRecord { name }).ok()?))
-            })
-            .collect()
+        let state = context.watcher.read_state();
+        let build_missing_record = |(role, name): (DaemonRole, &Name)| {
+            let gate = format.gate_value(Feature::SnapshotLeaseRelay, true).ok();
+            let has_snapshot_leases = gate.filter(|_| {
+                role == DaemonRole::Gateway
+                    && (state.daemon_versions.get(&format!("{role}/{name}")))
+                        .is_some_and(|it| it.max_format >= Feature::SnapshotLeaseRelay.get_format())
+            });
+            let is_missing = !state.view.recorded_daemons.contains(&(role, name.clone()))
+                || (has_snapshot_leases.is_some() && !state.leasing_gateways.contains(name));
+            let record =
+                is_missing.then(|| DaemonRecord { name: name.clone(), has_snapshot_leases })?;
+            Some((role, format.gate_value(Feature::Inventory, record).ok()?))
+        };
+        state.view.iter_live_daemons().filter_map(build_missing_record).collect()
     };
     if missing.is_empty() {
         return Ok(());
@@ -41,12 +50,18 @@ async fn create_missing_records(context: &Context) -> Result<(), Error> {
     context.metadata.check_cluster().await?;
     let metadata = &context.metadata.create_idempotent_client();
     let creations = missing.into_iter().map(|(role, record)| async move {
-        match role {
-            DaemonRole::Gateway => metadata.create_entry(&GatewayRecord(record)).await.map(drop),
-            DaemonRole::Controller => {
-                metadata.create_entry(&ControllerRecord(record)).await.map(drop)
-            }
+        if role == DaemonRole::Controller {
+            return metadata.create_entry(&ControllerRecord(record)).await.map(drop);
         }
+        let outcome = metadata.create_entry(&GatewayRecord(record.clone())).await?;
+        if record.has_snapshot_leases.is_some() && matches!(outcome, WriteOutcome::Conflict(_)) {
+            let add_leases = |stored: &mut GatewayRecord| {
+                stored.0.has_snapshot_leases = record.has_snapshot_leases;
+                Ok::<_, Error>(())
+            };
+            metadata.update_entry(&record.name, add_leases).await?;
+        }
+        Ok(())
     });
     try_join_all(creations).await.map(drop)
 }

@@ -46,6 +46,8 @@ pub struct WatchedState {
     pub certificate_warning: Option<String>,
     /// By `ROLE/NAME`.
     pub daemon_versions: BTreeMap<String, Version>,
+    /// Those whose record has `has_snapshot_leases`.
+    pub leasing_gateways: HashSet<Name>,
     /// When this controller has noticed the last etcd restart.
     pub etcd_restart_time: Option<Instant>,
     /// The nodes and gateways that are registered, but have not answered since that restart.
@@ -459,6 +461,11 @@ macro_rules! watch_daemon_records {
             }
 
             fn store_entry(state: &mut WatchedState, name: Name, entry: Option<Stored<Self>>, _: Duration) {
+                if entry.as_ref().is_some_and(|it| it.value.0.has_snapshot_leases.is_some()) {
+                    state.leasing_gateways.insert(name.clone());
+                } else if $role == DaemonRole::Gateway {
+                    state.leasing_gateways.remove(&name);
+                }
                 match entry {
                     Some(_) => state.view.recorded_daemons.insert(($role, name)),
                     None => state.view.recorded_daemons.remove(&($role, name)),

@@ -9,6 +9,10 @@ use crate::Entry;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DaemonRecord {
     pub name: Name,
+    /// Present for a gateway that has run in format 7. An absent one of an earlier release may still
+    /// serve a snapshot's attachment, and holds no lease for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_snapshot_leases: Option<Gated<bool, 7>>,
 }
 
 macro_rules! define_records {

@@ -15,10 +15,11 @@ use mirrorvol_api::{
 };
 use mirrorvol_core::{
     attachment::{Attachment, AttachmentState},
-    format::Format,
     id::Name,
 };
-use mirrorvol_metadata::{Entry, SnapshotAttachment, SnapshotSocket, Stored, WriteOutcome};
+use mirrorvol_metadata::{
+    Entry, SnapshotAttachment, SnapshotSocket, Stored, WriteOutcome, run_in_attempt,
+};
 use mirrorvol_policy::status::describe_attachment;
 use tokio::time::{sleep, timeout};
 use utoipa_axum::routes;
@@ -32,14 +33,13 @@ use super::{
 };
 use crate::{
     context::Context,
+    daemon_records::create_missing_records,
     failure::Failure,
     pin::{check_resolved_snapshot, is_later_attachment, is_resolved_attachment},
 };
 
 /// Bounds a gateway's listening sockets. Concurrent requests may exceed it by their number.
 const MAX_GATEWAY_ATTACHMENT_COUNT: usize = 1024;
-/// Every gateway that supports this format holds a lease for each snapshot attachment.
-const LEASE_FORMAT: Format = Format(7);
 /// Covers the different rates of two machines' clocks.
 const LEASE_MARGIN: Duration = Duration::from_millis(250);
 
@@ -71,6 +71,8 @@ async fn attach_snapshot(
         );
         return Err(Failure::new(ErrorCode::LimitExceeded, message));
     }
+    // A detach relies on the gateway's record.
+    run_in_attempt(None, create_missing_records(&context)).await?;
     let socket = SnapshotSocket::new(entry.clone());
     // An equal entry may be that of an earlier attempt, whose answer was lost.
     if let WriteOutcome::Conflict(Some(other)) = metadata.create_entry(&socket).await?
@@ -166,11 +168,21 @@ async fn end_attachments(
         }
     }
     // A gateway of an earlier release has no lease. An evacuation must still end a dead one's entries.
-    let can_revoke = is_gateway_down() || context.metadata.get_cluster_format() >= LEASE_FORMAT;
+    let is_evacuation = is_gateway_down();
     let revocations = stream::iter(unconfirmed).map(|(volume, sockets)| async move {
-        let result = match can_revoke {
+        let has_lease = |it: &Stored<SnapshotSocket>| {
+            context
+                .watcher
+                .read_state()
+                .leasing_gateways
+                .contains(&it.value.target.attachment.gateway)
+        };
+        let result = match is_evacuation || sockets.iter().all(has_lease) {
             true => revoke_leases(context, &volume, &sockets).await,
-            false => Err(Failure::new(ErrorCode::Unavailable, "the upgrade is not finalized")),
+            false => Err(Failure::new(
+                ErrorCode::Unavailable,
+                "it has not run since the upgrade was finalized",
+            )),
         };
         result.map_err(|failure| {
             let Attachment { id, gateway, .. } = &sockets[0].value.target.attachment;

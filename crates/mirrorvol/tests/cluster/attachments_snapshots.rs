@@ -10,7 +10,7 @@ use std::{
 };
 
 use mirrorvol_bench::client::{Client, NbdUri};
-use mirrorvol_metadata::SnapshotSocket;
+use mirrorvol_metadata::{GatewayRecord, SnapshotSocket};
 
 use crate::{
     attachments::start_with_etcd_proxy,
@@ -170,6 +170,27 @@ fn reader_of_a_gateway_without_etcd_outlasts_an_unrelated_generation() {
     wait_until("a guest starts", || Guest::try_start(&uri, |it| it)).write_block(1);
     thread::sleep(SnapshotSocket::LEASE_DURATION);
     assert!(Disk::block_on(reader.read(0, 4096)).is_ok(), "the attached reader has stopped");
+}
+
+/// Nothing shows that the isolated gateway has a release with leases.
+#[test]
+fn detach_relies_on_the_lease_only_of_a_gateway_that_has_run_since_the_finalization() {
+    let cluster = TestCluster::start_with_volume(&["--cluster-format=6"]);
+    cluster.run(&["snapshot", "create", SNAPSHOT]);
+    let ids = [(); 2].map(|()| cluster.create_attachment(SNAPSHOT, "gateway-0", &[]).0);
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&["cluster", "upgrade", "finalize", "--yes"]);
+    let detach = |index: usize| ["volume", "detach", SNAPSHOT, "--attachment", &ids[index]];
+    cluster.assert_refused(&detach(0), "has not run since the upgrade was finalized");
+
+    cluster.start_processes(&["gateway-0"]);
+    let (etcd, name) = (cluster.connect_etcd(), "gateway-0".parse().unwrap());
+    wait_until("the gateway's record shows its leases", || {
+        let stored = Disk::block_on(etcd.get_entry::<GatewayRecord>(&name)).ok().flatten();
+        stored.and_then(|stored| stored.value.0.has_snapshot_leases).ok_or(())
+    });
+    cluster.stop(&["gateway-0"]);
+    cluster.run(&detach(1));
 }
 
 #[test]
