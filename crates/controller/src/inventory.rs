@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use mirrorvol_core::{
     discarded_writes::SavedFile,
     id::{Name, VolumeId},
@@ -19,8 +19,12 @@ use tokio::{task::JoinSet, time::sleep};
 use crate::{
     context::Context,
     failure::Failure,
+    http::collect_abandoned_imports,
     reconciler::{MAX_CONCURRENT_WRITES, apply_update},
-    replicas::{MAX_CONCURRENT_NODES, call_node, list_replicas, query_replica, query_replicas},
+    replicas::{
+        MAX_CONCURRENT_NODES, MAX_CONCURRENT_REPLICAS, call_node, list_replicas, query_replica,
+        query_replicas,
+    },
     saved_files::report_saved_file,
     tombstone::{Tombstone, check_deletion},
 };
@@ -53,6 +57,7 @@ pub async fn collect_garbage(context: Arc<Context>) {
         context.leadership.wait_for_leadership(true).await;
         tokio::select! {
             () = schedule_inventories(&context) => {}
+            () = collect_abandoned_imports(&context) => {}
             () = context.leadership.wait_for_leadership(false) => {}
         }
         context.watcher.edit_state(|state| state.view.orphans.clear());
@@ -135,39 +140,56 @@ async fn take_inventory(
     names_by_id: &HashMap<VolumeId, Name>,
 ) -> Result<Inventory, Failure> {
     let mut inventory = Inventory::default();
-    for id in list_replicas(context, node).await? {
-        let known_name = names_by_id.get(&id);
-        let stored = known_name
-            .and_then(|name| context.watcher.read_state().view.volumes.get(name).cloned());
-        if stored.is_some_and(|it| {
-            it.record.volume.id == id && it.record.find_assignment(node).is_some()
-        }) {
-            continue;
-        }
-        let details = match query_replica(context, node, id).await {
-            Answer::Replica(details) => details,
-            Answer::Missing => continue,
-            Answer::Unreachable(_) => {
-                inventory.has_postponed = true;
-                continue;
-            }
-        };
-        let name = &known_name.unwrap_or(&details.label.name).clone();
-        let stored = context.metadata.read_record(name).await?;
-        let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
-        let record = stored.map(|stored| stored.record);
-        let is_deleted = match tombstone {
-            Some(stored) => check_deletion(context, stored.value, &details).await?,
-            None => false,
-        };
-        let collection = start_collection(*details, record, is_deleted);
-        // One replica that cannot be deleted now must not hold up the node's others.
-        if let Err(failure) =
-            collect_replica(context, node, (id, name), collection, &mut inventory).await
-        {
-            tracing::info!(volume = %name, %failure, "a deletion is postponed");
+    let mut results = stream::iter(list_replicas(context, node).await?)
+        .map(|id| inspect_replica(context, node, id, names_by_id))
+        .buffer_unordered(MAX_CONCURRENT_REPLICAS);
+    while let Some(Inventory { orphans, has_postponed }) = results.try_next().await? {
+        inventory.orphans.extend(orphans);
+        inventory.has_postponed |= has_postponed;
+    }
+    inventory.orphans.sort();
+    Ok(inventory)
+}
+
+/// Disposes of the replica `id` if no record assigns it, and returns its part of the inventory.
+async fn inspect_replica(
+    context: &Context,
+    node: &Name,
+    id: VolumeId,
+    names_by_id: &HashMap<VolumeId, Name>,
+) -> Result<Inventory, Failure> {
+    let mut inventory = Inventory::default();
+    let known_name = names_by_id.get(&id);
+    let stored =
+        known_name.and_then(|name| context.watcher.read_state().view.volumes.get(name).cloned());
+    if stored
+        .is_some_and(|it| it.record.volume.id == id && it.record.find_assignment(node).is_some())
+    {
+        return Ok(inventory);
+    }
+    let details = match query_replica(context, node, id).await {
+        Answer::Replica(details) => details,
+        Answer::Missing => return Ok(inventory),
+        Answer::Unreachable(_) => {
             inventory.has_postponed = true;
+            return Ok(inventory);
         }
+    };
+    let name = &known_name.unwrap_or(&details.label.name).clone();
+    let stored = context.metadata.read_record(name).await?;
+    let tombstone = context.metadata.get_entry::<Tombstone>(&Tombstone::format_key(id)).await?;
+    let record = stored.map(|stored| stored.record);
+    let is_deleted = match tombstone {
+        Some(stored) => check_deletion(context, stored.value, &details).await?,
+        None => false,
+    };
+    let collection = start_collection(*details, record, is_deleted);
+    // One replica that cannot be deleted now must not hold up the node's others.
+    if let Err(failure) =
+        collect_replica(context, node, (id, name), collection, &mut inventory).await
+    {
+        tracing::info!(volume = %name, %failure, "a deletion is postponed");
+        inventory.has_postponed = true;
     }
     Ok(inventory)
 }

@@ -3,10 +3,7 @@
 //! `Context` refuses every read or change of a record with another id, or with one that `If-Match` does
 //! not list. Handlers check the other kinds of object.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::HashMap, sync::Arc};
 
 use mirrorvol_api::ErrorCode;
 use mirrorvol_core::{
@@ -14,6 +11,7 @@ use mirrorvol_core::{
     record::VolumeRecord,
 };
 use mirrorvol_metadata::{Attempt, find_attempt, run_in_attempt};
+use parking_lot::Mutex;
 
 use crate::failure::Failure;
 
@@ -24,7 +22,7 @@ pub const COMPLETE_LIST_MARKER: AttachmentId = AttachmentId(0);
 pub struct VolumePin {
     /// The tags of `If-Match`, without their quotes. `None` accepts any volume.
     expected_tags: Option<Vec<String>>,
-    id: OnceLock<VolumeId>,
+    id: Mutex<Option<VolumeId>>,
 }
 
 type ResolvedVolumes = HashMap<Name, Option<VolumeId>>;
@@ -42,6 +40,11 @@ fn get_pin() -> Option<Arc<VolumePin>> {
 
 pub fn find_pinned_id() -> Option<VolumeId> {
     get_pin()?.get_id()
+}
+
+/// Lets a request that has found its volume deleted create another of that name.
+pub fn reset_pinned_id() {
+    get_pin().inspect(|pin| *pin.id.lock() = None);
 }
 
 /// Returns whether `If-Match` limits the request to existing volumes.
@@ -144,11 +147,11 @@ pub fn check_resolved_disk(node: &Name, disk_id: Option<DiskId>) -> Result<(), F
 
 impl VolumePin {
     pub fn new(expected_tags: Option<Vec<String>>, id: Option<VolumeId>) -> Arc<Self> {
-        Arc::new(Self { expected_tags, id: id.map(OnceLock::from).unwrap_or_default() })
+        Arc::new(Self { expected_tags, id: Mutex::new(id) })
     }
 
     pub fn get_id(&self) -> Option<VolumeId> {
-        self.id.get().copied()
+        *self.id.lock()
     }
 
     pub fn run_request<F: Future>(self: Arc<Self>, future: F) -> impl Future<Output = F::Output> {
@@ -164,7 +167,7 @@ impl VolumePin {
             Some(tags) if !tags.iter().any(|tag| tag.eq_ignore_ascii_case(&id.to_string())) => {
                 (ErrorCode::PreconditionFailed, tags.join(" or "))
             }
-            _ => match *self.id.get_or_init(|| id) {
+            _ => match *self.id.lock().get_or_insert(id) {
                 pinned_id if pinned_id == id => return Ok(()),
                 pinned_id => (ErrorCode::NotFound, pinned_id.to_string()),
             },

@@ -338,6 +338,8 @@ fn build_record(input: &RebuildInput, head: Candidate) -> VolumeRecord {
     rebuilt.volume.size_bytes = sizes.fold(recorded_bytes, u64::max);
     if rebuilt.volume.snapshot_area.is_some() {
         rebuilt.snapshots.note_rebuild();
+        // A command may have confirmed these since. The directory shows which are still open.
+        rebuilt.snapshots.open_creations.clear();
         if rebuilt.membership.last_forced_epoch
             > record.map_or(Epoch::ZERO, |it| it.membership.last_forced_epoch)
         {

@@ -5,8 +5,10 @@ use mirrorvol_core::{
     block::BLOCK_LENGTH,
     id::Name,
     record::VolumeRecord,
-    snapshot::{RevertGoal, RevertObstacle, RevertOutcome, RevertStage},
+    snapshot::{Revert, RevertGoal, RevertObstacle, RevertOutcome, RevertStage},
 };
+
+use crate::observations::is_marked_outdated;
 
 fn find_target_name(record: &VolumeRecord) -> Option<&Name> {
     let id = record.snapshots.revert.as_ref()?.goal.get_snapshot_id()?;
@@ -40,6 +42,23 @@ pub fn lacks_backup_content(record: &VolumeRecord) -> bool {
     record.specification.is_importing
         && record.volume.snapshot_area.is_some()
         && record.snapshots.published.is_empty()
+}
+
+/// Returns the import of a full backup that has created this volume, and has not stored its snapshot.
+pub fn find_full_import(record: &VolumeRecord) -> Option<&Revert> {
+    let revert = record.snapshots.revert.as_deref().filter(|_| lacks_backup_content(record))?;
+    revert.goal.get_snapshot_id().is_none().then_some(revert)
+}
+
+/// Returns whether an owner has found that this import can never finish. No command has then succeeded
+/// with the volume's content, unless another history has it.
+pub fn is_import_abandoned(record: &VolumeRecord) -> bool {
+    let has_failed = |import: &Revert| matches!(import.stage, RevertStage::Ended(outcome) if outcome != RevertOutcome::Completed);
+    find_full_import(record).is_some_and(has_failed)
+        && !record.snapshots.is_unconfirmed
+        && !is_marked_outdated(record)
+        && record.membership.last_forced_id.is_none()
+        && record.membership.quarantined.is_empty()
 }
 
 pub fn find_obstacle(record: &VolumeRecord) -> Option<RevertObstacle> {

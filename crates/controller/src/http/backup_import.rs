@@ -28,6 +28,7 @@ use utoipa_axum::routes;
 
 use super::{
     ApiRouter, Reply,
+    abandoned_imports::remove_interrupted_import,
     backup_upload::{Upload, write_blocks},
     creation::{confirm_import, create_volumes},
     deletion::delete_volume,
@@ -40,7 +41,7 @@ use crate::{
     context::Context,
     failure::Failure,
     ownership::{Ownership, STEP_TIMEOUT},
-    pin::has_expected_tags,
+    pin::{has_expected_tags, reset_pinned_id},
 };
 
 /// The snapshot may wait for the slot of a deleted one.
@@ -210,8 +211,10 @@ impl Import<'_> {
 
     async fn create_volume(&self, upload: &mut Upload) -> Result<ImportedBackup, Failure> {
         let Self { context, volume, id, .. } = *self;
-        if let Some(stored) = context.metadata.read_snapshot_record(volume).await? {
-            self.check_not_imported(&stored.record)?;
+        if let Some(stored) = context.metadata.read_snapshot_record(volume).await?
+            && (has_expected_tags() || !remove_interrupted_import(context, &stored.record).await?)
+        {
+            self.check_not_imported(&context.read_volume(volume).await?.record)?;
             let message = format!(
                 "volume {volume} exists, and a full backup needs a new one; choose another name"
             );
@@ -223,6 +226,7 @@ impl Import<'_> {
             );
             return Err(Failure::new(ErrorCode::PreconditionFailed, message));
         }
+        reset_pinned_id();
         let (state, path) = (|| State(context.clone()), || Path(volume.clone()));
         let request = CreateVolumes {
             labels: Default::default(),
@@ -251,10 +255,11 @@ impl Import<'_> {
         };
         if let Err(failure) = result {
             let sentence = match self.delete_incomplete_volume().await {
-                Ok(()) => format!("Volume {volume} was not created"),
-                Err(_) => format!(
+                // The elected controller may have deleted it first.
+                Err(Failure(error)) if error.code != ErrorCode::NotFound => format!(
                     "An incomplete volume may remain; see `mirrorvol volume status {volume}`"
                 ),
+                _ => format!("Volume {volume} was not created"),
             };
             return Err(append_message(failure, &sentence));
         }

@@ -1,5 +1,6 @@
 //! The HTTP server: its routes and authentication.
 
+mod abandoned_imports;
 mod access;
 mod admission;
 mod attachment_commands;
@@ -71,7 +72,10 @@ use tokio_rustls::TlsAcceptor;
 use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 
-pub use self::{access::RunningChanges, replica_settings::convert_former_limits};
+pub use self::{
+    abandoned_imports::collect_abandoned_imports, access::RunningChanges,
+    replica_settings::convert_former_limits,
+};
 use self::{
     description::{ApiDescription, complete_description},
     failure_response::convert_rejection,

@@ -305,12 +305,9 @@ fn full_import_that_a_crash_has_interrupted_cannot_be_used_or_confirmed() {
     let cluster = start_with_chain();
     let shell = Shell(&cluster);
     let import = shell.start_partial_import("copy", "1", 1);
-    cluster.kill(&["controller"]);
-    assert!(!import.wait_with_output().unwrap().status.success());
-    cluster.start_processes(&["controller"]);
-    let assert_refusals = || {
-        let status = cluster.wait_for_status("copy", "has its import ended", |status| {
-            status.revert.as_ref().is_none_or(|revert| revert.state == RevertState::Abandoned)
+    let assert_refusals = |expected_state| {
+        let status = cluster.wait_for_status("copy", "has an unfinished import", |status| {
+            status.revert.as_ref().map(|revert| revert.state) == expected_state
                 && status.replicas.iter().all(|replica| replica.state == ReplicaState::InSync)
         });
         assert_eq!((status.state, status.is_importing), (VolumeState::Unavailable, true));
@@ -326,12 +323,18 @@ fn full_import_that_a_crash_has_interrupted_cannot_be_used_or_confirmed() {
             "mirrorvol backup import copy --input 1",
             "mirrorvol backup import copy --input 2",
         ] {
-            shell.assert_failure(script, "has not finished");
+            let is_running = expected_state.is_some();
+            shell.assert_failure(script, if is_running { "import" } else { "has not finished" });
         }
     };
-    assert_refusals();
+    assert_refusals(Some(RevertState::Importing));
+    cluster.kill(&["controller"]);
+    assert!(!import.wait_with_output().unwrap().status.success());
+    // With its record, the next controller would delete the volume.
+    replace_etcd(&cluster, None);
+    cluster.start_processes(&["controller"]);
     rebuild_metadata(&cluster, None);
-    assert_refusals();
+    assert_refusals(None);
     shell.run_script(
         "mirrorvol volume delete copy --force --yes; mirrorvol backup import copy --input 1",
     );

@@ -3,7 +3,7 @@
 use std::{fs, io::Write, process::Stdio, sync::Arc};
 
 use mirrorvol_api::RevertState;
-use mirrorvol_core::format::Format;
+use mirrorvol_core::{format::Format, record::VolumeRecord};
 use parking_lot::Mutex;
 use rustix::process::{Signal, kill_process};
 
@@ -14,7 +14,7 @@ use crate::{
         scenario::{VOLUME, VOLUME_BYTES},
         wait_until,
     },
-    metadata_loss::rebuild_metadata,
+    metadata_loss::{back_up_etcd, rebuild_metadata},
 };
 
 /// Has the files `full`, of 2 MiB, and `delta`, which grows the volume to 4 MiB.
@@ -31,11 +31,8 @@ fn start_with_backups() -> TestCluster {
     cluster
 }
 
-/// Known issue: only the request's handler deletes the incomplete volume.
-#[test]
-#[should_panic(expected = "the interrupted import has left its volume")]
-fn full_import_can_be_repeated_after_a_crash_of_its_controller() {
-    let cluster = start_with_backups();
+/// Restarts the controller during an import of the file `full` into the volume `copy`.
+fn interrupt_full_import(cluster: &TestCluster) {
     let mut command = cluster.build_command(&["backup", "import", "copy", "--input", "-"]);
     let mut process = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let stream = fs::read(cluster.get_scratch_path("full")).unwrap();
@@ -47,7 +44,22 @@ fn full_import_can_be_repeated_after_a_crash_of_its_controller() {
     process.kill().unwrap();
     process.wait().unwrap();
     cluster.start_processes(&["controller"]);
+}
 
+#[test]
+fn volume_of_a_full_import_is_deleted_after_a_crash_of_its_controller() {
+    let cluster = start_with_backups();
+    interrupt_full_import(&cluster);
+    wait_until("the interrupted import has no volume", || {
+        let listing = cluster.run_command(&["volume", "list"]).map_err(|it| it.to_string())?;
+        (!listing.contains("copy")).then_some(()).ok_or(listing)
+    });
+}
+
+#[test]
+fn full_import_can_be_repeated_after_a_crash_of_its_controller() {
+    let cluster = start_with_backups();
+    interrupt_full_import(&cluster);
     let import = ["backup", "import", "copy", "--input", &cluster.get_scratch_path("full")];
     wait_until("the import succeeds", || {
         cluster.run_command(&import).inspect_err(|error| {
@@ -99,6 +111,27 @@ fn incremental_import_whose_controller_crashes_leaves_the_size_unchanged() {
         status.revert.as_ref().is_some_and(|revert| revert.state == RevertState::Cancelled)
     });
     assert_eq!(status.size_bytes, 2 * MIB, "the undone import has left its growth");
+}
+
+#[test]
+fn snapshot_stays_confirmed_after_the_restore_of_a_backup_from_during_its_creation() {
+    let cluster = start_with_backups();
+    cluster.stop(&["controller"]);
+    let (etcd, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
+    let reopen_creation = |record: &mut VolumeRecord| {
+        let snapshot = record.snapshots.published[0].clone();
+        record.snapshots.open_creations.insert(snapshot.name, snapshot.created_millis);
+        Ok::<_, mirrorvol_metadata::Error>(())
+    };
+    wait_until("etcd stores it", || Disk::block_on(etcd.update_record(&name, reopen_creation)));
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.start_processes(&["controller"]);
+    cluster.write_detached(0..MIB);
+    rebuild_metadata(&cluster, Some(&backup));
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let output = cluster.get_scratch_path("second");
+    let export = ["backup", "export", "vm@monday", "--output", &output];
+    wait_until("the snapshot is exported", || cluster.run_command(&export));
 }
 
 #[test]
