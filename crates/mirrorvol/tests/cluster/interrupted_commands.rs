@@ -116,7 +116,6 @@ fn incremental_import_whose_controller_crashes_leaves_the_size_unchanged() {
 #[test]
 fn snapshot_stays_confirmed_after_the_restore_of_a_backup_from_during_its_creation() {
     let cluster = start_with_backups();
-    cluster.stop(&["controller"]);
     let (etcd, name) = (cluster.connect_etcd(), VOLUME.parse().unwrap());
     let reopen_creation = |record: &mut VolumeRecord| {
         let snapshot = record.snapshots.published[0].clone();
@@ -125,7 +124,6 @@ fn snapshot_stays_confirmed_after_the_restore_of_a_backup_from_during_its_creati
     };
     wait_until("etcd stores it", || Disk::block_on(etcd.update_record(&name, reopen_creation)));
     let backup = back_up_etcd(&cluster, "etcd-0");
-    cluster.start_processes(&["controller"]);
     cluster.write_detached(0..MIB);
     rebuild_metadata(&cluster, Some(&backup));
     cluster.wait_for_state(VOLUME, VolumeState::Healthy);

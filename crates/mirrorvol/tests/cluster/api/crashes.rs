@@ -259,7 +259,8 @@ fn interrupted_deletion_has_one_event() {
         }
         assert_eq!(api.send_until_final(&request).status, 200);
         let messages = list_fields(&api.query(&format!("/v1/volumes/{volume}/events")), "/message");
-        let event_count = messages.iter().filter(|message| **message == "deleted").count();
+        let event_count =
+            messages.iter().filter(|message| **message == "controller-0: deleted").count();
         assert_eq!(event_count, 1, "write_count={write_count}: {messages:?}");
         if is_answered {
             break;
