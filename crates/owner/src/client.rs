@@ -112,8 +112,8 @@ impl VolumeClients {
     /// next one expires, or `None` if no request waits.
     pub fn expire_requests(&self) -> Option<Instant> {
         let timeout = self.pool.process.config.io_timeout;
-        self.edit_requests(|requests, _, now| {
-            let expired = requests.expire_requests(timeout, now).into_iter();
+        self.edit_requests(|requests, sink, now| {
+            let expired = requests.expire_requests(sink, timeout, now).into_iter();
             let mut samples =
                 expired.map(|request| RequestSample::new(request, None, now)).collect();
             self.pool.meter.record_requests(&mut samples);

@@ -43,6 +43,11 @@ pub trait RequestSink {
     fn find_foreign_writes(&self) -> ForeignWrites {
         ForeignWrites::None
     }
+
+    /// The default is for a sink without nodes.
+    fn get_last_notice_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 impl RequestSink for Coordinator {
@@ -56,6 +61,10 @@ impl RequestSink for Coordinator {
 
     fn find_foreign_writes(&self) -> ForeignWrites {
         Coordinator::find_foreign_writes(self)
+    }
+
+    fn get_last_notice_time(&self) -> Duration {
+        Coordinator::get_last_notice_time(self)
     }
 }
 
@@ -129,6 +138,8 @@ pub struct RequestTable<C> {
     first_waiting_serial: Option<u64>,
     /// The waiting requests have an owner, but a write among them needs its `ForeignWrites`.
     is_awaiting_proof: bool,
+    /// No timeout of a waiting request starts before this time.
+    restart_time: Duration,
     repetition_guard: RepetitionGuard,
     /// The writes that `repetition_guard` has failed, until `take_refused_writes`.
     refused_writes: Vec<FinishedRequest>,
@@ -142,6 +153,7 @@ impl<C> Default for RequestTable<C> {
             next_serial: 0,
             first_waiting_serial: Some(0),
             is_awaiting_proof: false,
+            restart_time: Duration::ZERO,
             repetition_guard: RepetitionGuard::default(),
             refused_writes: Vec::new(),
             has_had_several_connections: false,
@@ -314,15 +326,22 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         requests.any(|(_, pending)| pending.start_time < time)
     }
 
-    /// Returns the arrival of the oldest request that waits for an ownership.
+    /// Returns the start of the earliest timeout of a request that waits for an ownership.
     pub fn find_first_waiting_time(&self) -> Option<Duration> {
-        self.iter_waiting().map(|(_, pending)| pending.start_time).min()
+        self.iter_waiting().map(|(_, pending)| pending.start_time.max(self.restart_time)).min()
     }
 
-    /// Fails the requests that have waited for an ownership for `timeout`.
-    pub fn expire_requests(&mut self, timeout: Duration, now: Duration) -> Vec<FinishedRequest> {
-        let expired =
-            self.iter_waiting().filter(|(_, pending)| pending.start_time + timeout <= now);
+    /// Fails the requests that have waited for an ownership for `timeout`, without a sign that the
+    /// takeover of `sink` only queues at its nodes.
+    pub fn expire_requests(
+        &mut self,
+        sink: &dyn RequestSink,
+        timeout: Duration,
+        now: Duration,
+    ) -> Vec<FinishedRequest> {
+        self.restart_time = self.restart_time.max(sink.get_last_notice_time());
+        let expired = (self.iter_waiting())
+            .filter(|(_, pending)| pending.start_time.max(self.restart_time) + timeout <= now);
         let ids: Vec<_> = expired.map(|(id, _)| id).collect();
         ids.into_iter().map(|id| self.complete_request(id, Err(IoError::Timeout))).collect()
     }

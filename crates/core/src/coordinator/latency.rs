@@ -6,6 +6,7 @@ use std::{
 };
 
 use super::{
+    Coordinator,
     replica::Role,
     request_timers::TimedRequest,
     session::{LatencyState, ReplicaSession},
@@ -36,6 +37,14 @@ pub struct HealthReporter {
     last_swap_latency: Duration,
     /// The longest one that has ended since the last report.
     shared_wait: Duration,
+    last_notice_time: Duration,
+}
+
+impl Coordinator {
+    /// Returns when a node last reported that this owner's requests wait for a disk that works.
+    pub fn get_last_notice_time(&self) -> Duration {
+        self.health_reporter.last_notice_time
+    }
 }
 
 /// The exhaustive search must not tell apart states that differ only in their statistics.
@@ -93,6 +102,7 @@ impl HealthReporter {
     pub fn record_node_progress(&mut self, volume: &mut OwnedVolume, index: usize) {
         let (now, shared_queue_start) =
             (volume.context.get_time(), find_shared_commit_start(volume));
+        self.last_notice_time = now;
         let Some(open) = volume.sessions[index].get_open_mut() else { return };
         open.deferral_time = now;
         open.timers.commit.reset_lag();
@@ -113,6 +123,7 @@ impl HealthReporter {
         self.shared_wait = self.shared_wait.max(measure_shared_wait(volume));
         reply.inspect(|&reply| record_answer(volume, index, reply));
         let sample = reply.and_then(|reply| time_reply(volume, index, reply));
+        let acked_sequence = volume.window.get_acked_sequence();
         let (session, now) = (&mut volume.sessions[index], volume.context.get_time());
         let timely_sample = sample.filter(|it| it.get_lag() < session.health.base_timeout / 2);
         let stall_start = session.health.stall_start;
@@ -140,12 +151,22 @@ impl HealthReporter {
                 || stall_start.is_some()
         });
         if !open.is_stalled() {
+            open.timers.replay_start = None;
             return;
         }
         // Guests that saturate the other replicas would outrun this one for ever. So it also rejoins,
-        // and they wait for it, if it makes progress while half of its backlog is used.
-        let is_catching_up = matches!(reply, Some(TimedRequest::Write { .. }))
-            && (timely_sample.is_some() || open.backlog.is_half_full());
+        // and they wait for it, if it has about their rate while half of its backlog is used.
+        let is_catching_up = match reply {
+            Some(TimedRequest::Write { sequence }) => {
+                let start = *open.timers.replay_start.get_or_insert((sequence, acked_sequence));
+                let has_peer_rate = are_counts_similar(
+                    sequence.count_writes_since(start.0),
+                    acked_sequence.count_writes_since(start.1),
+                );
+                timely_sample.is_some() || (has_peer_rate && open.backlog.is_half_full())
+            }
+            _ => false,
+        };
         if is_catching_up {
             open.timers.last_timely_commit_time = now;
         }
@@ -155,6 +176,11 @@ impl HealthReporter {
             set_stalled(volume, index, false);
         }
     }
+}
+
+/// A much slower replica would stop the writes for its whole backlog, and a much faster one catches up.
+fn are_counts_similar(replayed_count: u64, acked_count: u64) -> bool {
+    replayed_count.max(acked_count) < 2 * replayed_count.min(acked_count)
 }
 
 /// Notes the queue in which `reply` has waited. A queue of writes is shared while every follower has

@@ -399,7 +399,7 @@ impl Membership {
             self.is_proposed_to(session)
                 && !change.entry.is_forced()
                 && !selected.contains(&index)
-                && session.get_latency_state() == LatencyState::Stalled
+                && matches!(session.get_latency_state(), LatencyState::Slow | LatencyState::Stalled)
         };
         // `volume quorum NAME all` may already have succeeded on account of the present head.
         let has_revoked_quorum = change.entry.has_majority_quorum()

@@ -137,10 +137,11 @@ impl ReplicaView<'_> {
     }
 
     /// Returns the time after which a read is also sent to another replica. If the others have queues
-    /// too, an early second read would only add to the congestion.
+    /// too, an early second read would only add to the congestion, unless this node is silent.
     pub fn get_read_timeout(&self) -> Duration {
         let others = self.volume.sessions.iter().filter(|it| it.id != self.session.id);
         others
+            .filter(|_| !self.session.health.is_silent)
             .map(|it| it.health.tolerated_lag)
             .fold(self.session.health.base_timeout, Duration::max)
     }

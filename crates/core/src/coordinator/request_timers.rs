@@ -90,6 +90,8 @@ pub struct RequestTimers {
     pub unreported_stall: Option<Duration>,
     /// No stall of the node that began before this time applies to this replica.
     pub last_timely_commit_time: Duration,
+    /// The replica's durable sequence and the volume's acked one, at its first commit in a stall.
+    pub replay_start: Option<(Sequence, Sequence)>,
     /// Reads avoid the replica until this time.
     pub demotion_end: Duration,
     pub read_queue: ReadQueue,

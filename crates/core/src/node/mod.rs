@@ -127,13 +127,14 @@ impl<S: Store> Node<S> {
     /// Returns whether `handle_request` may be called.
     pub fn can_accept(&self) -> bool {
         let queued_bytes = self.admission.get_queued_bytes();
-        queued_bytes < self.max_queued_bytes || (queued_bytes == 0 && self.can_run_request())
+        let can_run_any_request = self.context.check_disk().is_err()
+            || (self.context.store.has_capacity() && self.reads.has_capacity());
+        queued_bytes < self.max_queued_bytes || (queued_bytes == 0 && can_run_any_request)
     }
 
     /// A failed store refuses requests at once.
     fn can_run_request(&self) -> bool {
-        self.context.check_disk().is_err()
-            || (self.context.store.has_capacity() && self.reads.has_capacity())
+        self.context.check_disk().is_err() || self.context.store.has_capacity()
     }
 
     /// Returns whether an owner's write or read waits for the disk.
@@ -151,7 +152,7 @@ impl<S: Store> Node<S> {
         self.context.advance_time(now);
         let (checked, arrival_time) = (request.into(), self.context.get_time());
         let request = ReceivedRequest { connection, checked, arrival_time };
-        if self.reads.has_capacity()
+        if (self.reads.has_capacity() || !request.is_read())
             && self.admission.can_skip_queue(&request, self.can_run_request())
         {
             self.run_received_request(request);
@@ -169,8 +170,11 @@ impl<S: Store> Node<S> {
             self.space.repeat_announcement(&mut self.context, &self.sessions, owner);
         }
         while self.can_run_request()
-            && let Some(request) =
-                self.admission.poll_request(self.context.check_disk().is_err(), now)
+            && let Some(request) = self.admission.poll_request(
+                self.context.check_disk().is_err(),
+                self.reads.has_capacity(),
+                now,
+            )
         {
             self.write_waits.extend(request.is_write().then(|| now - request.arrival_time));
             self.run_received_request(request);

@@ -301,7 +301,7 @@ impl GatewayProcess {
 
     fn perform_actions(&mut self, world: &mut World) -> CheckResult {
         self.remove_predecessors(world);
-        self.requests.expire_requests(IO_TIMEOUT, world.now);
+        self.requests.expire_requests(&(), IO_TIMEOUT, world.now);
         self.manager
             .set_requests_waiting(self.requests.find_first_waiting_time().is_some(), world.now);
         while let Some(action) = self.manager.poll_action(world.now) {

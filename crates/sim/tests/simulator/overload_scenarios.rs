@@ -7,9 +7,10 @@ use mirrorvol_core::{
     message::{OwnerReply, OwnerRequest, Reply},
 };
 use mirrorvol_sim::{
-    cluster::{Channel, Message},
+    cluster::{Channel, Message, Process},
     content::BLOCK_SECTORS,
     oracle::{Operation, OperationKind},
+    simulation::Fault,
 };
 
 use crate::script::{A, B, BLOCKS, C, LONG_RUN_BLOCKS, SECOND, Script, get_owner_request};
@@ -118,4 +119,20 @@ fn does_small_write_pass_paced_parts(block: u64) -> bool {
 fn small_write_passes_the_paced_parts_of_its_volume_unless_it_overlaps_one() {
     assert!(does_small_write_pass_paced_parts(BLOCKS[1]));
     assert!(!does_small_write_pass_paced_parts(LONG_RUN_BLOCKS - 1));
+}
+
+#[test]
+fn read_leaves_a_silent_node_although_overload_tolerates_a_longer_lag() {
+    let mut script = start_with_queued_writes();
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    script.release_messages();
+    let start_time = script.simulation.get_time();
+    let ids = [40, 41, 42].map(|block| {
+        script.submit_operation(script.host, Operation::from_block(OperationKind::Read, block))
+    });
+    for id in ids {
+        assert!(matches!(script.simulation.wait_for_reply(id), Ok(Some(Ok(_)))));
+    }
+    let wait = script.simulation.get_time() - start_time;
+    assert!(wait < 2 * SECOND, "wait={wait:?}");
 }

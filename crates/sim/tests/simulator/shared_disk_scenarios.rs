@@ -10,7 +10,7 @@ use mirrorvol_core::{
     record::OwnerKind,
 };
 use mirrorvol_sim::{
-    cluster::{ClusterConfig, Notification, create_record},
+    cluster::{ClusterConfig, Notification, Process, create_record},
     content::{BLOCK_SECTORS, Layout},
     oracle::{Operation, OperationKind},
     simulation::{Fault, NodeDelay, Simulation, Timing},
@@ -118,4 +118,38 @@ fn quiet_volume_passes_the_bulk_writes_of_others_and_no_replica_is_ejected() {
         }
     }
     assert_eq!(get_head_ids(&script), head_ids);
+}
+
+/// Returns the longest time without a completed write of some volume. C's disk commits in
+/// `slow_commit_time` instead of 40 ms, and its node is paused for the first `pause_time`.
+fn measure_longest_wait(slow_commit_time: Duration, pause_time: Duration) -> Duration {
+    const VOLUME_COUNT: usize = 8;
+    let (mut script, step) = (start_volumes(VOLUME_COUNT, SECOND / 25), SECOND / 10);
+    script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::from_disk(slow_commit_time)));
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    (0..8 * VOLUME_COUNT).for_each(|index| submit_bulk_write(&mut script, index / 8));
+    let (mut last_step_indexes, mut longest_wait) = ([0; VOLUME_COUNT], Duration::ZERO);
+    for step_index in 1..=300 {
+        for (host, is_ok) in collect_results(&mut script, step) {
+            assert!(is_ok, "host={host} step_index={step_index}");
+            last_step_indexes[host] = step_index;
+            submit_bulk_write(&mut script, host);
+        }
+        if step * step_index == pause_time {
+            script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+        }
+        longest_wait =
+            longest_wait.max(step * (step_index - last_step_indexes.iter().min().unwrap()));
+    }
+    longest_wait
+}
+
+/// C needs over 20 s for the backlogs that it has at its return.
+#[test]
+fn ejected_replica_on_a_slow_disk_does_not_stop_the_writes_by_rejoining() {
+    for (commit_millis, pause_seconds) in [(500, 1), (200, 1), (200, 2)] {
+        let wait =
+            measure_longest_wait(Duration::from_millis(commit_millis), pause_seconds * SECOND);
+        assert!(wait < 8 * SECOND, "wait={wait:?} with commit_millis={commit_millis}");
+    }
 }

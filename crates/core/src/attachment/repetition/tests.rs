@@ -80,6 +80,7 @@ impl ClientConnection for RecordingConnection {
 struct RecordingSink {
     foreign_writes: ForeignWrites,
     offsets: Vec<u64>,
+    last_notice_time: Duration,
 }
 
 impl RequestSink for RecordingSink {
@@ -91,6 +92,10 @@ impl RequestSink for RecordingSink {
 
     fn find_foreign_writes(&self) -> ForeignWrites {
         self.foreign_writes
+    }
+
+    fn get_last_notice_time(&self) -> Duration {
+        self.last_notice_time
     }
 }
 
@@ -104,7 +109,11 @@ struct Fixture {
 impl Fixture {
     /// Its first owner has the write 1, from the time of 1 s.
     fn create_with_write() -> Self {
-        let sink = RecordingSink { foreign_writes: ForeignWrites::None, offsets: Vec::new() };
+        let sink = RecordingSink {
+            foreign_writes: ForeignWrites::None,
+            offsets: Vec::new(),
+            last_notice_time: Duration::ZERO,
+        };
         let (table, connection, now) = Default::default();
         let mut fixture = Self { table, connection, sink, now };
         fixture.table.add_connection(ConnectionId(0), fixture.connection.clone(), &mut ());
@@ -160,11 +169,11 @@ fn recalled_write_waits_for_the_proof_and_fails_only_after_a_foreign_write() {
 fn frontend_repeats_only_the_writes_that_began_after_the_foreign_one() {
     let mut fixture = Fixture::create_with_write();
     fixture.start_ownership(ForeignWrites::Unknown);
-    fixture.table.expire_requests(Duration::ZERO, fixture.now);
+    fixture.table.expire_requests(&fixture.sink, Duration::ZERO, fixture.now);
     assert!(fixture.table.poll_proof(&mut fixture.sink, fixture.now));
     fixture.submit_write(1, Some(1));
     assert_eq!(fixture.take_outcomes(), (vec![], vec![(1, IoError::Timeout)]));
-    fixture.table.expire_requests(Duration::ZERO, fixture.now);
+    fixture.table.expire_requests(&fixture.sink, Duration::ZERO, fixture.now);
     assert_eq!(fixture.take_outcomes(), (vec![], vec![(1, IoError::Timeout)]));
 
     fixture.start_ownership(ForeignWrites::Until(Epoch(2)));
@@ -209,4 +218,16 @@ fn foreign_write_fails_no_inherited_write_of_a_connection_that_follows_an_own_wr
     fixture.table.add_connection(ConnectionId(0), fixture.connection.clone(), &mut fixture.sink);
     fixture.submit_attempt(4, Some(FirstAttempt::Inherited));
     assert_eq!(fixture.take_outcomes(), (vec![4], vec![]));
+}
+
+#[test]
+fn recalled_write_times_out_only_after_the_last_notice_of_a_node() {
+    let mut fixture = Fixture::create_with_write();
+    fixture.start_ownership(ForeignWrites::Unknown);
+    let timeout = Duration::from_secs(30);
+    fixture.sink.last_notice_time = timeout;
+    assert!(fixture.table.expire_requests(&fixture.sink, timeout, timeout * 3 / 2).is_empty());
+    assert_eq!(fixture.table.find_first_waiting_time(), Some(timeout));
+    fixture.table.expire_requests(&(), timeout, 2 * timeout);
+    assert_eq!(fixture.take_outcomes(), (vec![], vec![(1, IoError::Timeout)]));
 }

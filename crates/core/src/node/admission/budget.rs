@@ -13,18 +13,20 @@ const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// A light write keeps that limit in force for this long.
 const LIGHT_WRITER_TIME: Duration = Duration::from_secs(5);
 
-/// They are served in this order. Each has its own limit, so that none uses up another's.
+/// Each has its own limit, so that none uses up another's.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Class {
-    /// Any request but a write. It has no limit.
+    /// Any request but a write or a read. It has no limit.
     Control,
     /// A write of a volume that has few uncommitted bytes, this write included.
     Light,
     Bulk,
+    /// It appends nothing, and is limited by the node's running reads.
+    Read,
 }
 
 impl Class {
-    pub const ALL: [Self; 3] = [Self::Control, Self::Light, Self::Bulk];
+    pub const ALL: [Self; 4] = [Self::Control, Self::Light, Self::Bulk, Self::Read];
 }
 
 #[derive(Clone)]

@@ -5,8 +5,7 @@
 //! among the volumes with bulk writes. See `journal/fair-admission.md`.
 //!
 //! Invariant: a volume's requests run in the order of their arrival, whichever connections they came
-//! on. The only exception is a request that changes nothing, and whose answer the requests that it
-//! passes do not affect.
+//! on. The only exception is a pair of which one changes nothing, and has the same answer in both orders.
 
 mod budget;
 #[cfg(test)]
@@ -22,7 +21,7 @@ use self::budget::{Class, CommitBudget};
 use super::{CheckedRequest, ConnectionId, OwnerAddress};
 use crate::{
     id::VolumeId,
-    message::{MIN_PACED_WRITE_BYTES, OwnerRequest, Request},
+    message::{AdminRequest, MIN_PACED_WRITE_BYTES, OwnerRequest, Request},
     store::LogIndex,
 };
 
@@ -60,6 +59,15 @@ impl ReceivedRequest {
 
     pub fn is_write(&self) -> bool {
         matches!(self.get_owner_request(), Some((_, OwnerRequest::Write { .. })))
+    }
+
+    /// Returns whether the request may start a read that no background queue limits.
+    pub fn is_read(&self) -> bool {
+        matches!(
+            self.checked.request,
+            Request::Owner { body: OwnerRequest::Read { .. } | OwnerRequest::Inspect { .. }, .. }
+                | Request::Admin { body: AdminRequest::ReadIntact { .. }, .. }
+        )
     }
 
     fn get_cost_bytes(&self) -> u64 {
@@ -114,12 +122,16 @@ struct Flow {
     finish_time: u64,
     /// The sender of its last request, and when that owner last had a sign of the disk's progress.
     waiting_owner: Option<(OwnerAddress, Duration)>,
+    /// The sender of its last appended record. A commit is no sign of progress to any other owner.
+    appending_owner: Option<OwnerAddress>,
 }
 
 impl Flow {
     fn classify_request(&self, request: &ReceivedRequest) -> Class {
         if request.is_write() {
             self.classify_write(request.get_cost_bytes())
+        } else if request.is_read() {
+            Class::Read
         } else {
             Class::Control
         }
@@ -175,8 +187,11 @@ impl Admission {
             return flow.queue.iter().all(|it| has_store_capacity && request.is_independent_of(it));
         }
         let class = flow.classify_request(request);
+        let can_pass = |it: &ReceivedRequest| {
+            request.is_write() && it.is_query() && it.is_independent_of(request)
+        };
         has_store_capacity
-            && flow.queue.is_empty()
+            && flow.queue.iter().all(can_pass)
             && self.ready_flows[..=class as usize].iter().all(BTreeSet::is_empty)
             && self.budget.has_room(class, key, request.arrival_time)
     }
@@ -193,14 +208,23 @@ impl Admission {
     }
 
     /// Returns the next request to run. A failed store commits nothing, so it `ignores_budget`.
-    pub fn poll_request(&mut self, ignores_budget: bool, now: Duration) -> Option<ReceivedRequest> {
+    pub fn poll_request(
+        &mut self,
+        ignores_budget: bool,
+        has_read_capacity: bool,
+        now: Duration,
+    ) -> Option<ReceivedRequest> {
         let classes = match self.passing_bytes < MAX_PASSING_BYTES {
-            true => Class::ALL,
-            false => [Class::Bulk, Class::Control, Class::Light],
+            true => [Class::Read, Class::Control, Class::Light, Class::Bulk],
+            false => [Class::Read, Class::Bulk, Class::Control, Class::Light],
         };
         let (class, (order, key)) = classes.into_iter().find_map(|class| {
             let &first = self.ready_flows[class as usize].first()?;
-            (ignores_budget || self.budget.has_room(class, first.1, now)).then_some((class, first))
+            let has_room = match class {
+                Class::Read => has_read_capacity,
+                _ => self.budget.has_room(class, first.1, now),
+            };
+            (ignores_budget || has_room).then_some((class, first))
         })?;
         let flow = self.flows.get_mut(&key).expect("a ready flow exists");
         let request = flow.queue.pop_front().expect("a ready flow has a request");
@@ -210,7 +234,7 @@ impl Admission {
             let share_bytes = cost_bytes.div_ceil(ready_flows.len() as u64);
             self.virtual_time = (self.virtual_time + share_bytes).max(order - cost_bytes);
             (flow.finish_time, self.passing_bytes) = (order, 0);
-        } else {
+        } else if class != Class::Read {
             self.passing_bytes += cost_bytes;
         }
         ready_flows.remove(&(order, key));
@@ -231,6 +255,7 @@ impl Admission {
     ) {
         let flow = self.flows.entry(Some(owner.volume)).or_default();
         flow.waiting_owner.get_or_insert((owner, now));
+        flow.appending_owner = Some(owner);
         let class = flow.classify_write(cost_bytes);
         flow.uncommitted_bytes += cost_bytes;
         self.budget.add_write(index, owner.volume, class, cost_bytes, now);
@@ -247,7 +272,11 @@ impl Admission {
         while let Some((volume, cost_bytes)) = self.budget.pop_durable_write(durable_index, now) {
             let flow = self.flows.get_mut(&Some(volume)).expect("an uncommitted write has a flow");
             flow.uncommitted_bytes -= cost_bytes;
-            flow.waiting_owner.iter_mut().for_each(|(_, time)| *time = now);
+            if let Some((owner, time)) = &mut flow.waiting_owner
+                && flow.appending_owner == Some(*owner)
+            {
+                *time = now;
+            }
             self.rank_flow(Some(volume));
         }
         if now < self.next_scan_time {

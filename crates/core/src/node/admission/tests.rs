@@ -48,7 +48,7 @@ fn run_writers(
     }
     while now < 60_000 * MILLISECOND {
         let mut batch = Vec::new();
-        while let Some(request) = admission.poll_request(false, now) {
+        while let Some(request) = admission.poll_request(false, true, now) {
             let (owner, cost_bytes) = request.get_commit_cost().unwrap();
             index.0 += 1;
             admission.record_append(owner, cost_bytes, index, now);
@@ -96,7 +96,7 @@ fn bulk_write_gets_a_turn_while_the_store_takes_few_requests() {
     (1..100).for_each(|it| {
         admission.queue_request(create_request(it, create_write(0, 8), Duration::ZERO))
     });
-    let mut requests = std::iter::from_fn(|| admission.poll_request(false, Duration::ZERO));
+    let mut requests = std::iter::from_fn(|| admission.poll_request(false, true, Duration::ZERO));
     assert_eq!(requests.position(|request| request.connection == ConnectionId(0)), Some(8));
 }
 
@@ -130,7 +130,7 @@ fn connection_ends_after_its_queued_requests() {
     admission.queue_request(create_request(1, OwnerRequest::Close, Duration::ZERO));
     admission.close_connection(ConnectionId(1));
     assert_eq!(admission.poll_closed_connection(), None);
-    assert!(admission.poll_request(false, Duration::ZERO).is_some());
+    assert!(admission.poll_request(false, true, Duration::ZERO).is_some());
     assert_eq!(admission.poll_closed_connection(), Some(ConnectionId(1)));
     assert!(admission.flows.is_empty() && admission.get_queued_bytes() == 0);
 }
@@ -143,4 +143,39 @@ fn waiting_owner_is_told_of_commits_and_not_of_a_hung_disk() {
         let owners = admission.record_commits(LogIndex(index), millis * MILLISECOND);
         assert_eq!(owners.len(), expected_count, "millis={millis}");
     }
+}
+
+#[test]
+fn reads_that_wait_for_capacity_delay_only_the_writes_that_overlap_them() {
+    let (mut admission, now) = (Admission::default(), Duration::ZERO);
+    let read = OwnerRequest::Read { id: 1, extent: Extent::from_block(8) };
+    (1..=60).for_each(|volume| admission.queue_request(create_request(volume, read.clone(), now)));
+    for (volume, block, expected) in [(0, 8, true), (1, 7, true), (1, 8, false)] {
+        let write = create_request(volume, create_write(block, 1), now);
+        assert_eq!(
+            admission.can_skip_queue(&write, true),
+            expected,
+            "volume={volume} block={block}"
+        );
+    }
+    assert!(!admission.can_skip_queue(&create_request(1, OwnerRequest::Close, now), true));
+    admission.queue_request(create_request(0, create_write(8, 1), now));
+    assert!(admission.poll_request(false, false, now).unwrap().is_write());
+    assert!(admission.poll_request(false, false, now).is_none());
+    assert!(admission.poll_request(false, true, now).unwrap().is_read());
+}
+
+#[test]
+fn successor_is_told_of_the_commits_of_the_former_owner() {
+    let mut admission = Admission::default();
+    let write = create_request(1, create_write(0, 1), Duration::ZERO);
+    let (former_owner, cost_bytes) = write.get_commit_cost().unwrap();
+    let connection = ConnectionId(2);
+    admission.queue_request(ReceivedRequest { connection, ..write });
+    let notified = (1..=3).flat_map(|index| {
+        let now = index as u32 * 90 * MILLISECOND;
+        admission.record_append(former_owner, cost_bytes, LogIndex(index), now);
+        admission.record_commits(LogIndex(index), now)
+    });
+    assert_eq!(Vec::from_iter(notified.map(|owner| owner.connection)), [connection]);
 }
