@@ -316,12 +316,12 @@ A model that wrote none of them read them. The verdicts are model-labelled.
 | --- | --- |
 | The nodes' queues were switched off in most profiles after two seeds had failed with them | Weaker. Every profile now runs with queues from `FIRST_QUEUE_SEED` on, and the failures are among the [open seeds](open-seeds.md) |
 | Any error of a clone's parent excused a conflict mark | Too wide. The parent must now have reported that block as lost |
-| The modelled operator promotes if every usable member is past the record's final position | **Weaker, and not repaired.** It trusts the record, so a wrong position would hide its own wait |
+| The modelled operator promotes if every usable member is past the record's final position | Weaker, and repaired since. It trusted the record, so the oracle now requires a reason for each final position: a release after the last write, or a client's read and a replica that showed that owner exactly this position |
 | `partial_write_that_needs_a_paused_member_does_not_block_later_writes` awaits the partial write's error first | **Weaker, and not repaired.** A later write now passes the partial one, and gets the paused member ejected |
 | Seed 810000730 became a scripted scenario | The seed itself no longer runs |
-| A read's check skips the members below the record's required position, and passes if it skips all | **Weaker, and not repaired.** It should then require holders in two racks |
-| `FalseQuarantine` accepts a skipped target without a write past the fork, also after an exact proof | **Weaker, and not repaired** |
-| No test sweeps the seeds with queues in the other profiles | **Not repaired.** 6,000 of them ran once, with one failure |
+| A read's check skips the members below the record's required position, and passes if it skips all | Weaker, and repaired since. It now requires holders in two of the simulated racks |
+| `FalseQuarantine` accepts a skipped target without a write past the fork, also after an exact proof | Weaker, and repaired since. It now needs a streamed write past the fork, and too few members that have kept running |
+| No test sweeps the seeds with queues in the other profiles | Repaired since: `promises_hold_with_the_nodes_queues_in_every_mode` runs 40 in each of 40 modes |
 | `successive_takeovers_finish_although_each_load_of_retained_writes_is_slow` lets its owner stay until the load ends | **Weaker, and not repaired.** No case crashes that owner |
 | The bulk writer that keeps to its rate offers 400 writes/s instead of 60 | The former load is a case again, with the opposite assertion: a rate binds only a saturated volume |
 | The pacer's model has reports in its former cases | **Weaker, and not repaired.** One case runs without them |

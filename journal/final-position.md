@@ -37,8 +37,17 @@ The position is now final, and the node gets no fork, so both paths end alike. A
 | Commit a generation with one member | A member that returns at P could no longer replace a lost holder |
 | **Prepare such a generation, and never commit it** | Chosen. A rebuild already takes a prepared generation for the head, and classifies later writes against it |
 
-Each member prepares its own, so a hung one delays no read, and none can disprove another's. Two gaps remain, in which no reachable byte shows the read:
-etcd is lost together with every member that has served, or while all of those have full disks, which prepare nothing.
+Each member prepares its own, so a hung one delays no read, and none can disprove another's. [A full one prepares too](bugs/full-member-served-without-an-entry.md), if no other can.
+
+One gap remains: etcd is lost or restored, and so is every member that has served. The other members never heard from that owner, so their bytes equal those of a run in which the write was acknowledged and nobody read. That run must keep the write.
+
+| option | objection |
+| --- | --- |
+| The gateway saves the position, as it does an acked one | Nothing that remains names that gateway, so every rebuild would have to wait for all gateways |
+| Wait for a promotion whenever a rebuild lacks a member and finds retained writes | No machine that could know more is absent, and the promotion adopts the same write |
+| Serve only once two racks have the entry | It ends the reads from a sole member after a crash, and the loss of both disks reopens the gap |
+
+None was built. `rebuild_keeps_the_position_that_a_lost_member_has_served` is the expected failure.
 
 ## A restart of etcd
 

@@ -4,13 +4,13 @@
 
 ## Open
 
-No known seed loses an acknowledged write. These waits, errors and wrong states remain, and most have an expected failure.
+No known seed loses an acknowledged write. This late write and these waits, errors and wrong states remain, and most have an expected failure.
 
 | case | seeds, at their commits | test |
 | --- | --- | --- |
-| Another such `StaleRead`, and a `FalseQuarantine`. Both appear with the checkpoints' timing of c5a07f75. Its revert hides them, and fixes neither. Not traced | 70 `queues --snapshots`, and 76 `--snapshots`, at a3de72e9 | none |
+| **`StaleRead`:** etcd is restored, the only member from which a read-only owner has served is wiped, and the rebuild adopts an abandoned write. [No reachable byte shows that read](final-position.md#a-rebuild) | 1000958000445 `witnesses --clones` and `queues --snapshots --clones`, 1000959000094 `--snapshots`, near 5bf58777 | `rebuild_keeps_the_position_that_a_lost_member_has_served` |
 | A lost block of an unfinished clone cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten`, `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
-| A read-only owner's resync target [is quarantined](recorded-forks.md#open) for the write of a skipped member | 920000016 | none |
+| A waived replica [is quarantined](recorded-forks.md#open) for a write that an earlier takeover has shown to be unacknowledged | 1000959000110 `power-cut --clones`, near 5bf58777 | none |
 | A read-only takeover was released when the only member at its final position was wiped. That release was removed since, and the case now waits for a promotion. The seed had moved by then, so it does not confirm that | 240 `stale-metadata`, with the nodes' queues, at a commit that did not land | none |
 | Under `majority`, after a restore and a rebuild of etcd, a volume stays unavailable although all members answer: two are at write 30, and the third is in a resync at 33. Its cause is not traced | 412, with [the nodes' queues](fair-admission.md#the-simulator), at a commit that did not land | none: the seed has moved |
 | `LostWrite`: a rebuild returns to the parent of a generation that was committed after its owner's crash, and whose members were wiped and rolled back. By the trace, only write 62 is dropped, which was not acknowledged. The oracle is not corrected | 910000005 `slow-targets --clones`, before e5377a7c | none; the seed has moved |

@@ -35,7 +35,11 @@ A takeover adopts the writes of every node that has answered, so only the others
 A summary has no sequence of a stream, and neither has the reply that a controller gets. Adding one needs a format. But the node already tells whether it had writes to save, so [that reply decides](bugs/waived-target-was-only-saved.md).
 An owner stores a resync's origin with its next progress report, and may crash before that. Seed 930000004 of `queues --snapshots` then quarantined a target although nobody was skipped. So a final position also fills in the missing origins.
 
+That still needed the exact origin, and [failed](bugs/unrecorded-stream-falsely-quarantined.md) if the record had an earlier one, or if a read-only owner had sent the stream. What the quarantine needs to know is only whether a takeover has skipped the node since the stream began.
+Any origin up to the stream's epoch now shows that. Adding the origins at each commit missed a node that was assigned afterwards (955000121 `power-cut`), so the acquiring swap adds them.
+A read-only owner streams only what it has loaded from another replica. If such a write was acknowledged, the skipped member has it too, and the operator has decided about that member.
+
 ## Open
 
-Seed 920000016 of `power-cut --snapshots --clones` ended in `FalseQuarantine` when this was written. A read-only owner streamed an inherited write to a target, and the site lost power before the record had that resync's origin.
-The next owner proceeded without the only member that had the write, and quarantined the target. That target may hold the last copy, so the quarantine is safe, but the oracle expects one only on the skipped node. Nothing is lost.
+In seed 1000959000110 of `power-cut --clones`, a member with an unacknowledged write is omitted by one takeover and skipped by the next. It is quarantined, although the first had an exact proof.
+Its fork also covers what the first of those owners may have sent it, so the second must remove it. Keeping one half of that meaning needs a format. Nothing is lost.

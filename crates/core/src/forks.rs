@@ -8,6 +8,9 @@
 //! of its later generations. An entry of `Membership::forks` or a `stream_origin` therefore covers
 //! all that one owner has sent, and is removed if a takeover may have dropped a write of that owner.
 //!
+//! An owner may end before it stores the origin of a resync. So each takeover gives every replica
+//! outside the head an origin, which covers all later streams until a takeover skips its node.
+//!
 //! A fork of the head itself says where the head ends. See `set_max_takeover_sequence`.
 
 use std::{cmp::Reverse, collections::BTreeSet};
@@ -59,6 +62,12 @@ pub fn record_forks(
     unassigned.iter().skip(MAX_UNASSIGNED_FORK_COUNT).for_each(|node| _ = forks.remove(node));
 }
 
+fn add_stream_origins(assignments: &mut [Assignment], head: &Generation) {
+    for target in assignments.iter_mut().filter(|it| head.find_member(&it.node).is_none()) {
+        target.stream_origin.get_or_insert((head.id, head.epoch));
+    }
+}
+
 /// Removes what covers the writes of the head's owner, except for `answered_nodes`. The takeover has
 /// adopted their writes, and may have dropped an acknowledged one of any other node.
 pub fn remove_unproven_forks(
@@ -68,7 +77,7 @@ pub fn remove_unproven_forks(
 ) {
     let Membership { head: Some(head), epoch, assignments, forks, .. } = membership else { return };
     for assignment in assignments.iter_mut().filter(|it| !answered_nodes.contains(&it.node)) {
-        assignment.stream_origin.take_if(|origin| (head.epoch..*epoch).contains(&origin.1));
+        assignment.stream_origin.take_if(|origin| origin.1 < *epoch);
     }
     forks.retain(|node, fork| {
         answered_nodes.contains(node)
@@ -84,6 +93,15 @@ fn precedes_owner(ancestry: &Lineage, parent_id: GenerationId, head: &Generation
 }
 
 impl VolumeRecord {
+    /// Precedes a takeover. Without a final position, none has skipped a node since the head's commit.
+    pub fn add_missing_stream_origins(&mut self) {
+        if self.get_max_takeover_sequence().is_none()
+            && let Membership { head: Some(head), assignments, .. } = &mut self.membership
+        {
+            add_stream_origins(assignments, head);
+        }
+    }
+
     pub fn get_max_takeover_sequence(&self) -> Option<Sequence> {
         let mut forks = self.membership.forks.values();
         forks.find(|fork| fork.generation == self.get_head_id()).map(|fork| fork.sequence)
@@ -102,10 +120,7 @@ impl VolumeRecord {
         let Some(sequence) = sequence else { return };
         if nodes.is_empty() {
             nodes.extend(head.members.iter().map(|member| member.node.clone()));
-            // The head's owner may have ended before it stored the origin of a resync.
-            for target in assignments.iter_mut().filter(|it| !nodes.contains(&it.node)) {
-                target.stream_origin.get_or_insert((head.id, head.epoch));
-            }
+            add_stream_origins(assignments, head);
         }
         forks.extend(nodes.into_iter().map(|it| (it, Position { generation: head.id, sequence })));
     }
@@ -146,7 +161,8 @@ pub fn find_recorded_fork(
 pub fn has_recorded_fork(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> bool {
     match summary.stream_generation.zip(summary.resync_epoch) {
         None => find_recorded_fork(record, node, summary).is_some(),
-        origin => record.find_assignment(node).is_some_and(|it| it.stream_origin == origin),
+        Some((_, epoch)) => (record.find_assignment(node).and_then(|it| it.stream_origin))
+            .is_some_and(|origin| origin.1 <= epoch),
     }
 }
 

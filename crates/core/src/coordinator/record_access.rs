@@ -623,6 +623,7 @@ impl RecordAccess {
                 if record.membership.owner.is_some() || !record.is_clean_release() {
                     record.snapshots.note_takeover_without_clean_release();
                 }
+                record.add_missing_stream_origins();
                 record.membership.epoch += 1;
                 record.membership.owner = Some(context.owner.clone());
                 let evidence = record.status.report.evidence.take();

@@ -98,3 +98,23 @@ fn only_the_newest_forks_of_unassigned_nodes_are_kept() {
     let kept = ["c", "moved-0", "moved-1"].map(|node| forks.contains_key(&parse_name(node)));
     assert_eq!((kept, forks.len()), ([true, false, true], MAX_UNASSIGNED_FORK_COUNT + 1));
 }
+
+#[test]
+fn origin_covers_the_streams_of_later_owners_until_a_takeover_skips_its_node() {
+    for has_skipped_node in [false, true] {
+        let mut history = History::new();
+        history.commit_generation(1, &["a", "b"], false);
+        history.record.add_missing_stream_origins();
+        history.commit_generation(2, &["a", "b"], false);
+        let summary = ReplicaSummary {
+            stream_generation: Some(history.record.get_head_id()),
+            resync_epoch: Some(Epoch(2)),
+            ..ReplicaSummary::default()
+        };
+        history.commit_generation(3, &["a", "b"], has_skipped_node);
+        assert_eq!(
+            has_recorded_fork(&history.record, &parse_name("c"), &summary),
+            !has_skipped_node
+        );
+    }
+}

@@ -114,9 +114,11 @@ impl Oracle {
         // The bitmaps wait only for assigned replicas.
         let is_before_base =
             log.unassigned_nodes.contains(&node) && summary.sequence <= log.base_limit;
+        // The writes after the final position are no part of the volume's history.
+        let final_sequence = self.record.get_max_takeover_sequence().unwrap_or(Sequence::MAX);
         has_left_intact
             && !is_before_base
-            && last_sequence <= summary.sequence
+            && last_sequence <= summary.sequence.min(final_sequence)
             && !log.finished_streams.iter().any(is_in_stream)
             && !log.resynced_blocks.contains(&(node, summary.sequence, block))
             && self.is_readable(node, block)

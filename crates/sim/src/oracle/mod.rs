@@ -9,6 +9,7 @@ mod conflicts;
 mod copies;
 mod current_blocks;
 mod faults;
+mod final_positions;
 mod history;
 mod limits;
 mod register;
@@ -22,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
     counter::{Epoch, Sequence},
+    id::Name,
     lineage::{Generation, GenerationId, Member, Position},
     record::{Branch, ReplicaState, VolumeRecord},
 };
@@ -32,6 +34,7 @@ use self::{
     copies::BlockDamage,
     current_blocks::WriteLog,
     faults::NodeFaults,
+    final_positions::FinalPositions,
     history::History,
     limits::Adoption,
     register::{Instant, Register},
@@ -73,6 +76,8 @@ struct NodeModel {
     /// The last request before an operator gave up the present disk, which a restart does not undo.
     last_removed_write: Option<Stamp>,
     faults: NodeFaults,
+    /// `None` for a rack of its own.
+    rack: Option<Name>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -90,6 +95,7 @@ pub struct Oracle {
     saved_writes: BTreeSet<Stamp>,
     history: History,
     write_log: WriteLog,
+    final_positions: FinalPositions,
     snapshots: SnapshotModel,
     parent: ParentModel,
     nodes: Vec<NodeModel>,
@@ -135,7 +141,8 @@ pub struct Oracle {
     /// Each node that an operator has waived or removed, with the epoch of the head at that time.
     skipped_nodes: BTreeSet<(Epoch, NodeIndex)>,
     /// Those of them, and the unassigned nodes, if the next takeover had no member that had kept running.
-    unproven_nodes: BTreeSet<(Epoch, NodeIndex)>,
+    /// Each has the lowest position at which such a takeover has ended that head.
+    unproven_nodes: BTreeMap<(Epoch, NodeIndex), Sequence>,
 }
 
 impl Oracle {
@@ -157,6 +164,7 @@ impl Oracle {
             saved_writes: BTreeSet::new(),
             history: History::default(),
             write_log: WriteLog::default(),
+            final_positions: FinalPositions::default(),
             snapshots: SnapshotModel::default(),
             nodes: vec![NodeModel::default(); node_count],
             possibly_lost_ranges: BTreeSet::new(),
@@ -179,7 +187,7 @@ impl Oracle {
             replaced_records: BTreeMap::new(),
             abandoned_generations: BTreeSet::new(),
             skipped_nodes: BTreeSet::new(),
-            unproven_nodes: BTreeSet::new(),
+            unproven_nodes: BTreeMap::new(),
             committed_generations: BTreeSet::from([GenerationId::NONE]),
         }
     }
@@ -300,6 +308,10 @@ impl Oracle {
         self.record_possible_losses();
     }
 
+    pub fn set_rack(&mut self, node: NodeIndex, rack: Name) {
+        self.nodes[node].rack = Some(rack);
+    }
+
     pub fn set_node_removal(&mut self, node: NodeIndex, is_removed: bool) {
         self.nodes[node].last_removed_write = is_removed.then_some(Stamp(self.request_count));
     }
@@ -351,6 +363,7 @@ impl Oracle {
             }
         }
         self.check_revert_stage(&previous)?;
+        self.check_final_position()?;
         let reports = record.status.report.replicas.iter();
         let reported =
             reports.filter(|it| it.state == ReplicaState::Quarantined).map(|it| &it.node);

@@ -279,6 +279,9 @@ impl Oracle {
                     self.incomplete_promotions.insert(entry.id);
                 }
             }
+            ReplicaRecord::Fence(_) | ReplicaRecord::FenceWithList(..) => {
+                self.final_positions.record_fence(&after.replica)
+            }
             ReplicaRecord::Quarantine => {
                 // A resync target's blocks are not those of its position.
                 let summary = &before.replica.summary;
@@ -288,7 +291,7 @@ impl Oracle {
                         || self.has_diverged(summary.get_position())
                         || (self.committed_generations.iter())
                             .any(|&head| self.precedes_incomplete_promotion(&before, head)));
-                let is_unproven = self.has_unproven_stream(node, summary)
+                let is_unproven = self.has_unproven_stream(node, &before.replica)
                     || (self.precedes_unproven_takeover(node, summary)
                         && (self.has_diverged(summary.get_position())
                             || (self.record.get_max_takeover_sequence())
@@ -512,6 +515,24 @@ impl Oracle {
             LostWrite,
             "{}",
             reasons.join("; ")
+        );
+        Ok(())
+    }
+
+    /// Requires that the members which have the registers' values, or have lost their data, are in two racks.
+    pub(super) fn check_holder_racks(&self, indexes: Range<usize>) -> CheckResult {
+        let is_stale = |node: &NodeIndex| {
+            let durable = self.nodes[*node].replica.durable.as_ref();
+            durable.is_none_or(|it| self.explain_stale(&it.image, indexes.clone()).is_some())
+        };
+        let stale_nodes = Vec::from_iter(self.iterate_intact_members().filter(is_stale));
+        let members = self.iterate_members().map(|member| get_node_index(&member.node));
+        let holders = members.filter(|node| !stale_nodes.contains(node));
+        let racks = BTreeSet::from_iter(holders.map(|it| self.nodes[it].rack.as_ref().ok_or(it)));
+        ensure!(
+            stale_nodes.is_empty() || racks.len() >= 2,
+            LostWrite,
+            "a read returns what one rack has, and the members {stale_nodes:?} lack"
         );
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use mirrorvol_core::{
     coordinator::{AllocationRun, IoError, IoReply, IoRequest, RequestId},
-    counter::Epoch,
+    counter::{Epoch, Sequence},
 };
 
 use super::{
@@ -82,6 +82,9 @@ impl Oracle {
         };
         if let OperationKind::WriteZeros { .. } = operation.kind {
             self.parent.record_zeroing(self.layout.find_indexes(operation.sectors.clone()));
+        }
+        if operation.kind == OperationKind::Read {
+            self.final_positions.reading_epochs.insert(epoch);
         }
         self.record_atomic_write(stamp, &operation);
         let pending = PendingRequest { operation, start, epoch };
@@ -200,7 +203,11 @@ impl Oracle {
         // Returned data must be on a write quorum, apart from members that no takeover may start from.
         let min_sequence = self.record.get_required_sequence().unwrap_or_default();
         let indexes = self.layout.find_indexes(request.operation.sectors.clone());
-        self.check_members_from(min_sequence, indexes)
+        self.check_members_from(min_sequence, indexes.clone())?;
+        if min_sequence > Sequence::ZERO {
+            self.check_holder_racks(indexes)?;
+        }
+        Ok(())
     }
 
     /// A run that is not reported as zero may hold anything.

@@ -4,7 +4,10 @@
 //! quarantined, even if the oracle knows that they were not.
 
 use mirrorvol_core::{
-    counter::Epoch, lineage::Generation, record::VolumeRecord, replica::ReplicaSummary,
+    counter::{Epoch, Sequence},
+    lineage::{Generation, Member},
+    record::VolumeRecord,
+    replica::{Replica, ReplicaSummary},
 };
 
 use super::Oracle;
@@ -18,8 +21,25 @@ impl Oracle {
         let waived = record.membership.waiver.iter().flat_map(|waiver| waiver.get_nodes());
         self.skipped_nodes.extend(removed.chain(waived).map(|it| (head.epoch, get_node_index(it))));
         // Reads without a generation end the head as a commit does.
-        if record.get_max_takeover_sequence().is_some() {
-            self.unproven_nodes.extend(self.skipped_nodes.iter().filter(|it| it.0 == head.epoch));
+        let is_running = |member: &&Member| {
+            let node = get_node_index(&member.node);
+            let model = &self.nodes[node];
+            member.incarnation.0 == model.incarnation
+                && model.incarnation > model.lost_incarnation
+                && !self.skipped_nodes.contains(&(head.epoch, node))
+        };
+        if let Some(sequence) = record.get_max_takeover_sequence()
+            && head.members.iter().filter(is_running).count() < head.count_takeover_quorum()
+        {
+            let nodes = self.skipped_nodes.iter().filter(|it| it.0 == head.epoch);
+            self.record_unproven_nodes(nodes.copied().collect(), sequence);
+        }
+    }
+
+    fn record_unproven_nodes(&mut self, nodes: Vec<(Epoch, NodeIndex)>, fork_sequence: Sequence) {
+        for node in nodes {
+            let sequence = self.unproven_nodes.entry(node).or_insert(fork_sequence);
+            *sequence = fork_sequence.min(*sequence);
         }
     }
 
@@ -45,11 +65,11 @@ impl Oracle {
                     && (has_skipped_node || was_target(node)))
         };
         let nodes = (0..self.nodes.len()).map(|node| (parent.epoch, node));
-        self.unproven_nodes.extend(Vec::from_iter(nodes.filter(is_absent)));
+        self.record_unproven_nodes(nodes.filter(is_absent).collect(), head.start_sequence);
     }
 
     pub(super) fn has_missed_takeover(&self, node: NodeIndex) -> bool {
-        self.unproven_nodes.iter().any(|&(_, other)| other == node)
+        self.unproven_nodes.keys().any(|&(_, other)| other == node)
     }
 
     /// Returns whether such a takeover without `node` has followed the last generation of `summary`.
@@ -59,13 +79,15 @@ impl Oracle {
         summary: &ReplicaSummary,
     ) -> bool {
         let mut entries = summary.lineage.get_last().into_iter().chain(&summary.prepared);
-        entries.any(|entry| self.unproven_nodes.contains(&(entry.epoch, node)))
+        entries.any(|entry| self.unproven_nodes.contains_key(&(entry.epoch, node)))
     }
 
-    /// Like `precedes_unproven_takeover`, for the unfinished resync of `summary`.
-    pub(super) fn has_unproven_stream(&self, node: NodeIndex, summary: &ReplicaSummary) -> bool {
-        summary.stream_generation.is_some()
-            && summary.resync_epoch.is_some_and(|it| self.unproven_nodes.contains(&(it, node)))
+    /// Like `precedes_unproven_takeover`, for an unfinished resync with a write past that takeover's fork.
+    pub(super) fn has_unproven_stream(&self, node: NodeIndex, replica: &Replica) -> bool {
+        let origin = replica.summary.stream_generation.zip(replica.summary.resync_epoch);
+        origin
+            .and_then(|(_, epoch)| self.unproven_nodes.get(&(epoch, node)))
+            .is_some_and(|&fork_sequence| replica.stream_sequence > fork_sequence)
     }
 
     /// Returns whether the later writes of `node` must stay on its replica, and not only in a file.

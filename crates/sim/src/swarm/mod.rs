@@ -140,6 +140,7 @@ impl Run {
         simulation.storage_config = storage_config;
         simulation.parent.behavior = parent_behavior;
         simulation.enlarge_disks(FILE_SYSTEM_BYTES);
+        registry.copy_racks(&mut simulation);
         let mut run = Self {
             clients: (0..client_count).map(create_client).collect(),
             controllers,

@@ -19,7 +19,7 @@ use mirrorvol_policy::view::{DiskState, GatewayView, NodeProcess, NodeView, View
 
 use crate::{
     cluster::Process,
-    naming::{NodeIndex, create_name, get_host_name, get_node_name},
+    naming::{NodeIndex, create_name, get_host_name, get_node_index, get_node_name},
     simulation::Simulation,
 };
 
@@ -68,6 +68,14 @@ impl Registry {
     /// It does not use the record's `racks`, so that a wrong count of the owner excuses no outage.
     pub fn count_racks<'a>(&self, nodes: impl Iterator<Item = &'a Name>) -> usize {
         BTreeSet::from_iter(nodes.map(|node| &self.view.nodes[node].rack)).len()
+    }
+
+    pub fn copy_racks(&self, simulation: &mut Simulation) {
+        for oracle in simulation.cluster.iterate_oracles_mut() {
+            for (name, node) in &self.view.nodes {
+                oracle.set_rack(get_node_index(name), node.rack.clone());
+            }
+        }
     }
 
     pub fn get_node_mut(&mut self, node: NodeIndex) -> &mut NodeView {

@@ -27,6 +27,7 @@ mod generation_change_scenarios;
 mod handoff_scenarios;
 mod lifecycle_scenarios;
 mod lost_block_scenarios;
+mod lost_final_position_scenarios;
 mod majority_scenarios;
 mod metadata_scenarios;
 mod open_loop;

@@ -3,8 +3,8 @@
 use std::{cell::RefCell, collections::HashMap, rc::Rc, time::Duration};
 
 use mirrorvol_core::{
-    counter::Sequence,
-    lineage::WriteQuorum,
+    counter::{Epoch, Sequence},
+    lineage::{GenerationId, WriteQuorum},
     message::{OwnerReply, OwnerRequest, Reply},
     record::{Availability, ReplicaState},
     store::Store,
@@ -21,6 +21,7 @@ use mirrorvol_storage::FileId;
 use crate::{
     protocol_scenarios::is_copy_report,
     script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request},
+    waiver_scenarios::waive_node,
 };
 
 /// Long enough for every message in transit, and too short for the announcement of the last write.
@@ -403,22 +404,60 @@ fn streamed_writes_past_the_fork_are_quarantined_only_if_every_member_restarted(
 /// A has not restarted when it serves the read, so the later write of C is known to be unacknowledged.
 #[test]
 fn final_position_covers_a_target_whose_resync_was_not_recorded() {
-    let mut script = start_with_streaming_target();
-    script.hold_messages(|channel, message| {
-        is_copy_report(message) || get_owner_request(channel, message, &[A, B]).is_some()
-    });
-    script.submit_write(BLOCKS[0]);
+    for earlier_origin in [None, Some((GenerationId::NONE, Epoch::ZERO))] {
+        let mut script = start_with_streaming_target();
+        script.hold_messages(|channel, message| {
+            is_copy_report(message) || get_owner_request(channel, message, &[A, B]).is_some()
+        });
+        script.submit_write(BLOCKS[0]);
+        script.run_for(DELIVERY_TIME);
+        script.abandon_writer();
+        script.cut_power(&[B, C]);
+        script.update_record(|record| {
+            record
+                .membership
+                .assignments
+                .iter_mut()
+                .for_each(|it| it.stream_origin = earlier_origin)
+        });
+        script.attach_writer();
+        assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+        script.cut_power(&[A]);
+        script.start_nodes(&[A, B, C]);
+        script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+        assert_eq!(script.get_count(SAVED_WRITES_STATE), 1);
+    }
+}
+
+/// An owner without a generation has streamed the write of B to C, and the operator proceeds without B.
+#[test]
+fn answering_target_with_the_write_of_a_waived_member_is_not_quarantined() {
+    let mut script = Script::start(1);
+    script.cut_power(&[C]);
+    script.write_block(BLOCKS[1]);
+    script.run_for(3 * SECOND);
+    script.hold_writes([(A, script.get_summary(A).sequence)]);
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[0]));
     script.run_for(DELIVERY_TIME);
     script.abandon_writer();
-    script.cut_power(&[B, C]);
-    script.update_record(|record| {
-        record.membership.assignments.iter_mut().for_each(|it| it.stream_origin = None)
-    });
-    script.attach_writer();
-    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
     script.cut_power(&[A]);
-    script.start_nodes(&[A, B, C]);
-    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+    script.attach_writer();
+    script.run_for(SECOND);
+    script.hold_messages(|_, message| {
+        is_copy_report(message) || matches!(message, Message::SwapRecord { .. })
+    });
+    script.start_nodes(&[C]);
+    script.run_for(SECOND);
+    assert_eq!(script.get_stored_stamp(C, BLOCKS[0]), stamp);
+    script.crash_writer();
+    script.cut_power(&[B, C]);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.release_messages();
+    script.start_nodes(&[A, C]);
+    script.attach_writer();
+    script.assert_awaited(&[B]);
+    waive_node(&mut script, B);
+    script.wait_until_in_sync(&[A, C]);
     assert_eq!(script.get_count(SAVED_WRITES_STATE), 1);
 }
 

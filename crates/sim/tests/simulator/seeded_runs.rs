@@ -1,13 +1,16 @@
 //! Random faults and operator commands.
 
+use std::ops::Range;
+
 use mirrorvol_sim::{
     simulation::Coverage,
-    swarm::{Focus, Outcome, Workload, run_seeds},
+    swarm::{FIRST_QUEUE_SEED, Focus, Outcome, Workload, run_seeds},
     trace::Trace,
 };
 
 const SEED_COUNT: u64 = 4000;
 const FOCUSED_SEED_COUNT: u64 = 400;
+const QUEUE_SEED_COUNT: u64 = 40;
 const PRINTED_LINE_COUNT: usize = 200;
 /// These are built to erase every trace of a write, which is the documented limit.
 const ERASING_DISRUPTIONS: [&str; 2] = ["injected: RollBackMembers", "injected: RestoreMetadata"];
@@ -56,8 +59,8 @@ fn trace_seed(workload: Workload, seed: u64) -> String {
     trace.take_text()
 }
 
-/// Runs the first `seed_count` seeds, and panics with the end of a failed one's trace.
-fn check_seeds(workload: Workload, seed_count: u64) -> Coverage {
+/// Panics with the end of a failed seed's trace.
+fn check_seeds(workload: Workload, seeds: Range<u64>) -> Coverage {
     let run_seed = |seed, trace| {
         let (outcome, mut coverage) = workload.run_seed(seed, trace);
         if ERASING_DISRUPTIONS.iter().all(|state| coverage.get_count(state) == 0) {
@@ -68,7 +71,7 @@ fn check_seeds(workload: Workload, seed_count: u64) -> Coverage {
         }
         (outcome, coverage)
     };
-    let (failures, coverage) = run_seeds(run_seed, 0..seed_count, 1);
+    let (failures, coverage) = run_seeds(run_seed, seeds, 1);
     if let Some((seed, violation)) = failures.first() {
         let text = trace_seed(workload, *seed);
         let lines: Vec<_> = text.lines().collect();
@@ -82,7 +85,7 @@ fn check_seeds(workload: Workload, seed_count: u64) -> Coverage {
 
 #[test]
 fn promises_hold_and_volumes_converge() {
-    let coverage = check_seeds(Workload::default(), SEED_COUNT);
+    let coverage = check_seeds(Workload::default(), 0..SEED_COUNT);
     for state in EXPECTED_STATES {
         assert!(coverage.get_count(state) > 0, "no seed reached {state:?}");
     }
@@ -102,7 +105,7 @@ fn promises_hold_in_each_focused_profile() {
     for workload in Workload::iterate_all().filter(is_focused) {
         let seed_count =
             if workload.has_snapshots { FOCUSED_SEED_COUNT / 4 } else { FOCUSED_SEED_COUNT };
-        let converged_count = check_seeds(workload, seed_count).get_count("outcome: converged");
+        let converged_count = check_seeds(workload, 0..seed_count).get_count("outcome: converged");
         assert!(converged_count > seed_count * 9 / 10, "{workload}: {converged_count} converged");
         total_converged_count += converged_count;
         total_count += seed_count;
@@ -115,7 +118,7 @@ fn promises_hold_for_clones() {
     let mut coverage = Coverage::default();
     for workload in Workload::iterate_all().filter(|workload| workload.has_clones) {
         let seed_count = if workload.focus == Focus::General { 400 } else { 50 };
-        coverage.merge_counts(&check_seeds(workload, seed_count));
+        coverage.merge_counts(&check_seeds(workload, 0..seed_count));
     }
     for state in ["parent failed", "parent read for a guest", "parent read for the copy"] {
         assert!(
@@ -123,6 +126,17 @@ fn promises_hold_for_clones() {
             "too few seeds reach {state:?}"
         );
     }
+}
+
+#[test]
+fn promises_hold_with_the_nodes_queues_in_every_mode() {
+    let (mut converged_count, mut total_count) = (0, 0);
+    for workload in Workload::iterate_all().filter(|workload| workload.focus != Focus::Queues) {
+        let seeds = FIRST_QUEUE_SEED..FIRST_QUEUE_SEED + QUEUE_SEED_COUNT;
+        converged_count += check_seeds(workload, seeds).get_count("outcome: converged");
+        total_count += QUEUE_SEED_COUNT;
+    }
+    assert!(converged_count > total_count * 98 / 100, "{converged_count} converged");
 }
 
 #[test]

@@ -34,8 +34,10 @@ struct Entry {
 
 /// Yields the indexes of the sessions that can prepare a generation at the adopted position.
 fn iterate_holders(volume: &OwnedVolume) -> impl Iterator<Item = usize> {
-    (0..volume.sessions.len())
-        .filter(|&index| volume.get_reader(&volume.sessions[index]).is_some_and(|it| !it.is_full))
+    let sequence = volume.window.get_issued_sequence();
+    (0..volume.sessions.len()).filter(move |&index| {
+        volume.get_reader(&volume.sessions[index]).is_some_and(|it| it.sent_sequence == sequence)
+    })
 }
 
 impl FinalPosition {
@@ -57,7 +59,14 @@ impl FinalPosition {
         if self.entries.iter().any(|entry| entry.is_prepared) {
             self.prepared_sequence = Some(start_sequence);
         }
-        for index in Vec::from_iter(iterate_holders(volume)) {
+        // A full member's log has room for an entry unless its checkpoints have failed for long. Its
+        // refusal ends the session, so it is asked only if no other member can store one.
+        let (full_indexes, mut indexes): (Vec<_>, Vec<_>) = iterate_holders(volume)
+            .partition(|&index| volume.sessions[index].get_writable_follower().is_none());
+        if indexes.is_empty() && self.prepared_sequence != Some(start_sequence) {
+            indexes = full_indexes;
+        }
+        for index in indexes {
             let session = volume.sessions[index].id;
             if self.entries.iter().all(|entry| entry.session != session) {
                 let head = volume.record.get_stored().membership.head.clone();
@@ -75,7 +84,7 @@ impl FinalPosition {
         }
     }
 
-    /// A full member cannot store an entry, and serves reads without one.
+    /// Without a holder no read is served, and the other requests need not wait.
     pub fn is_prepared(&self, volume: &OwnedVolume) -> bool {
         self.prepared_sequence == Some(volume.window.get_issued_sequence())
             || iterate_holders(volume).next().is_none()

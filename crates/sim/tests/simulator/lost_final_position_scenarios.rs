@@ -1,0 +1,65 @@
+//! etcd is lost after a read-only owner has served from A, while C has a later write.
+
+use mirrorvol_core::{
+    counter::Sequence,
+    message::NodeError,
+    rebuild::RebuildRefusal,
+    record::{Availability, VolumeRecord},
+};
+use mirrorvol_sim::{content::Stamp, naming::NodeIndex, simulation::Fault};
+
+use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+
+pub fn rebuild_record(script: &mut Script, lost_nodes: &[NodeIndex]) {
+    let cluster = &mut script.simulation.cluster;
+    if let Err(RebuildRefusal::UnfencedOwner { epoch }) = cluster.derive_record(lost_nodes) {
+        cluster.send_fences(7, epoch);
+        script.run_for(SECOND);
+    }
+    let rebuilt = script.simulation.cluster.derive_record(lost_nodes).unwrap();
+    script.update_record(|record| *record = VolumeRecord { version: record.version, ..rebuilt });
+}
+
+/// Ends with every node running, and without an owner.
+fn serve_read_from_one_member(is_full: bool) -> Script {
+    let mut script = Script::start_with(1, 3, 3);
+    script.inject_fault(Fault::SetDiskFull(A, is_full));
+    script.write_block(BLOCKS[1]);
+    script.hold_writes([(A, Sequence(1)), (B, Sequence(1))]);
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.run_for(10 * SECOND);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.run_for(SECOND);
+    let report = &script.get_record().status.report;
+    let mut reasons = report.replicas.iter().filter_map(|replica| replica.reason.as_ref());
+    let has_full_member = reasons.any(|it| *it == NodeError::DiskFull.to_string());
+    assert_eq!((&report.availability, has_full_member), (&Availability::ReadOnly, is_full));
+    script.crash_writer();
+    script.inject_fault(Fault::SetDiskFull(A, false));
+    script.start_nodes(&[B, C]);
+    script
+}
+
+#[test]
+fn rebuild_keeps_the_position_that_a_full_member_has_served() {
+    let mut script = serve_read_from_one_member(true);
+    rebuild_record(&mut script, &[]);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
+
+/// Known issue: B and C are as in a run without the read. See `journal/final-position.md`.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn rebuild_keeps_the_position_that_a_lost_member_has_served() {
+    let mut script = serve_read_from_one_member(false);
+    script.inject_fault(Fault::WipeDisk(A));
+    script.start_nodes(&[A]);
+    rebuild_record(&mut script, &[A]);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
