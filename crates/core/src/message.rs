@@ -37,7 +37,7 @@ pub const MAX_RESERVED_EXTENTS: usize = 128;
 /// The most blocks in those extents. The longest zero write has this many.
 pub const MAX_RESERVED_BLOCKS: u64 = 1 << 18;
 
-/// The most blocks in one `AdminRequest::ReadIntact`: a directory, 256 map pages, and data.
+/// The most blocks in one `AdminRequest::ReadIntact`: a directory, 288 map pages, and data.
 pub const MAX_INTACT_READ_BLOCKS: u64 = 384;
 
 /// One owner's conversation with one replica, on one connection. A later number ends the earlier.

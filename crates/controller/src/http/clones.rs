@@ -86,7 +86,11 @@ impl Source {
         let snapshot = check_source(&context.watcher.read_state().view, &record, &name.snapshot);
         let snapshot = snapshot.map_err(|error| reject_source(&name, error))?;
         check_resolved_snapshot(&name.snapshot, Some(snapshot.id))?;
-        let (parent, area) = CloneParent::new(&record, snapshot, SnapshotArea::DEFAULT);
+        let (parent, area) = CloneParent::new(
+            &record,
+            snapshot,
+            SnapshotArea::for_format(context.metadata.get_active_format()),
+        );
         let state = CloneState::for_new_clone(parent, format);
         Ok(Self { state: format.gate_value(Feature::Clones, state)?, area })
     }

@@ -164,7 +164,8 @@ impl<'a> GroupCommand<'a> {
             changes.mark_unchanged();
             let stored = self.get_records()?;
             let mut records = Vec::from_iter(stored.iter().map(|it| it.record.clone()));
-            let step = self.creation.advance_records(&mut records, SnapshotArea::DEFAULT);
+            let new_area = SnapshotArea::for_format(metadata.get_active_format());
+            let step = self.creation.advance_records(&mut records, new_area);
             match step.map_err(|refusal| self.describe_refusal(refusal))? {
                 GroupStep::Committed => return Ok(()),
                 GroupStep::Waiting { member_index } => {

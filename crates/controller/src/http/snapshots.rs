@@ -231,7 +231,8 @@ async fn execute_creation(
         let (submitted, shared_context) = (creation.clone(), context.clone());
         let add_request = move |record: &mut VolumeRecord| {
             check_space(&shared_context, record)?;
-            let request = submitted.submit_request(record, SnapshotArea::DEFAULT)?;
+            let new_area = SnapshotArea::for_format(shared_context.metadata.get_active_format());
+            let request = submitted.submit_request(record, new_area)?;
             check_requested_area(&shared_context, record)?;
             Ok(request)
         };

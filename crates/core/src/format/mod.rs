@@ -109,6 +109,8 @@ define_features! {
     UnreadLogs = 7, "records of unread dirty page logs";
     /// The replicas store a reader's attachment with the settings, so its changes need no takeover.
     UnlistedReaders = 7, "readers without a takeover";
+    /// A new snapshot area has more slots than snapshots. Earlier releases refuse more than 256.
+    SpareSnapshotSlots = 7, "spare slots for deleted snapshots";
     /// A node reads a snapshot's attachment from etcd for a gateway.
     SnapshotLeaseRelay = 7, "leases of snapshot attachments through a node";
     /// A checkpoint stores a large bitmap as its difference from a base, which it rarely rewrites.

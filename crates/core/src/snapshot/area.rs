@@ -7,9 +7,14 @@
 use std::ops::Range;
 
 use super::{DirectoryEntry, map::MAP_PAGE_ENTRIES};
-use crate::block::{BLOCK_BYTES, MAX_VOLUME_BYTES};
+use crate::{
+    block::{BLOCK_BYTES, MAX_VOLUME_BYTES},
+    format::{ActiveFormat, Feature},
+};
 
-const MAX_SLOT_COUNT: u16 = 256;
+const MAX_SNAPSHOT_COUNT: u16 = 256;
+/// The spare slots hold deleted snapshots until their merges end. Format 6 has none.
+pub(super) const MAX_SLOT_COUNT: u16 = MAX_SNAPSHOT_COUNT + 32;
 const MAX_END_BLOCK: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES as u64;
 
 /// It never changes once a volume has it.
@@ -25,7 +30,19 @@ pub struct SnapshotArea {
 impl SnapshotArea {
     /// Leaves 4 TiB for the volume, and 10 TiB for saved blocks.
     pub const DEFAULT: Self =
-        Self { first_block: 1 << 30, end_block: MAX_END_BLOCK, slot_count: MAX_SLOT_COUNT };
+        Self { first_block: 1 << 30, end_block: MAX_END_BLOCK, slot_count: MAX_SNAPSHOT_COUNT };
+
+    /// Returns the area for a volume that has none.
+    pub fn for_format(format: &ActiveFormat) -> Self {
+        match format.is_enabled(Feature::SpareSnapshotSlots) {
+            true => Self { slot_count: MAX_SLOT_COUNT, ..Self::DEFAULT },
+            false => Self::DEFAULT,
+        }
+    }
+
+    pub fn get_max_snapshot_count(&self) -> u16 {
+        self.slot_count.min(MAX_SNAPSHOT_COUNT)
+    }
 
     /// Checks an area that came from another process.
     pub fn is_well_formed(&self) -> bool {

@@ -35,9 +35,9 @@ impl Creation {
         if list.requests.contains(&request) || self.find_listed_snapshot(list).is_some() {
             return Ok(request);
         }
-        let slot_count = record.volume.snapshot_area.unwrap_or(new_area).slot_count;
-        if list.iterate_pending().filter(|it| *it.0 != name).count() >= slot_count.into() {
-            return Err(SnapshotError::TooMany(slot_count));
+        let max_count = record.volume.snapshot_area.unwrap_or(new_area).get_max_snapshot_count();
+        if list.iterate_pending().filter(|it| *it.0 != name).count() >= max_count.into() {
+            return Err(SnapshotError::TooMany(max_count));
         }
         request_creation(record, name.clone(), created_millis, new_area)?;
         record.snapshots.open_creations.insert(name, created_millis);

@@ -284,8 +284,8 @@ pub fn request_creation(
     if list_names().any(|other| *other == name) {
         return Err(SnapshotError::AlreadyExists(name));
     }
-    if list_names().count() >= area.slot_count.into() {
-        return Err(SnapshotError::TooMany(area.slot_count));
+    if list_names().count() >= area.get_max_snapshot_count().into() {
+        return Err(SnapshotError::TooMany(area.get_max_snapshot_count()));
     }
     if let Some(damaged) = list.published.iter().find(|snapshot| list.is_damaged(snapshot)) {
         return Err(SnapshotError::Damaged(damaged.name.clone()));

@@ -15,8 +15,8 @@ use twox_hash::XxHash3_128;
 use super::{DirectoryEntry, MAP_PAGE_ENTRIES, MapPage, SavedBlock, SnapshotArea, query::Sample};
 use crate::block::{Checksum, MAX_CHECKSUM_BLOCKS};
 
-/// The pages of each layer in one `PageSummary`. One request has their checksums for 256 layers.
-pub const SUMMARY_PAGE_COUNT: u64 = MAX_CHECKSUM_BLOCKS / 256;
+/// The pages of each layer in one `PageSummary`. One request has their checksums for all layers.
+pub const SUMMARY_PAGE_COUNT: u64 = MAX_CHECKSUM_BLOCKS / super::area::MAX_SLOT_COUNT as u64;
 
 /// The layers of one snapshot, in one directory.
 pub struct LayerList {

@@ -241,7 +241,8 @@ impl VolumeRecord {
             }
         }
         if let RevertGoal::Import(ImportedSnapshot { name, size_bytes, .. }) = goal {
-            let area = *record.volume.snapshot_area.get_or_insert(SnapshotArea::DEFAULT);
+            let new_area = SnapshotArea::for_format(active_format);
+            let area = *record.volume.snapshot_area.get_or_insert(new_area);
             let mut grown = self.clone();
             grown.volume.size_bytes = size_bytes.max(self.volume.size_bytes);
             super::request_creation(&mut grown, name, 0, area)?;

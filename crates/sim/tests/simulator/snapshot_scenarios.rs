@@ -10,8 +10,10 @@ use std::{
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent},
     coordinator::{IoError, RequestId},
+    format::{ActiveFormat, Format},
     message::{OwnerReply, OwnerRequest, Reply, Request},
     replica::Write,
+    snapshot::SnapshotError,
     snapshot::{SnapshotArea, request_creation, request_deletion},
     store::Store,
 };
@@ -347,13 +349,12 @@ fn first_creation_near_the_margin_adds_no_area_until_a_full_member_has_space() {
     assert_eq!(script.get_record().snapshots.published.len(), 1);
 }
 
-/// Known issue: a deleted snapshot keeps its slot until its map is merged, and there is no spare one.
 #[test]
-#[should_panic(expected = "the creation waits for the merge")]
 fn creation_at_the_maximum_count_does_not_wait_for_the_merge_of_a_deleted_snapshot() {
     let mut script = Script::start(1);
     let first_block = script.get_record().volume.get_block_count();
-    let area = SnapshotArea { first_block, end_block: 4 * first_block, ..SnapshotArea::DEFAULT };
+    let area = SnapshotArea::for_format(&ActiveFormat::new(Format::NEWEST));
+    let area = SnapshotArea { first_block, end_block: 4 * first_block, ..area };
     let create_snapshot = |script: &mut Script, index: usize| {
         let name = format!("s{index}").parse().unwrap();
         script.update_record(|record| request_creation(record, name, 0, area).unwrap());
@@ -374,6 +375,9 @@ fn creation_at_the_maximum_count_does_not_wait_for_the_merge_of_a_deleted_snapsh
     let list = &script.get_record().snapshots;
     assert!(list.is_reclaiming);
     assert_eq!(list.published.len(), 256, "the creation waits for the merge");
+    let result =
+        request_creation(&mut script.get_record().clone(), "s257".parse().unwrap(), 0, area);
+    assert_eq!(result, Err(SnapshotError::TooMany(256)));
 }
 
 #[test]

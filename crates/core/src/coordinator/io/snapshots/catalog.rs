@@ -145,7 +145,7 @@ impl Catalog {
     fn is_answered(&self, request: &SnapshotRequest) -> bool {
         match request {
             SnapshotRequest::Create { name, .. } => {
-                self.snapshots.len() >= self.area.slot_count.into()
+                self.snapshots.len() >= self.area.get_max_snapshot_count().into()
                     || self.snapshots.iter().any(|it| it.name == *name)
                     || self.list_damaged().next().is_some()
             }
