@@ -84,6 +84,12 @@ pub trait CloneHost {
     /// is sequenced by now, and returns only acknowledged data, fills and cursors.
     fn start_request(&mut self, request: IoRequest) -> Handle;
 
+    /// Like `start_request`, for a read that fails with `IoError::ReadFailed` after a disk's error.
+    fn start_own_read(&mut self, block: u64) -> Handle;
+
+    /// Returns whether a replica that reads do not reach may have a block which they find lost.
+    fn has_unread_replica(&self) -> bool;
+
     /// Queues `writes` in their order, ahead of every later write and snapshot, and saves nothing for
     /// the snapshots. After a failure, only a prefix of them takes effect.
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle;

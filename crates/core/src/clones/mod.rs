@@ -14,8 +14,9 @@
 //! - The cursor passes a block only once every assigned replica has it, since a resync target gets
 //!   new writes ahead of the blocks that it has missed.
 //! - A **fill** writes the parent's content only to a block that is unset when the write is sequenced.
-//! - While the clone has a snapshot, a block is filled before it is marked or changed. So a snapshot
-//!   never saves an unset block, and a fill completes all snapshots without saving anything.
+//! - While the clone has a snapshot, a block is filled or made unreadable before it is marked or
+//!   changed. So a snapshot never saves an unset block, and a fill completes all snapshots without
+//!   saving anything.
 
 mod admission;
 mod allocation;
@@ -25,6 +26,7 @@ mod host;
 mod layer;
 mod layer_io;
 mod layout;
+mod loss_check;
 mod map;
 mod parent_access;
 mod query;

@@ -137,6 +137,14 @@ impl CloneHost for MemoryHost {
         self.start_direct_writes(vec![request])
     }
 
+    fn start_own_read(&mut self, block: u64) -> Handle {
+        self.start_request(host::build_read(Extent::from_block(block)))
+    }
+
+    fn has_unread_replica(&self) -> bool {
+        self.absent_node.is_some()
+    }
+
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle {
         let mut replies = Vec::from_iter(writes.into_iter().map(|it| self.execute_request(it)));
         self.request_count += 1;

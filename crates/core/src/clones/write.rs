@@ -3,12 +3,16 @@
 //! The mark of an unset block makes it zero at once. So an atomic write of several blocks has those
 //! that it zeroes filled first, and only the write itself changes their content. One that the parent
 //! has lost gets a conflict mark instead, and so stays unreadable until the write.
+//!
+//! A block that a snapshot needs, and that the parent or the clone has lost, gets that mark too. The
+//! snapshot then saves it as lost, and never as the zeros of an unset block.
 
 use std::ops::Range;
 
 use super::{
-    Handle, ParentPriority, WritePolicy,
+    Handle, ParentError, ParentPriority, WritePolicy,
     layer_io::{LayerIo, Poll},
+    loss_check::LossCheck,
     range_fill::{FillEvent, RangeFill},
 };
 use crate::{
@@ -29,9 +33,12 @@ pub struct ClientWrite {
     /// The blocks that are filled only to keep the write atomic. An unreadable one is removed, since
     /// the write must be able to replace it.
     preserved_blocks: BlockSet,
-    /// The zeroed blocks that were unset and lost in the parent, while `ClientWrites::failure_count` was
-    /// `failure_count`.
+    /// The blocks that need a conflict mark instead of a fill. They were lost while
+    /// `ClientWrites::failure_count` was `failure_count`.
     lost_blocks: BlockSet,
+    /// Those that have got it.
+    marked_blocks: BlockSet,
+    loss_check: LossCheck,
     failure_count: u64,
     fill: Option<RangeFill>,
     /// The policy under which the write fails if `fill` skips a block.
@@ -67,6 +74,8 @@ impl ClientWrite {
             preserved_blocks: if can_tear { zeroed_blocks.clone() } else { BlockSet::default() },
             zeroed_blocks,
             lost_blocks: BlockSet::default(),
+            marked_blocks: BlockSet::default(),
+            loss_check: LossCheck::default(),
             failure_count: 0,
             fill: None,
             required_by: None,
@@ -89,7 +98,41 @@ impl ClientWrite {
             }
             _ => [self.extent.to_range(), 0..0],
         };
-        ranges.into_iter().find(|blocks| io.map.find_candidate(blocks.clone()).is_some())
+        ranges.into_iter().find(|blocks| {
+            let find_next = |&block: &u64| io.map.find_candidate(block + 1..blocks.end);
+            std::iter::successors(io.map.find_candidate(blocks.clone()), find_next)
+                .any(|block| !self.is_given_up(block))
+        })
+    }
+
+    fn covers_block(&self, block: u64) -> bool {
+        let Range { start, end } = self.request.get_bytes();
+        start <= block * BLOCK_LENGTH && (block + 1) * BLOCK_LENGTH <= end
+    }
+
+    fn is_given_up(&self, block: u64) -> bool {
+        (self.lost_blocks.contains(block) || self.marked_blocks.contains(block))
+            && self.covers_block(block)
+    }
+
+    fn handle_skipped_block(&mut self, block: u64, error: IoError) -> Result<(), IoError> {
+        self.preserved_blocks.remove_range(block..block + 1);
+        let is_lost = match (self.required_by, &error) {
+            (None, _) => matches!(error, IoError::Parent(_)) && self.zeroed_blocks.contains(block),
+            _ if !self.covers_block(block) => return Err(error),
+            (_, IoError::Parent(ParentError::Corrupt)) => true,
+            _ if error == IoError::Corrupt { block } => {
+                if !self.is_given_up(block) {
+                    self.loss_check.queue_block(block);
+                }
+                false
+            }
+            _ => return Err(error),
+        };
+        if is_lost {
+            self.lost_blocks.insert_range(block..block + 1);
+        }
+        Ok(())
     }
 
     /// Requires that no earlier write to these blocks `is_waiting`.
@@ -117,40 +160,38 @@ impl ClientWrite {
         // `Save` also holds while a directory without snapshots is being repaired.
         if policy != WritePolicy::Save && self.required_by == Some(WritePolicy::Save) {
             self.fill.take().iter_mut().for_each(|fill| fill.cancel_fills(io));
+            self.loss_check.cancel_check(io);
         }
         loop {
             if let Some(fill) = &mut self.fill {
                 let result = fill.advance_fills(io, ParentPriority::Foreground, MAX_FILL_COUNT);
-                for event in result? {
+                let (events, is_finished) = (result?, fill.is_finished());
+                for event in events {
                     match event {
                         FillEvent::Filled(_) => io.host.note_progress(client),
-                        FillEvent::Skipped(block, error) if self.required_by.is_none() => {
-                            if matches!(error, IoError::Parent(_))
-                                && self.zeroed_blocks.contains(block)
-                            {
-                                self.lost_blocks.insert_range(block..block + 1);
-                            }
-                            self.preserved_blocks.remove_range(block..block + 1);
+                        FillEvent::Skipped(block, error) => {
+                            self.handle_skipped_block(block, error)?
                         }
-                        FillEvent::Skipped(_, error) => return Err(error),
                     }
                 }
-                if !fill.is_finished() {
+                if !is_finished {
                     return Ok(false);
                 }
             }
             self.fill = None;
-            if policy == WritePolicy::Wait {
+            if policy == WritePolicy::Wait
+                || !self.loss_check.poll_blocks(io, &mut self.lost_blocks)?
+            {
                 return Ok(false);
             }
-            let needed_blocks = self.find_needed_blocks(io, policy);
-            self.required_by = needed_blocks.is_some().then_some(policy);
             // A failed write may have set one of them.
             if std::mem::replace(&mut self.failure_count, io.writes.failure_count)
                 != self.failure_count
             {
                 self.preserved_blocks.insert_all(&std::mem::take(&mut self.lost_blocks));
             }
+            let needed_blocks = self.find_needed_blocks(io, policy);
+            self.required_by = needed_blocks.is_some().then_some(policy);
             io.map.retain_candidates(&mut self.preserved_blocks);
             self.fill = (needed_blocks.map(RangeFill::new))
                 .or_else(|| self.preserved_blocks.find_bounds().map(RangeFill::new_optional));
@@ -160,6 +201,7 @@ impl ClientWrite {
         }
         // The mark of an unset block makes it zero at once, which must not precede an earlier write.
         let mut unset_blocks = self.zeroed_blocks.clone();
+        unset_blocks.insert_all(&self.lost_blocks);
         io.map.retain_candidates(&mut unset_blocks);
         if io.writes.has_running_write(&unset_blocks) {
             return Ok(false);
@@ -167,6 +209,7 @@ impl ClientWrite {
         let mut lost_blocks = std::mem::take(&mut self.lost_blocks);
         lost_blocks.retain_all(&unset_blocks);
         lost_blocks.iterate_from(0).for_each(|block| io.host.mark_unreadable(block));
+        self.marked_blocks.insert_all(&lost_blocks);
         // Before its first request, a failure is that of an earlier write to these blocks.
         if std::mem::replace(&mut self.has_requested_marks, true) {
             io.map.check_marks(&self.zeroed_blocks)?;
@@ -176,6 +219,7 @@ impl ClientWrite {
 
     pub fn cancel_request(&mut self, io: &mut LayerIo) {
         self.fill.iter_mut().for_each(|fill| fill.cancel_fills(io));
+        self.loss_check.cancel_check(io);
         if let Some(handle) = self.handle {
             io.host.cancel_request(handle);
             io.writes.running.remove(&handle);

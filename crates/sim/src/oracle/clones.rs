@@ -87,12 +87,19 @@ impl Oracle {
             let layout = state.parent.get_layout();
             blocks.start < layout.block_count
                 && ((layout.header_block..layout.get_pages().end).contains(&block)
-                    || (blocks.contains(&block) && self.snapshots.has_creations()))
+                    || (blocks.contains(&block) && self.may_need_fills()))
         })
     }
 
+    /// Returns whether the volume is an unfinished clone that may have a snapshot now.
+    pub fn may_need_fills(&self) -> bool {
+        let list = &self.record.snapshots;
+        self.record.needs_parent() && (!list.published.is_empty() || list.has_work())
+    }
+
     /// Returns whether a client has tried to zero `block`, which the parent has lost, and of
-    /// which `node` has no current data.
+    /// which `node` has no current data. Under a snapshot any write counts, and so does the clone's
+    /// own loss of the block.
     pub(super) fn may_mark_unset_block(&self, node: NodeIndex, block: u64) -> bool {
         let mut indexes =
             self.layout.find_indexes(block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS);
@@ -100,9 +107,11 @@ impl Oracle {
             let is_data = |stamp: &Stamp| ![Stamp::ZERO, Stamp::UNREADABLE].contains(stamp);
             it.replica.summary.is_intact() && it.image[indexes.clone()].iter().any(is_data)
         });
-        self.parent.lost_blocks.contains(&block)
-            && !has_data
-            && (indexes.is_empty() || indexes.any(|it| self.parent.zeroed_indexes.contains(&it)))
+        let is_saved = self.record.clone_state.is_some() && self.snapshots.has_creations();
+        let is_zeroed =
+            indexes.is_empty() || indexes.any(|it| self.parent.zeroed_indexes.contains(&it));
+        (self.parent.lost_blocks.contains(&block) && !has_data && (is_saved || is_zeroed))
+            || (is_saved && self.may_be_lost(block))
     }
 
     pub fn record_parent_failure(&mut self) {

@@ -8,6 +8,7 @@ use mirrorvol_core::{
     clones::{CloneConfig, CloneState},
     coordinator::IoError,
     format::{ActiveFormat, Format},
+    record::ReplicaState,
 };
 
 use super::{
@@ -62,8 +63,9 @@ fn names_block(error: &str, block: u64) -> bool {
 }
 
 impl Run {
-    /// Returns whether the status reports a stopped copy and a lost block of the clone or of its map,
-    /// and a fault explains that block. It then says that no overwrite succeeds beside a snapshot.
+    /// Returns whether the status reports a stopped copy and a lost block, and a fault explains that
+    /// block. No overwrite succeeds beside a snapshot if it belongs to the map, or if a replica or a
+    /// former disk is absent.
     pub(super) fn is_copy_stopped_by_lost_block(&self, volume: VolumeIndex) -> bool {
         let record = self.simulation.cluster.get_record(volume);
         let error = record.clone_state.as_ref().and_then(|state| state.progress.error.as_ref());
@@ -71,8 +73,14 @@ impl Run {
         let is_listed = |block| {
             record.status.lost_blocks.extents.iter().any(|it| it.to_range().contains(&block))
         };
+        let membership = &record.membership;
+        let reports = record.status.report.replicas.iter();
+        let has_read_all = !membership.assignments.iter().any(|it| it.has_replaced_disk)
+            && reports.filter(|it| it.state == ReplicaState::InSync).count()
+                == membership.assignments.len();
         error.is_some_and(|error| {
             self.iterate_possibly_lost_blocks(volume)
+                .filter(|&block| !has_read_all || block >= record.volume.get_client_block_count())
                 .any(|it| names_block(error, it) || is_listed(it))
         })
     }

@@ -623,14 +623,16 @@ impl Run {
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;
             }
-            // The status advises the deletion of the snapshots only once a write has waited.
-            if matches!(result, None | Some(Err(IoError::Timeout)))
-                && self.is_pool_unreadable(volume)
-                && self.delete_named_snapshots(volume)?
+            let is_write = operation.kind == OperationKind::Write;
+            // A clone's snapshot needs the block, and a lost map or a former disk prevents its loss.
+            if is_write
+                && matches!(result, Some(Err(IoError::Corrupt { .. })))
+                && self.delete_snapshots_of_unfinished_clone(volume)?
             {
                 result = self.simulation.execute_operation(host, operation.clone())?;
             }
-            let is_served = matches!(result, Some(Ok(_) | Err(IoError::Corrupt { .. })));
+            let is_served = matches!(result, Some(Ok(_)))
+                || (!is_write && matches!(result, Some(Err(IoError::Corrupt { .. }))));
             ensure!(is_served, NoConvergence, "{operation:?} ended with {result:?}");
         }
         Ok(())

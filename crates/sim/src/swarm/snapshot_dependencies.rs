@@ -132,7 +132,7 @@ impl Run {
             {
                 return run.may_have_unreadable_dependency(volume);
             }
-            if run.is_copy_stopped_by_lost_block(volume) || run.is_pool_unreadable(volume) {
+            if run.is_copy_stopped_by_lost_block(volume) {
                 return true;
             }
             if run.has_replica_reason(volume, &format!("@{}), because", it.name)) {
@@ -144,6 +144,19 @@ impl Run {
                 && run.has_replica_reason(volume, &format!("@{})", it.name))
                 && run.may_have_lost_entry(volume)
         })
+    }
+
+    /// Returns whether the volume is such a clone, once its snapshots are gone.
+    pub(super) fn delete_snapshots_of_unfinished_clone(
+        &mut self,
+        volume: VolumeIndex,
+    ) -> CheckResult<bool> {
+        let needs_fills = self.simulation.cluster.get_oracle(volume).may_need_fills();
+        if needs_fills {
+            self.delete_snapshots_if(volume, |_, _| true)?;
+            self.wait_for_snapshot_work(volume)?;
+        }
+        Ok(needs_fills)
     }
 
     /// Gives up the former disks for which a write waits according to the status, if faults explain
@@ -236,19 +249,6 @@ impl Run {
                 let pages = (0..area.slot_count).map(|slot| area.get_map_block(slot, page_index));
                 pages.chain([block]).any(|block| self.may_be_unreadable_on_sources(volume, block))
             })
-    }
-
-    /// Returns whether the status reports an unreadable pool, and faults explain that most of it is
-    /// lost together with a map page, so that no scan shows which of its blocks are free.
-    pub(super) fn is_pool_unreadable(&self, volume: VolumeIndex) -> bool {
-        let cluster = &self.simulation.cluster;
-        let record = cluster.get_record(volume);
-        let Some(area) = record.volume.snapshot_area else { return false };
-        let (pool, is_lost) =
-            (area.get_pool(), |it: &u64| cluster.get_oracle(volume).may_be_lost(*it));
-        record.snapshots.is_pool_unreadable
-            && 2 * pool.clone().filter(is_lost).count() > pool.clone().count()
-            && (area.get_map(0).start..pool.start).any(|block| is_lost(&block))
     }
 
     /// Returns whether faults explain that the sources can read neither the directory nor its copy,

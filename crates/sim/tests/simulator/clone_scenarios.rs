@@ -255,19 +255,47 @@ fn parent_stays_pinned_until_an_absent_replica_has_the_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the lost block cannot be overwritten")]
 fn lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten() {
     let mut script = start_unfinished_clone();
     script.simulation.parent.behavior =
         ParentBehavior { corrupt_block: Some(1), ..ParentBehavior::default() };
+    assert_lost_block_is_overwritten(&mut script);
+}
+
+/// The snapshot must report block 1 as lost, also once the parent can supply it.
+fn assert_lost_block_is_overwritten(script: &mut Script) {
     script.write_block(0);
     let write = script.submit_write(1);
     assert!(script.wait_for_acknowledgement(write), "the lost block cannot be overwritten");
+    script.simulation.parent.behavior = ParentBehavior::default();
+    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    let (snapshot, extent) = (script.get_snapshot(0), Extent::from_block(1));
+    script.wait_until("the loss is listed", |script| {
+        script.get_record().snapshots.list_lost_extents(&snapshot) == [extent]
+    });
+    let outcome = script.run_query(Query::Read(snapshot, extent), None);
+    assert!(matches!(outcome, Err(SnapshotReadError::Corrupt { .. })), "{outcome:?}");
+}
+
+#[test]
+fn overwrite_of_a_lost_block_of_an_unfinished_clone_spares_an_absent_replica() {
+    let mut script = start_unfinished_clone();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.lose_blocks_without_c(&[1]);
+    script.simulation.parent.behavior = ParentBehavior::default();
+    script.start_nodes(&[A, B]);
+    script.attach_writer();
+    script.write_block(0);
+    let write = script.submit_write(1);
+    assert!(!script.wait_for_acknowledgement(write));
+    script.start_nodes(&[C]);
+    script.wait_until("the clone is flat", |it| !it.get_record().needs_parent());
+    script.write_block(1);
+    assert_eq!(script.read_first_snapshot(None), Ok(()));
 }
 
 /// From seeds 180122884 and 180152419 of `--snapshots --clones`.
 #[test]
-#[should_panic(expected = "the lost block cannot be overwritten")]
 fn block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten() {
     let mut script = start_unfinished_clone();
     script.inject_fault(Fault::ShutDownNode(C));
@@ -276,9 +304,7 @@ fn block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten
     script.simulation.parent.behavior = ParentBehavior::default();
     script.start_nodes(&[A, B]);
     script.attach_writer();
-    script.write_block(0);
-    let write = script.submit_write(1);
-    assert!(script.wait_for_acknowledgement(write), "the lost block cannot be overwritten");
+    assert_lost_block_is_overwritten(&mut script);
 }
 
 #[test]

@@ -742,8 +742,10 @@ fn write_saves_its_block_in_a_lost_pool_block_that_no_map_names() {
 }
 
 #[test]
-fn lost_pool_block_is_not_reused_while_a_map_page_is_unreadable() {
+fn lost_pool_block_is_not_reused_while_an_absent_replica_may_have_a_map_page() {
     let mut script = start_with_lost_pool(true);
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.wait_until_in_sync(&[A, B]);
     let id = script.submit_write(1);
     assert!(!script.wait_for_acknowledgement(id), "the unreadable page may name the block");
     assert!(script.get_record().snapshots.is_pool_unreadable);
@@ -888,9 +890,8 @@ fn snapshot_lists_no_loss_of_a_block_that_a_joining_member_holds() {
     });
 }
 
-/// Known issue: the lost page may name any block of the pool, so none is free, and the write waits.
+/// The lost page may name any block of the pool, so none is free until that page is given up.
 #[test]
-#[should_panic(expected = "the write waits for the lost pool")]
 fn write_proceeds_although_the_pool_and_a_map_page_are_lost() {
     let is_write_acknowledged = |is_page_lost| {
         let mut script = start_with_lost_pool(is_page_lost);

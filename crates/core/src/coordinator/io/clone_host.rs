@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Io, requests::LAYER_CLIENT};
+use super::{Io, requests::LAYER_CLIENT, snapshots::has_unread_replica};
 use crate::{
-    block::Extent,
+    block::{BLOCK_LENGTH, Extent},
     clones::{
         CloneHost, CloneLayer, CopyMode, Handle, ParentError, ParentQuery, ParentReply, WritePolicy,
     },
@@ -68,6 +68,20 @@ impl CloneHost for Host<'_, '_> {
         Handle(self.io.start_request(self.volume, LAYER_REQUEST_ID, request).0)
     }
 
+    fn start_own_read(&mut self, block: u64) -> Handle {
+        self.request_pass();
+        let serial = self.io.requests.allocate_serial();
+        let read =
+            IoRequest::Read { offset_bytes: block * BLOCK_LENGTH, length_bytes: BLOCK_LENGTH };
+        let (part_count, reply) = self.io.queue_request(self.volume, serial, read);
+        self.io.requests.insert_request(serial, None, part_count, reply, self.volume.get_context());
+        Handle(serial.0)
+    }
+
+    fn has_unread_replica(&self) -> bool {
+        has_unread_replica(self.volume)
+    }
+
     fn start_direct_writes(&mut self, writes: Vec<IoRequest>) -> Handle {
         let Io { requests, reads, writes: queue, .. } = &mut *self.io;
         let serial = requests.allocate_serial();
@@ -86,6 +100,8 @@ impl CloneHost for Host<'_, '_> {
 
     fn mark_unreadable(&mut self, block: u64) {
         self.io.losses.add_conflict(block);
+        // Equal answers to a running verification would cancel a mark that is not sequenced yet.
+        self.io.inspections.note_write(Extent::from_block(block));
         self.request_pass();
     }
 

@@ -78,6 +78,8 @@ pub struct Copier {
     /// The map blocks that were written since the last `take_written_pages`, or may have been.
     written_pages: Vec<u64>,
     pool: Pool,
+    /// A write has just found no free block of the pool, and a lost page may name any.
+    should_discard_pages: bool,
 }
 
 impl Copier {
@@ -248,6 +250,17 @@ impl Copier {
                         Err(error) => return Some(Err(error)),
                     }
                 }
+                Stage::Discarding { read, map_blocks } => {
+                    let pages = read.poll_contents(io)?.ok();
+                    let is_proven = read.get_read_error().is_none() && !io.has_unread_replica();
+                    let lost_page = MapPage::new_lost().to_block();
+                    let new_pages = map_blocks.iter().map(|&it| (it, lost_page.clone())).collect();
+                    let pages = pages.filter(|_| is_proven).unwrap_or_default();
+                    match rewrite_lost_pages(io, map_blocks, &pages, &new_pages) {
+                        Some(stage) => stage,
+                        None => return Some(Ok(())),
+                    }
+                }
                 Stage::Allocating { map_block, page, old_blocks } if old_blocks.is_empty() => {
                     self.saved.insert_page(*map_block, std::mem::take(page));
                     return Some(Ok(()));
@@ -263,6 +276,13 @@ impl Copier {
                         Err(Exhaustion::Full) => return Some(Err(IoError::NoSpace)),
                         // The writes would destroy the last copy of their readable blocks.
                         Err(Exhaustion::Unreadable) if !claims.is_empty() => {
+                            let maps = io.area.get_map(0).start..io.area.get_pool().start;
+                            if io.losses.get_lost_blocks().count_in_range(maps) > 0
+                                && !io.has_unread_replica()
+                            {
+                                self.obstacles.request_loss_intent(claims);
+                                self.should_discard_pages = true;
+                            }
                             claims
                                 .drain(..)
                                 .for_each(|(serial, _)| held.postpone_write(io, serial));
@@ -351,6 +371,29 @@ impl Copier {
         self.copies.insert(page_index, PageCopy { claims: Claims::new(), stage });
     }
 
+    /// Gives up lost pages of `layers`, so that the next `LossScan` finds the pool's free blocks.
+    fn discard_lost_pages(
+        &mut self,
+        io: &mut SnapshotIo,
+        layers: &[DirectoryEntry],
+        merged_page: Option<u64>,
+    ) {
+        let mut pages: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
+        for map in layers.iter().map(|layer| io.area.get_map(layer.slot)) {
+            let lost_blocks = io.losses.get_lost_blocks().iterate_ranges(map.clone()).flatten();
+            for block in lost_blocks.take(MAX_COPY_BLOCKS as usize) {
+                pages.entry(block - map.start).or_default().push(block);
+            }
+        }
+        for (page_index, map_blocks) in pages.into_iter().take(MAX_COPY_BLOCKS as usize) {
+            if !self.is_using_page(page_index) && merged_page != Some(page_index) {
+                let read = BlockRead::start(io, map_blocks.clone());
+                let stage = Stage::Discarding { read, map_blocks };
+                self.copies.insert(page_index, PageCopy { claims: Claims::new(), stage });
+            }
+        }
+    }
+
     /// Starts one copy for the held writes of each map page, except `merged_page`. The directory
     /// consists of `earlier_layers` and `layers`.
     pub fn start_copies(
@@ -361,6 +404,12 @@ impl Copier {
         held: &mut HeldWrites,
         merged_page: Option<u64>,
     ) {
+        if std::mem::take(&mut self.should_discard_pages)
+            && layers[0].has_loss_intent
+            && !io.has_unread_replica()
+        {
+            self.discard_lost_pages(io, &[earlier_layers, layers].concat(), merged_page);
+        }
         let mut running_count: u64 = self.copies.values().map(|it| count_blocks(&it.claims)).sum();
         let mut new_claims: BTreeMap<u64, Claims> = BTreeMap::new();
         for (serial, write) in held.iterate_unclaimed() {

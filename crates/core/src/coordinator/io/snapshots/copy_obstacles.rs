@@ -135,6 +135,10 @@ impl CopyObstacles {
         !self.losing_writes.is_empty()
     }
 
+    pub fn request_loss_intent(&mut self, claims: &Claims) {
+        self.losing_writes.extend(claims.iter().map(|(serial, _)| serial));
+    }
+
     pub fn reset_layers(&mut self) {
         self.blocking_snapshots.clear();
         (self.is_pool_unreadable, self.read_error) = (false, None);

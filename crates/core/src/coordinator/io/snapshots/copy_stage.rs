@@ -45,6 +45,11 @@ pub enum Stage {
         known_pages: BTreeMap<u64, Bytes>,
         contents: BTreeMap<u64, Bytes>,
     },
+    /// It reads `map_blocks`, which were lost, and replaces those that still are.
+    Discarding {
+        read: BlockRead,
+        map_blocks: Vec<u64>,
+    },
     Allocating {
         map_block: u64,
         page: MapPage,

@@ -35,7 +35,7 @@ mod tail_sweep;
 
 use std::time::Duration;
 
-pub use self::operations::SnapshotIo;
+pub use self::operations::{SnapshotIo, has_unread_replica};
 use self::{
     catalog::{Catalog, Change, Source},
     copier::Copier,

@@ -55,6 +55,19 @@ pub fn build_trim(extent: Extent) -> IoRequest {
     IoRequest::WriteZeros { offset_bytes: start, length_bytes: end - start, keep_allocated: false }
 }
 
+/// Returns whether a replica that reads do not reach may have a block which they find lost. Its
+/// resync would replace that copy by any write to the block. A quarantined replica gets none.
+pub fn has_unread_replica(volume: &VolumeAccess) -> bool {
+    let record = volume.get_record();
+    volume.list_replicas().any(|replica| {
+        let is_blank = replica.is_open() && replica.get_last_epoch().is_none();
+        let has_former_disk =
+            replica.get_member().is_some_and(|it| record.has_former_disk(&it.node, it.disk_id));
+        (has_former_disk || !(replica.is_reader() || replica.is_fallback_reader() || is_blank))
+            && record.membership.quarantined.iter().all(|branch| branch.node != *replica.get_node())
+    })
+}
+
 impl SnapshotIo<'_, '_> {
     fn insert_request(&mut self, serial: Serial, part_count: usize, reply: IoReply) -> Serial {
         self.requests.insert_request(serial, None, part_count, reply, self.volume.get_context());
@@ -121,21 +134,8 @@ impl SnapshotIo<'_, '_> {
         self.volume.list_replicas().all(|replica| replica.is_reader())
     }
 
-    /// Returns whether a replica that reads do not reach may have a block which they find lost. Its
-    /// resync would replace that copy by any write to the block. A quarantined replica gets none.
     pub fn has_unread_replica(&self) -> bool {
-        let record = self.volume.get_record();
-        self.volume.list_replicas().any(|replica| {
-            let is_blank = replica.is_open() && replica.get_last_epoch().is_none();
-            let has_former_disk =
-                replica.get_member().is_some_and(|it| record.has_former_disk(&it.node, it.disk_id));
-            (has_former_disk || !(replica.is_reader() || replica.is_fallback_reader() || is_blank))
-                && record
-                    .membership
-                    .quarantined
-                    .iter()
-                    .all(|branch| branch.node != *replica.get_node())
-        })
+        has_unread_replica(self.volume)
     }
 
     /// Returns a node that has a former disk, if reads reach all assigned replicas. Only an operator
