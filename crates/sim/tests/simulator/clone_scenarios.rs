@@ -13,6 +13,7 @@ use mirrorvol_core::{
 use mirrorvol_sim::{
     cluster::{Message, convert_to_clone, create_record},
     content::{BLOCK_SECTORS, Layout, Stamp},
+    naming::NodeIndex,
     oracle::{Operation, OperationKind},
     simulation::{Corruption, Fault, ParentBehavior, Query},
 };
@@ -130,7 +131,11 @@ fn repair_header_during_resync() -> Script {
 }
 
 fn has_streamed_header(script: &Script) -> bool {
-    let write = script.get_replica(C).retained_writes.back();
+    has_retained_header(script, C)
+}
+
+fn has_retained_header(script: &Script, node: NodeIndex) -> bool {
+    let write = script.get_replica(node).retained_writes.back();
     write.is_some_and(|write| write.extent == Extent::from_block(BLOCK_COUNT))
 }
 
@@ -173,6 +178,35 @@ fn target_that_crashes_before_it_invalidates_a_streamed_header_serves_no_zeros()
 }
 
 #[test]
+fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
+    for lagging_node in [A, B] {
+        let mut script = start_clone_in_format(Format::NEWEST);
+        script.inject_fault(Fault::ShutDownNode(C));
+        script.wait_until_in_sync(&[A, B]);
+        script.unassign_c();
+        script.hold_messages(move |channel, message| {
+            matches!(get_owner_request(channel, message, &[lagging_node]),
+                Some(OwnerRequest::Write { write, .. }) if write.extent.first_block == BLOCK_COUNT)
+        });
+        script.simulation.parent.behavior.error_percent = 0;
+        let other_node = A + B - lagging_node;
+        script.wait_until("the cursor", |script| has_retained_header(script, other_node));
+        script.assign_node(C);
+        script.start_nodes(&[C]);
+        script.wait_until("the cursor reaches C", has_streamed_header);
+        script.run_for(SECOND / 50);
+        script.release_messages();
+        script.wait_until_in_sync(&[A, B, C]);
+        let read_header = |node| {
+            let extents = vec![Extent::from_block(BLOCK_COUNT)];
+            script.simulation.probe_blocks(node, 0, |_| extents).unwrap().0
+        };
+        let [expected, actual] = [other_node, C].map(read_header);
+        assert_eq!(actual.checksums, expected.checksums, "lagging_node={lagging_node}");
+    }
+}
+
+#[test]
 fn inherited_cursor_of_a_read_only_owner_does_not_pass_the_blocks_of_a_resync_target() {
     let mut script = start_clone_in_format(Format(6));
     script.inject_fault(Fault::ShutDownNode(C));
@@ -183,9 +217,7 @@ fn inherited_cursor_of_a_read_only_owner_does_not_pass_the_blocks_of_a_resync_ta
             Some(OwnerRequest::Write { write, .. }) if write.extent.first_block == BLOCK_COUNT)
     });
     script.simulation.parent.behavior.error_percent = 0;
-    script.wait_until("A has the cursor", |script| {
-        script.get_replica(A).retained_writes.iter().any(|it| it.extent.first_block == BLOCK_COUNT)
-    });
+    script.wait_until("A has the cursor", |script| has_retained_header(script, A));
     script.run_for(SECOND / 100);
     script.cut_power(&[B]);
     script.crash_writer();

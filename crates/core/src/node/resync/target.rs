@@ -162,6 +162,13 @@ impl Resync {
         extent: Extent,
         record: ReplicaRecord,
     ) {
+        // The header is pulled later, and a source that lags would supply an older one.
+        if let (Some(header), ReplicaRecord::Write { write, .. }) =
+            (&self.pulls.clone_header, &record)
+            && extent.to_range().contains(&header.block)
+        {
+            self.sources.min_sequence = write.sequence;
+        }
         self.pulls.append_write(context, extent, record);
     }
 

@@ -49,7 +49,8 @@ pub struct SourceReply {
 #[derive(Clone, Hash)]
 pub struct Sources {
     volume: VolumeId,
-    stream_start: Sequence,
+    /// No source reads at an earlier position.
+    pub min_sequence: Sequence,
     priority: Priority,
     /// The least recently used first.
     sources: Vec<Source>,
@@ -72,7 +73,7 @@ impl Sources {
         });
         Self {
             volume,
-            stream_start: plan.stream_start,
+            min_sequence: plan.stream_start,
             priority: plan.priority,
             sources: sources.collect(),
             replies: VecDeque::new(),
@@ -123,7 +124,7 @@ impl Sources {
         let request = PendingRequest { body: body.clone(), avoided_nodes: avoided_nodes.to_vec() };
         source.requests.insert(id, request);
         // The source's answer must cover every write that the stream does not deliver.
-        let (volume, min_sequence) = (self.volume, self.stream_start);
+        let (volume, min_sequence) = (self.volume, self.min_sequence);
         let priority = self.priority;
         let ResyncSource { node, session } = source.address.clone();
         context.send_request(
