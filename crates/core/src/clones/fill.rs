@@ -103,16 +103,18 @@ impl Fill {
                     } else {
                         let (blocks, start_time) = (std::mem::take(blocks), io.host.get_time());
                         let handle = io.host.start_direct_writes(writes);
-                        io.writes.running_fills.insert(handle);
+                        io.writes.running_fills.insert(handle, extent);
                         Stage::Writing { handle, blocks, start_time }
                     }
                 }
                 Stage::Writing { handle, blocks, start_time } => {
                     let Some(result) = io.host.poll_request(*handle) else { return Ok(None) };
-                    io.writes.running_fills.remove(handle);
                     result?;
+                    io.writes.running_fills.remove(handle);
                     io.map.remove_candidates(blocks);
-                    return Ok(Some(Some(io.host.get_time() - *start_time)));
+                    let latency = io.host.get_time() - *start_time;
+                    self.stage = Stage::Idle;
+                    return Ok(Some(Some(latency)));
                 }
             };
         }
@@ -123,6 +125,7 @@ impl Fill {
         if let Stage::Writing { handle, .. } = std::mem::replace(&mut self.stage, Stage::Idle) {
             io.host.cancel_request(handle);
             io.writes.running_fills.remove(&handle);
+            io.writes.failure_count += 1;
         }
     }
 }

@@ -73,6 +73,8 @@ pub trait CloneHost {
 
     fn get_write_policy(&self) -> WritePolicy;
 
+    fn is_writable(&self) -> bool;
+
     /// Returns the last write that a read can have seen.
     fn get_issued_sequence(&self) -> Sequence;
 

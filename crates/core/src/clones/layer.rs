@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Hash)]
 enum Operation {
     Read(ClientRead),
-    Write(ClientWrite),
+    Write(Box<ClientWrite>),
     Allocation(AllocationQuery),
 }
 
@@ -130,7 +130,7 @@ impl CloneLayer {
         let operation = match request {
             IoRequest::Read { .. } => Operation::Read(ClientRead::new(bytes.clone())),
             IoRequest::Write { .. } | IoRequest::WriteZeros { .. } => {
-                Operation::Write(ClientWrite::new(request))
+                Operation::Write(ClientWrite::new(request).into())
             }
             IoRequest::ReadAllocation { .. } => {
                 Operation::Allocation(AllocationQuery::new(bytes.clone()))
@@ -155,7 +155,7 @@ impl CloneLayer {
 
     /// Returns whether the write `handle` stores only the content that its blocks have already.
     pub fn is_fill(&self, handle: Handle) -> bool {
-        self.writes.running_fills.contains(&handle)
+        self.writes.running_fills.contains_key(&handle)
     }
 
     pub fn list_requests(&self) -> impl Iterator<Item = Handle> {

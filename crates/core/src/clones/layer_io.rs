@@ -1,10 +1,6 @@
 //! What the operations of a clone's layer share during one pass.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU64,
-    time::Duration,
-};
+use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 use super::{CloneHost, Handle, map::CloneMap, parent_access::ParentAccess};
 use crate::{
@@ -17,17 +13,25 @@ use crate::{
 #[derive(Clone, Default, Hash)]
 pub struct ClientWrites {
     pub running: BTreeMap<Handle, Extent>,
-    pub running_fills: BTreeSet<Handle>,
-    /// Counts the writes with an unknown outcome.
+    pub running_fills: BTreeMap<Handle, Extent>,
+    /// Counts the writes and the fills with an unknown outcome.
     pub failure_count: u64,
 }
 
 impl ClientWrites {
     pub fn has_running_write(&self, blocks: &BlockSet) -> bool {
-        let Some(bounds) = blocks.find_bounds().map(Extent::from_range) else { return false };
-        let mut nearby = self.running.values().filter(|extent| extent.overlaps(bounds));
-        nearby.any(|extent| blocks.count_in_range(extent.to_range()) > 0)
+        overlaps_blocks(&self.running, blocks)
     }
+
+    pub fn has_running_fill(&self, blocks: &BlockSet) -> bool {
+        overlaps_blocks(&self.running_fills, blocks)
+    }
+}
+
+fn overlaps_blocks(writes: &BTreeMap<Handle, Extent>, blocks: &BlockSet) -> bool {
+    let Some(bounds) = blocks.find_bounds().map(Extent::from_range) else { return false };
+    let mut nearby = writes.values().filter(|extent| extent.overlaps(bounds));
+    nearby.any(|extent| blocks.count_in_range(extent.to_range()) > 0)
 }
 
 /// `Ok(None)` while the operation runs.

@@ -8,8 +8,8 @@ use crate::{bitmap::BlockSet, coordinator::IoError};
 #[derive(Clone, Default, Hash)]
 pub struct LossCheck {
     unchecked_blocks: BlockSet,
-    /// The read of the first one.
-    read: Option<Handle>,
+    /// The block that is being read.
+    read: Option<(u64, Handle)>,
 }
 
 impl LossCheck {
@@ -24,11 +24,17 @@ impl LossCheck {
         io: &mut LayerIo,
         lost_blocks: &mut BlockSet,
     ) -> Result<bool, IoError> {
-        while let Some(block) = self.unchecked_blocks.find_first() {
+        // That write may be the one that gives them up.
+        if io.writes.has_running_write(&self.unchecked_blocks) {
+            return Ok(false);
+        }
+        io.map.retain_candidates(&mut self.unchecked_blocks);
+        while let Some(block) = self.read.map(|it| it.0).or(self.unchecked_blocks.find_first()) {
             if io.host.has_unread_replica() {
                 return Err(IoError::Corrupt { block });
             }
-            let handle = *self.read.get_or_insert_with(|| io.host.start_own_read(block));
+            let (_, handle) =
+                *self.read.get_or_insert_with(|| (block, io.host.start_own_read(block)));
             match io.host.poll_request(handle) {
                 None => return Ok(false),
                 Some(Err(IoError::Corrupt { .. })) => lost_blocks.insert_range(block..block + 1),
@@ -42,6 +48,6 @@ impl LossCheck {
     }
 
     pub fn cancel_check(&mut self, io: &mut LayerIo) {
-        std::mem::take(self).read.into_iter().for_each(|handle| io.host.cancel_request(handle));
+        std::mem::take(self).read.into_iter().for_each(|it| io.host.cancel_request(it.1));
     }
 }

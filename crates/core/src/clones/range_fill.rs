@@ -87,11 +87,15 @@ impl RangeFill {
         if let Some(block) = self.single_blocks.pop() {
             return Ok(Some(Extent::from_block(block)));
         }
+        let needs_scan = !self.is_optional && self.block_count > io.config.chunk_blocks;
+        // The header may show that the clone is flat, and its parent may be gone.
+        if needs_scan && io.map.poll_header(io.host) == Ok(false) {
+            return Ok(None);
+        }
         let Some(first_block) = io.map.find_candidate(self.remaining.clone()) else {
             self.remaining.start = self.remaining.end;
             return Ok(None);
         };
-        let needs_scan = !self.is_optional && self.block_count > io.config.chunk_blocks;
         if needs_scan && !io.parent.poll_scan(io.host, io.map, first_block)? {
             return Ok(None);
         }

@@ -118,6 +118,10 @@ impl CloneHost for MemoryHost {
         if self.may_have_snapshot { WritePolicy::Save } else { WritePolicy::Overwrite }
     }
 
+    fn is_writable(&self) -> bool {
+        true
+    }
+
     fn get_issued_sequence(&self) -> Sequence {
         Sequence(self.request_count)
     }
@@ -320,6 +324,38 @@ fn write_of_whole_blocks_needs_neither_the_parent_nor_the_map() {
     assert_eq!((fixture.host.request_count, fixture.host.parent_read_block_count), (1, 0));
     fixture.replace_owner();
     assert_eq!(fixture.read_blocks(PAGE_BLOCKS..PAGE_BLOCKS + 3), [1, 1, PARENT_BYTE]);
+}
+
+#[test]
+fn long_write_needs_no_parent_before_the_header_of_a_flat_clone_is_read() {
+    let mut fixture = Fixture::new();
+    fixture.finish_copy();
+    fixture.state = CloneState::new(fixture.state.parent.clone());
+    fixture.replace_owner();
+    (fixture.host.may_have_snapshot, fixture.host.is_parent_lost) = (true, true);
+    fixture.trim_blocks(FIRST_BLOCK..FIRST_BLOCK + 100);
+}
+
+#[test]
+fn block_that_the_parent_had_lost_gets_no_conflict_mark_while_the_copy_fills_it() {
+    let mut fixture = Fixture::new();
+    fixture.pause_first_fill();
+    let (id, query) = fixture.host.queries.pop_front().unwrap();
+    let reply = fixture.host.answer_query(query);
+    fixture.host.lost_parent_block = Some(FIRST_BLOCK);
+    fixture.layer.submit_request(Handle(0), build_trim(FIRST_BLOCK - 1..FIRST_BLOCK + 1));
+    fixture.host.holds_queries = false;
+    let reads_lost_block = |(_, query): &(u64, ParentQuery)| matches!(query, ParentQuery::Read(extent, _) if *extent == Extent::from_block(FIRST_BLOCK));
+    while !fixture.host.queries.iter().any(reads_lost_block) {
+        fixture.run_pass(CopyMode::Paced);
+    }
+    (fixture.host.holds_queries, fixture.host.holds_writes) = (true, true);
+    fixture.layer.handle_parent_reply(id, reply);
+    fixture.run_passes(CopyMode::Paced);
+    assert_eq!(fixture.host.blocks[&FIRST_BLOCK][0], PARENT_BYTE);
+    fixture.host.holds_queries = false;
+    fixture.run_passes(CopyMode::Paced);
+    assert_eq!(fixture.host.blocks[&FIRST_BLOCK][0], PARENT_BYTE);
 }
 
 #[test]

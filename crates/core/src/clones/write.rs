@@ -206,8 +206,14 @@ impl ClientWrite {
         if io.writes.has_running_write(&unset_blocks) {
             return Ok(false);
         }
-        let mut lost_blocks = std::mem::take(&mut self.lost_blocks);
-        lost_blocks.retain_all(&unset_blocks);
+        self.lost_blocks.retain_all(&unset_blocks);
+        // A mark would destroy the result of a fill, and has an effect even before it is sequenced.
+        if io.writes.has_running_fill(&self.lost_blocks)
+            || !(self.lost_blocks.is_empty() || io.host.is_writable())
+        {
+            return Ok(false);
+        }
+        let lost_blocks = std::mem::take(&mut self.lost_blocks);
         lost_blocks.iterate_from(0).for_each(|block| io.host.mark_unreadable(block));
         self.marked_blocks.insert_all(&lost_blocks);
         // Before its first request, a failure is that of an earlier write to these blocks.

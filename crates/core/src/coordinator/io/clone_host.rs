@@ -45,6 +45,10 @@ impl CloneHost for Host<'_, '_> {
         }
     }
 
+    fn is_writable(&self) -> bool {
+        self.io.state.is_writable()
+    }
+
     fn get_issued_sequence(&self) -> Sequence {
         self.volume.get_window().get_issued_sequence()
     }
