@@ -179,8 +179,9 @@ fn target_that_crashes_before_it_invalidates_a_streamed_header_serves_no_zeros()
 
 #[test]
 fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
-    for lagging_node in [A, B] {
-        let mut script = start_clone_in_format(Format::NEWEST);
+    // The target alternates between its sources, so the number of pulls decides which one it asks.
+    for (lagging_node, last_block) in [(A, 3), (B, 3), (A, 69), (B, 69), (A, 139), (B, 139)] {
+        let mut script = start_clone_with_data(Format::NEWEST, last_block + 1);
         script.inject_fault(Fault::ShutDownNode(C));
         script.wait_until_in_sync(&[A, B]);
         script.unassign_c();
@@ -188,7 +189,9 @@ fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
             matches!(get_owner_request(channel, message, &[lagging_node]),
                 Some(OwnerRequest::Write { write, .. }) if write.extent.first_block == BLOCK_COUNT)
         });
-        script.simulation.parent.behavior.error_percent = 0;
+        // The copy stops at this block, so no later write replaces the header.
+        script.simulation.parent.behavior =
+            ParentBehavior { corrupt_block: Some(last_block), ..Default::default() };
         let other_node = A + B - lagging_node;
         script.wait_until("the cursor", |script| has_retained_header(script, other_node));
         script.assign_node(C);
@@ -202,7 +205,7 @@ fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
             script.simulation.probe_blocks(node, 0, |_| extents).unwrap().0
         };
         let [expected, actual] = [other_node, C].map(read_header);
-        assert_eq!(actual.checksums, expected.checksums, "lagging_node={lagging_node}");
+        assert_eq!(actual.checksums, expected.checksums, "{lagging_node}, {last_block}");
     }
 }
 
