@@ -9,8 +9,12 @@ use mirrorvol_core::{
     record::ReplicaState,
 };
 use mirrorvol_sim::{
+    cluster::Process,
     content::BLOCK_SECTORS,
-    oracle::{Operation, OperationKind::Write},
+    oracle::{
+        Operation,
+        OperationKind::{Write, WriteZeros},
+    },
     simulation::{Fault, NodeDelay},
 };
 
@@ -131,4 +135,20 @@ fn lagging_target_joins_a_majority_because_no_write_waits_for_it() {
     let longest = script.run_open_loop(&[Write], 4 * SECOND).into_iter().max().unwrap();
     assert_eq!(script.count_members(), 3);
     assert!(longest < 10 * MILLISECOND, "longest={longest:?}");
+}
+
+#[test]
+fn preallocation_does_not_wait_for_the_reservation_of_a_target_with_space() {
+    let mut script = Script::start(1);
+    script.start_partial_copy();
+    script.inject_fault(Fault::SetPaused(Process::Node(C), true));
+    let kind = WriteZeros { keep_allocated: true };
+    let start_time = script.simulation.get_time();
+    let id = script.submit_operation(script.host, Operation::from_block(kind, 0));
+    assert!(script.wait_for_acknowledgement(id));
+    let wait = script.simulation.get_time() - start_time;
+    assert!(wait < SECOND / 50, "wait={wait:?}");
+    script.inject_fault(Fault::SetPaused(Process::Node(C), false));
+    script.release_messages();
+    script.assert_converged(&[]);
 }

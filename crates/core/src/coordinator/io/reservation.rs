@@ -89,7 +89,7 @@ impl Batch {
     }
 
     /// Returns whether the decision must wait. Once enough followers have granted every part, a
-    /// silent node that is not low on space is left to the failure detector: it reserves an
+    /// resync target or a silent node is not awaited, unless it is low on space: it reserves an
     /// unreserved preallocation itself, and can be ejected if it refuses.
     fn is_answer_needed(&self, volume: &VolumeAccess) -> bool {
         let has_granted = |replica: &ReplicaView| {
@@ -103,7 +103,8 @@ impl Batch {
             let timeout = OPTIONAL_TIMEOUT_MULTIPLE * replica.get_read_timeout();
             can_eject
                 && !replica.is_space_low()
-                && matches!(self.find_answer(replica), Some(Answer::Missing { stalled }) if *stalled >= timeout)
+                && (replica.is_resyncing()
+                    || matches!(self.find_answer(replica), Some(Answer::Missing { stalled }) if *stalled >= timeout))
         };
         volume.list_replicas().any(|replica| self.is_awaited(&replica) && !is_optional(&replica))
     }
