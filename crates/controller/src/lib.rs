@@ -91,7 +91,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     fs::create_dir_all(&path)
         .map_err(|cause| Error::StateDirectory { path: path.clone(), cause })?;
     let _revocation_file = start_revocation_file(&credentials, path.clone());
-    metadata.load_format(path)?;
+    metadata.load_format(path.clone())?;
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
     let identity = OwnerIdentity { kind: OwnerKind::Controller, name: name.clone(), incarnation };
     let mut coordinator_config = CoordinatorConfig::default();
@@ -146,7 +146,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     tasks.spawn(node_probes::probe_nodes(context.clone()));
     tasks.spawn(inventory::collect_garbage(context.clone()));
     tasks.spawn(context.metadata.clone().maintain_etcd(context.leadership.clone()));
-    tasks.spawn(context.metadata.clone().follow_member_processes());
+    tasks.spawn(context.metadata.clone().follow_member_processes(path));
     let changes = http::RunningChanges::default();
     tasks.spawn(server.serve(context.clone(), verifier, changes.clone()));
     notify_ready();

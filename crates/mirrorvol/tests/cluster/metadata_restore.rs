@@ -548,21 +548,38 @@ fn election_during_a_network_outage_is_an_etcd_restart_only_if_etcd_has_restarte
     assert!(read_terms().first > term, "the restart of all members is no etcd restart");
 }
 
-/// Known issue: journal/bugs/network-outage-counted-as-gap.md.
 #[test]
-#[should_panic(expected = "an election without a restart is an etcd restart")]
 fn election_that_no_controller_and_no_connection_outlasts_is_no_etcd_restart() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     let read_terms = || {
         wait_until("etcd answers", || Disk::block_on(cluster.connect_etcd().check_cluster())).terms
     };
+    cluster.wait_for_identification("controller-0", 2);
     cluster.stop(&DAEMONS);
     let term = read_terms().last;
     for member in ["etcd-0", "etcd-1", "etcd-2", "etcd-0"] {
         cluster.move_etcd_leader(member);
     }
+    assert!(read_terms().first > term, "a connection has outlasted the election");
+    cluster.start_processes(&["controller"]);
+    let term = wait_until("the controller dismisses the etcd restart", || {
+        let terms = read_terms();
+        if terms.first <= term { Ok(terms.last) } else { Err(terms) }
+    });
+
+    // The controller's files name the earlier processes of two members.
+    cluster.stop(&["controller"]);
+    cluster.kill(&["etcd-1", "etcd-2"]);
+    cluster.start_processes(&["etcd-1", "etcd-2"]);
+    for member in ["etcd-1", "etcd-2", "etcd-0"] {
+        cluster.move_etcd_leader(member);
+    }
     let previous_count = cluster.count_identifications("controller-0");
     cluster.start_processes(&["controller"]);
-    cluster.wait_for_identification("controller-0", previous_count);
-    assert!(read_terms().first <= term, "an election without a restart is an etcd restart");
+    cluster.wait_for_identification("controller-0", previous_count + 2);
+    wait_until("the controller checks the cluster", || {
+        let error = cluster.run_failing(&["volume", "delete", "missing", "--yes"]);
+        if error.contains("missing") { Ok(()) } else { Err(error) }
+    });
+    assert!(read_terms().first > term, "the restart of two members is no etcd restart");
 }
