@@ -136,6 +136,13 @@ impl Client {
         let _ = self.lease.subscribe().wait_for(|state| state.renewal_time > known_time).await;
     }
 
+    /// Returns at once, unless this process has a lease whose last renewal has failed. The renewal is
+    /// then its only call to an etcd that is down.
+    pub(crate) async fn wait_while_renewals_fail(&self) {
+        let mut states = self.lease.subscribe();
+        let _ = states.wait_for(|state| state.id.is_none() || state.renewal_time.is_some()).await;
+    }
+
     async fn store_node_record(self, registration: NodeRegistration) -> Result<(), Error> {
         let change = |record: &mut NodeRecord| {
             // The operator's removal declared one disk lost, not every later one of that name.

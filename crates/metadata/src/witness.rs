@@ -237,6 +237,7 @@ impl SharedState {
             while round != recorded_round && self.record_round().await.is_err() {
                 sleep(add_jitter(pause)).await;
                 pause = MAX_PAUSE.min(2 * pause);
+                self.client.wait_while_renewals_fail().await;
             }
             recorded_round = round;
         }
@@ -288,6 +289,7 @@ impl SharedState {
             let pause_end = Instant::now();
             let _ = timeout(add_jitter(interval), self.advance_request.notified()).await;
             pause = if pause_end.elapsed() < pause { MAX_PAUSE.min(2 * pause) } else { MIN_PAUSE };
+            self.client.wait_while_renewals_fail().await;
             result = self.advance_counter().await;
         }
     }

@@ -169,7 +169,10 @@ impl Client {
                 Ok(true) => {}
                 Err(error @ Error::LaterFormat(_)) => return error,
                 // An election ends every process's watch at once. Renewals are spread evenly.
-                _ => drop(timeout(MAX_RETRY_DELAY, self.wait_for_renewal()).await),
+                _ => {
+                    let _ = timeout(MAX_RETRY_DELAY, self.wait_for_renewal()).await;
+                    self.wait_while_renewals_fail().await;
+                }
             }
         }
     }

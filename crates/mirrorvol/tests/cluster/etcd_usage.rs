@@ -189,6 +189,7 @@ fn node_does_not_flood_a_member_that_has_no_quorum() {
 #[test]
 fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
     const REQUEST_METRIC: &str = "mirrorvol_etcd_requests_total";
+    const FAILURE_METRIC: &str = "mirrorvol_etcd_failed_calls_total";
     const REQUEST_COUNT: u64 = 25;
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     wait_for_member_connections(&cluster, 3);
@@ -196,6 +197,8 @@ fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
     cluster.pause(&["etcd-2"]);
     cluster.start_processes(&["node-0-0"]);
     wait_for_member_connections(&cluster, 5);
+    // The second replica makes an advance of the witness counter due during the outage.
+    ["first", "second"].into_iter().for_each(|name| _ = cluster.create_volume(name, MIB));
     cluster.pause(&["node-0-0", "etcd-0", "etcd-1"]);
     cluster.resume(&["etcd-2"]);
     wait_until("etcd-2 has no leader", || {
@@ -205,11 +208,19 @@ fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
         }
     });
     cluster.resume(&["node-0-0"]);
-    cluster.wait_for_metric("node-0-0", "mirrorvol_etcd_failed_calls_total", 1);
-    let (start_time, start_count) =
-        (Instant::now(), cluster.read_metric("node-0-0", REQUEST_METRIC));
+    cluster.wait_for_metric("node-0-0", FAILURE_METRIC, 1);
+    // Each task that etcd's failure has interrupted makes one more call.
+    let first_count = cluster.read_metric("node-0-0", REQUEST_METRIC);
+    cluster.wait_for_metric("node-0-0", REQUEST_METRIC, first_count + REQUEST_COUNT / 2);
+    let start_time = Instant::now();
+    let [start_count, start_failure_count] =
+        [REQUEST_METRIC, FAILURE_METRIC].map(|metric| cluster.read_metric("node-0-0", metric));
     cluster.wait_for_metric("node-0-0", REQUEST_METRIC, start_count + REQUEST_COUNT);
+    let failure_count = cluster.read_metric("node-0-0", FAILURE_METRIC) - start_failure_count;
     assert_request_rate(REQUEST_COUNT, start_time);
+    // Only the keep-alive is repeated, and each call lasts 5 s. A space report can add one call.
+    let limit = 2 + start_time.elapsed().as_secs() / 5;
+    assert!(failure_count <= limit, "{failure_count} failed calls, limit {limit}");
     cluster.resume(&["etcd-0", "etcd-1"]);
     wait_for_member_connections(&cluster, 6);
 }
