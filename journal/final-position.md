@@ -70,3 +70,4 @@ A retained write may have been acknowledged, so a read must not return the older
 
 I first did that for any number of replicas. The loss of that one holder then needed a promotion. In seed 157 of `reverts --snapshots`, the holder and etcd were lost, and a returned write was dropped.
 A sole member cannot tell a write that all had stored from one that only it has. So the read needs two racks, and `sole_reachable_member_serves_a_block_that_was_acknowledged_just_before_a_crash` stays an expected failure.
+The former gateway can tell the two apart, so [its answer](bugs/read-ignored-the-former-gateways-answer.md) ends that wait too.

@@ -29,7 +29,7 @@ without a record, which is another question. Its result passes through the funct
 | A flag in the node's record | Rejected. Owners read only their volume's record, and the flag would cover volumes whose risk the operator never saw |
 | A set of nodes in each waiting volume's record, bound to its head and to etcd's last restart | Chosen. It is one write for each volume |
 
-A waiver does not lower `min_takeover_position`, although a removal does. A node that answers the confirmation with the highest position and then dies therefore still needs `node remove`.
+At first a waiver did not lower `min_takeover_position`, so a node that answered the confirmation with the highest position and then died [still needed `node remove`](bugs/waiver-did-not-cover-a-confirmed-position.md).
 A volume that would have no proof even with every waiver gets none, so a later partial return shows its new risk first.
 
 No waiting volume is omitted from the risks. A sealed or never-written one waits only because etcd may have been restored, and then its record proves nothing.

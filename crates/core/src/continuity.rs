@@ -149,6 +149,14 @@ impl NodeHistory {
     }
 }
 
+impl ReplicaSummary {
+    /// Returns whether `node` has been a member beside this replica, or has started a copy from it.
+    fn may_have_supplied(&self, node: &Name) -> bool {
+        self.copy_targets.iter().any(|target| target.node == *node)
+            || self.lineage.iter().chain(&self.prepared).any(|it| it.find_member(node).is_some())
+    }
+}
+
 /// Why a volume's own nodes do not exclude a generation after the record's head.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ConfirmationWait {
@@ -173,6 +181,10 @@ pub struct NodeSurvey<'a> {
     sequences: BTreeMap<&'a Name, Sequence>,
     /// An operator proceeds without the answers of these nodes.
     waived_nodes: BTreeSet<Name>,
+    /// The arguments of `add_answer`.
+    summaries: BTreeMap<&'a Name, &'a ReplicaSummary>,
+    /// See `find_unused_nodes`.
+    unused_nodes: BTreeSet<&'a Name>,
     /// No prepared child of this epoch was committed.
     abandoned_epoch: Option<Epoch>,
 }
@@ -186,6 +198,8 @@ impl<'a> NodeSurvey<'a> {
             children: Vec::new(),
             sequences: BTreeMap::new(),
             waived_nodes: BTreeSet::new(),
+            summaries: BTreeMap::new(),
+            unused_nodes: BTreeSet::new(),
             abandoned_epoch: None,
         }
     }
@@ -201,6 +215,7 @@ impl<'a> NodeSurvey<'a> {
         let child = child.filter(|entry| Some(entry.epoch) != self.abandoned_epoch);
         self.children.extend(child.clone());
         self.successors.extend(child.flat_map(|entry| &entry.members).map(|member| &member.node));
+        self.summaries.insert(node, summary);
         let mut settled = summary.clone();
         settle_prepared(self.record, None, &mut settled);
         if settled.is_intact() && settled.lineage.get_last_id() == head_id {
@@ -260,6 +275,23 @@ impl<'a> NodeSurvey<'a> {
         }
     }
 
+    /// Stops counting a blank replica as lost if the head's members show that it has never had data. A
+    /// source durably lists the target of a copy before it sends a block, unless its lineage names it.
+    pub fn find_unused_nodes(&mut self) {
+        let find_intact_summary = |node| {
+            self.summaries.get(node).filter(|_| self.get_history(node) == NodeHistory::Intact)
+        };
+        let sources = self.iterate_members().map(find_intact_summary);
+        let Some(sources) = Option::<Vec<_>>::from_iter(sources) else { return };
+        let is_unused = |&(node, summary): &(&&Name, &&ReplicaSummary)| {
+            summary.lineage.get_last().is_none()
+                && summary.prepared.is_none()
+                && !summary.is_damaged
+                && !sources.iter().any(|source| source.may_have_supplied(node))
+        };
+        self.unused_nodes = self.summaries.iter().filter(is_unused).map(|it| *it.0).collect();
+    }
+
     pub fn get_history(&self, node: &Name) -> NodeHistory {
         self.histories.get(node).copied().unwrap_or(NodeHistory::Unknown)
     }
@@ -315,7 +347,8 @@ impl<'a> NodeSurvey<'a> {
             return Err(ConfirmationWait::AbsentNodes(waived_members));
         }
         let continuing_nodes = &members | &self.successors;
-        let uncertain_nodes: BTreeSet<_> = (continuing_nodes.iter().copied().chain(assigned()))
+        let used_nodes = assigned().filter(|node| !self.unused_nodes.contains(node));
+        let uncertain_nodes: BTreeSet<_> = (continuing_nodes.iter().copied().chain(used_nodes))
             .filter(|node| self.get_history(node) != NodeHistory::Intact)
             .collect();
         // A later generation has a node of its parent, and `min_write_replicas` members in all. The

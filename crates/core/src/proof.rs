@@ -55,7 +55,7 @@ pub enum ProofKind {
     /// It has reached the positions of a takeover quorum of members that have not restarted since the
     /// generation began. If all members store each write, that is one, which may be itself.
     NotRestarted,
-    /// The last acknowledged sequence is known exactly, from a clean release or to the owner itself. Or
+    /// The last acknowledged sequence is known exactly, from a release or to the owner itself. Or
     /// a replica has the writes up to the record's `get_max_takeover_sequence`.
     ExactAckedPosition,
     /// A second member that holds the head has answered, and none has a higher position.
@@ -230,7 +230,7 @@ impl<'a> Evidence<'a> {
             Err(MissingProof::UncomparedMember)
         } else if running_count >= head.count_takeover_quorum() {
             Ok(ProofKind::NotRestarted)
-        } else if record.is_clean_release()
+        } else if record.is_acked_position_exact()
             || self.is_acked_position_known_to_owner
             || self.get_max_sequence().is_some_and(|max| {
                 sequence == max

@@ -55,8 +55,13 @@ impl VolumeRecord {
         waiver.map_or(&NO_NODES, |waiver| &waiver.nodes)
     }
 
-    /// Ends the wait for the recorded disk of `node`.
+    /// Ends the wait for the recorded disk of `node`. A confirmation that `node` has answered then
+    /// requires no more than one without it. Only a promotion chooses between contradictory bounds.
     pub fn waive_node(&mut self, node: &Name, continuity: Continuity) {
+        let min_sequence = self.get_min_takeover_sequence();
+        if self.get_max_takeover_sequence().is_none_or(|max| Some(max) >= min_sequence) {
+            self.clear_successor_sequence(node);
+        }
         let mut nodes = self.list_waived_nodes(Some(continuity)).clone();
         nodes.insert(node.clone());
         self.membership.waiver = Some(Waiver { outage: self.identify_outage(continuity), nodes });

@@ -32,12 +32,10 @@ pub fn predict_proof(view: &View, record: &VolumeRecord) -> Prediction {
 /// Returns why the unavailable volume of `record` waits, unless it lacks only an owner.
 pub fn find_wait(view: &View, record: &VolumeRecord) -> Option<Wait> {
     let assigned = record.membership.assignments.iter().map(|assignment| &assignment.node);
-    let nodes = Vec::from_iter(assigned.filter(|it| view.find_live_process(it).is_none()).cloned());
+    let (live_nodes, nodes): (Vec<_>, Vec<_>) =
+        assigned.cloned().partition(|node| view.find_live_process(node).is_some());
     match predict_proof(view, record) {
-        Ok(None)
-            if record.membership.assignments.len() - nodes.len()
-                < record.specification.min_write_replicas =>
-        {
+        Ok(None) if !record.has_min_write_racks(live_nodes.iter()) => {
             let missing_proof = Some(MissingProof::NoFirstGeneration);
             Some(Wait { missing_proof, nodes, ..Wait::default() })
         }

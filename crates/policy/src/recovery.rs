@@ -121,10 +121,9 @@ pub(crate) fn assess_risks(
     let witnesses = iter_absent_witnesses(view).filter(|_| wait.lacks_witnesses());
     let proof = predict_proof_without(view, &waived, &witnesses.cloned().collect())?;
     // No owner serves a volume before it has committed generation 1.
-    if proof.is_none()
-        && record.membership.assignments.len() - wait.nodes.len()
-            < record.specification.min_write_replicas
-    {
+    let assigned = record.membership.assignments.iter().map(|assignment| &assignment.node);
+    let remaining = assigned.filter(|node| !wait.nodes.contains(node));
+    if proof.is_none() && !record.has_min_write_racks(remaining) {
         return Err(wait.clone());
     }
     let rollback_risk = wait.missing_proof.and(match proof {
@@ -144,8 +143,10 @@ pub(crate) fn assess_risks(
         _ => rollback_risk,
     };
     let is_uncompared = wait.missing_proof == Some(MissingProof::UncomparedMember);
+    let may_be_restored = wait.unconfirmed.is_some()
+        || waived.get_min_takeover_sequence() < record.get_min_takeover_sequence();
     Ok((rollback_risk.into_iter())
-        .chain(wait.unconfirmed.map(|_| RiskKind::RestoredEtcd))
+        .chain(may_be_restored.then_some(RiskKind::RestoredEtcd))
         .chain(is_uncompared.then_some(RiskKind::UncomparedBlocks))
         .collect())
 }

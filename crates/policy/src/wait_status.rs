@@ -64,7 +64,7 @@ pub fn explain_wait(
              them risks, and how to confirm it, once for all volumes. They keep their data."
         ));
     }
-    // Unlike a waiver, a removal gives up the position that a confirmation has found on a node.
+    // A removal gives up the position that a confirmation has found on a node, even where no waiver does.
     let needs_removal = wait.missing_proof == Some(MissingProof::LaterWriteUnavailable)
         && assessment.record.get_min_takeover_sequence()
             > assessment.record.get_required_sequence();

@@ -192,6 +192,7 @@ impl Attempt {
         }
         let waived_nodes = record.list_waived_nodes(volume.record.get_continuity());
         waived_nodes.iter().for_each(|node| survey.waive_node(node));
+        survey.find_unused_nodes();
         survey
     }
 }

@@ -19,6 +19,7 @@ mod confirmation;
 mod context;
 mod dependencies;
 mod failure_detector;
+mod idle_members;
 mod interface;
 mod io;
 mod latency;
@@ -50,6 +51,7 @@ pub use interface::*;
 
 use self::{
     context::Context,
+    idle_members::IdleMemberCheck,
     io::{Io, IoState},
     latency::HealthReporter,
     membership::Membership,
@@ -79,6 +81,7 @@ pub struct Coordinator {
     takeover: Takeover,
     membership: Membership,
     removal_delay: RemovalDelay,
+    idle_member_check: IdleMemberCheck,
     io: Io,
     health_reporter: HealthReporter,
     last_tick: Duration,
@@ -100,6 +103,7 @@ impl Coordinator {
             takeover: Takeover::new(None),
             membership: Membership::default(),
             removal_delay: RemovalDelay::default(),
+            idle_member_check: IdleMemberCheck::default(),
             io: Io::default(),
             health_reporter: HealthReporter::default(),
             last_tick: now,
@@ -493,6 +497,7 @@ impl Coordinator {
             OwnerReply::Probed { .. } => {}
             OwnerReply::FenceChecked { id } => {
                 let session = self.volume.sessions[index].id;
+                self.idle_member_check.handle_fence_checked(session, id);
                 self.takeover.handle_fence_checked(&mut self.volume, session, id);
             }
             OwnerReply::Contended => self.set_contended(true),
@@ -590,6 +595,7 @@ impl Coordinator {
     fn run_control(&mut self) {
         let removal_delay = std::mem::take(&mut self.removal_delay);
         if self.volume.record.is_serving() {
+            self.idle_member_check.check_members(&mut self.volume);
             self.volume.update_sessions();
             latency::schedule_probes(&mut self.volume);
             self.membership.abort_broken_change(&mut self.volume);

@@ -123,13 +123,17 @@ impl Reporter<'_> {
                 }
             }
         }
-        // Without a clean release, any replica that has the last write still proves the position.
+        // Without a clean release, any member at the acked position still proves the position.
         if !access.is_serving()
             && access.is_release_requested()
             && self.volume.owns_head()
             && !self.volume.window.is_empty()
         {
-            record.set_max_takeover_sequence(Some(self.volume.window.get_issued_sequence()));
+            let window = &self.volume.window;
+            record.record_unanswered_writes(
+                window.get_acked_sequence(),
+                window.get_issued_sequence(),
+            );
         }
         record.specification.required_scrub_request =
             record.specification.required_scrub_request.max(self.volume.required_scrub_request);
@@ -361,8 +365,9 @@ impl Reporter<'_> {
             }
             (Role::Idle, _) if record.awaits_witnesses(&session.node) => (
                 ReplicaState::Behind,
-                "its assignment takes effect once half of all nodes have recorded it; start the \
-                 nodes that are down, or remove all of them"
+                "its assignment takes effect once half of all nodes have recorded it, and with four \
+                 racks or more, two nodes outside each rack; start the nodes that are down, or \
+                 remove all of them"
                     .into(),
             ),
             (Role::Idle, _) => {

@@ -97,6 +97,13 @@ impl VolumeRecord {
             .filter(|acked_position| acked_position.position.generation == self.get_head_id())
     }
 
+    /// Returns the last write of the head that an owner or a gateway has published as acknowledged.
+    pub fn find_max_acked_sequence(&self) -> Option<Sequence> {
+        let saved = self.membership.saved_acked_positions.iter().map(|it| it.get_position());
+        let positions = saved.chain([self.membership.acked_position.position]);
+        positions.filter(|it| it.generation == self.get_head_id()).map(|it| it.sequence).max()
+    }
+
     /// Returns the sequence of `min_takeover_position` if that belongs to the head, without the writes
     /// that only removed replicas had.
     pub fn get_min_takeover_sequence(&self) -> Option<Sequence> {
@@ -118,6 +125,10 @@ impl VolumeRecord {
         let known = self.membership.min_takeover_position.filter(|it| it.generation == generation);
         let mut merged =
             known.map(|_| self.membership.successor_sequences.clone()).unwrap_or_default();
+        // Every node keeps a required position, so that giving up some of them does not lower it.
+        if let Some(sequence) = self.get_required_sequence() {
+            merged.extend(self.membership.assignments.iter().map(|it| (it.node.clone(), sequence)));
+        }
         for (node, &sequence) in sequences {
             let entry = merged.entry(node.clone()).or_default();
             *entry = sequence.max(*entry);
@@ -129,6 +140,17 @@ impl VolumeRecord {
             self.membership.min_takeover_position =
                 max_sequence.map(|sequence| Position { generation, sequence });
             self.membership.successor_sequences = merged;
+        }
+    }
+
+    /// Stops requiring the writes that a confirmation has found only on `node`.
+    pub(crate) fn clear_successor_sequence(&mut self, node: &Name) {
+        let Membership { min_takeover_position, successor_sequences, .. } = &mut self.membership;
+        if let Some((position, sequence)) =
+            min_takeover_position.as_mut().zip(successor_sequences.get_mut(node))
+        {
+            *sequence = Sequence::ZERO;
+            position.sequence = successor_sequences.values().copied().max().unwrap_or_default();
         }
     }
 
@@ -192,6 +214,31 @@ impl VolumeRecord {
         self.get_head_acked_position().is_some_and(|acked_position| acked_position.is_clean_release)
     }
 
+    /// Records that the head's owner has ended with the unanswered writes up to `issued_sequence`. A
+    /// takeover then needs `acked_sequence`, and can find no write after `issued_sequence`.
+    pub fn record_unanswered_writes(
+        &mut self,
+        acked_sequence: Sequence,
+        issued_sequence: Sequence,
+    ) {
+        self.set_max_takeover_sequence(Some(issued_sequence));
+        let position = Position { generation: self.get_head_id(), sequence: acked_sequence };
+        if self.membership.acked_position.position == position {
+            self.membership.min_takeover_position = Some(position);
+            self.membership.successor_sequences.clear();
+        }
+    }
+
+    /// Returns whether no write after the acked position was acknowledged in the head. No owner stores
+    /// a required position below such a write.
+    pub fn is_acked_position_exact(&self) -> bool {
+        self.get_head_acked_position().is_some_and(|acked_position| {
+            acked_position.is_clean_release
+                || (self.get_max_takeover_sequence().is_some()
+                    && self.get_required_sequence() == Some(acked_position.position.sequence))
+        })
+    }
+
     /// Returns whether an operator has given up the head's member on `node`.
     pub fn is_member_removed(&self, node: &Name) -> bool {
         self.find_assignment(node).is_none() || self.membership.removed_members.contains(node)
@@ -240,10 +287,7 @@ impl VolumeRecord {
         let member = self.membership.head.as_ref().and_then(|head| head.find_member(node));
         self.membership.removed_members.extend(member.map(|member| member.node.clone()));
         self.membership.quarantined.retain(|branch| branch.node != *node);
-        self.membership
-            .successor_sequences
-            .entry(node.clone())
-            .and_modify(|it| *it = Sequence::ZERO);
+        self.clear_successor_sequence(node);
         for assignment in self.membership.assignments.iter_mut().filter(|it| it.node == *node) {
             assignment.target_disk_id = Some(disk_id);
         }

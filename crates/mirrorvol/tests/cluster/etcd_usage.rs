@@ -198,7 +198,7 @@ fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
     cluster.start_processes(&["node-0-0"]);
     wait_for_member_connections(&cluster, 5);
     // The second replica makes an advance of the witness counter due during the outage.
-    ["first", "second"].into_iter().for_each(|name| _ = cluster.create_volume(name, MIB));
+    ["first", "second"].into_iter().for_each(|name| cluster.create_volume(name, MIB));
     cluster.pause(&["node-0-0", "etcd-0", "etcd-1"]);
     cluster.resume(&["etcd-2"]);
     wait_until("etcd-2 has no leader", || {

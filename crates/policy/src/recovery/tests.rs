@@ -3,7 +3,7 @@ use std::sync::Arc;
 use mirrorvol_api::{AwaitedKind, RecoveryOutcome::*, RiskKind::*};
 use mirrorvol_core::{
     counter::Sequence,
-    lineage::WriteQuorum,
+    lineage::{Position, WriteQuorum},
     proof::{HeadState, ReplicaEvidence, ReportedEvidence},
     record::Availability,
     witness::WitnessCheck,
@@ -112,9 +112,8 @@ fn waits_end_one_machine_at_a_time_and_return_with_the_next_etcd_restart() {
     assert_eq!(list_awaited_names(&fleet), parse_names(&["node-0-0"]));
 }
 
-#[test]
-fn ownerless_volume_without_a_member_at_its_acked_position_gets_no_waiver() {
-    let mut fleet = cut_power(&["node-0-0"]);
+/// Stores the refusal of a released owner, to which all nodes but the first have shown write 4.
+fn report_refusal(fleet: &mut Fleet, recorded_acked_sequence: Sequence) {
     let replicas = parse_names(&NODES[1..]).into_iter().map(|node| {
         let process = fleet.view.find_live_process(&node).unwrap();
         ReplicaEvidence {
@@ -129,12 +128,38 @@ fn ownerless_volume_without_a_member_at_its_acked_position_gets_no_waiver() {
             history: None,
         }
     });
-    let (replicas, recorded_acked_sequence) = (replicas.collect(), Sequence(5));
+    let replicas = replicas.collect();
     let record = fleet.edit_record();
     record.membership.owner = None;
     record.status.report.availability = Availability::Unavailable { waiting_for: Vec::new() };
     record.status.report.evidence =
         Some(ReportedEvidence { replicas, recorded_acked_sequence, ..Default::default() });
+}
+
+#[test]
+fn waiver_gives_up_a_position_that_only_its_node_has_shown_to_the_confirmation() {
+    for required_sequence in [None, Some(Sequence(5))] {
+        let mut fleet = cut_power(&["node-0-0"]);
+        report_refusal(&mut fleet, Sequence(4));
+        let record = fleet.edit_record();
+        let generation = record.get_head_id();
+        record.membership.min_takeover_position =
+            required_sequence.map(|sequence| Position { generation, sequence });
+        let sequences = parse_names(&NODES).into_iter().zip([6, 4, 4].map(Sequence));
+        record.raise_min_takeover_position(&sequences.collect());
+        let plan = proceed_without(&mut fleet, &["node-0-0"]);
+        let expected = match required_sequence {
+            None => (Recoverable, vec![RollbackOfAllRemaining, RestoredEtcd]),
+            Some(_) => (Unrecoverable, Vec::new()),
+        };
+        assert_eq!((plan.status.outcome, plan.risks), expected, "{required_sequence:?}");
+    }
+}
+
+#[test]
+fn ownerless_volume_without_a_member_at_its_acked_position_gets_no_waiver() {
+    let mut fleet = cut_power(&["node-0-0"]);
+    report_refusal(&mut fleet, Sequence(5));
     let plan = proceed_without(&mut fleet, &["node-0-0"]);
     assert_eq!((plan.status.outcome, plan.waiver), (Unrecoverable, None));
     assert_eq!(plan.status.reason, "no reachable member has every acknowledged write");
@@ -146,6 +171,19 @@ fn unfinished_creation_names_the_nodes_that_it_needs() {
     fleet.edit_record().membership.head = None;
     assert_eq!(list_awaited_names(&fleet), parse_names(&NODES));
     assert_eq!(proceed_without(&mut fleet, &NODES).status.outcome, Unrecoverable);
+}
+
+#[test]
+fn unfinished_creation_names_an_absent_node_if_the_others_share_a_rack() {
+    let mut fleet = cut_power(&NODES[..1]);
+    fleet.attach_gateway();
+    fleet.edit_record().status.report.availability =
+        Availability::Unavailable { waiting_for: Vec::new() };
+    let membership = &mut fleet.edit_record().membership;
+    membership.head = None;
+    membership.racks = parse_names(&NODES).into_iter().zip(parse_names(&["a", "b", "b"])).collect();
+    assert_eq!(list_awaited_names(&fleet), parse_names(&NODES[..1]));
+    assert_eq!(proceed_without(&mut fleet, &NODES[..1]).status.outcome, Unrecoverable);
 }
 
 #[test]

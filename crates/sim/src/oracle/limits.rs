@@ -72,6 +72,8 @@ pub struct OwnerKnowledge {
     history_nodes: BTreeSet<NodeIndex>,
     /// Those that had answered while its record was confirmed.
     confirmed_nodes: BTreeSet<NodeIndex>,
+    /// The nodes that the answers name as members or as targets of a copy, or that are damaged.
+    used_nodes: BTreeSet<NodeIndex>,
     adoption: Option<Adoption>,
     is_exempt: bool,
     /// The nodes that have answered with an acknowledged sequence that a reset has discarded.
@@ -137,7 +139,7 @@ impl OwnerKnowledge {
 
     /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before an
     /// etcd restart needs two histories, unless an operator has promoted a replica or removed the
-    /// others. An owner is not new if it had a proof, or the answers of all members, before that
+    /// others, or they never had data. An owner is not new if it had a proof, or the answers of all members, before that
     /// etcd restart.
     pub fn check_confirmation(
         &self,
@@ -148,10 +150,14 @@ impl OwnerKnowledge {
             != previous.membership.confirmed_term
             && record.membership.head.is_some()
             && record.membership.head == previous.membership.head;
+        let mut members = record.membership.head.iter().flat_map(|head| &head.members);
+        let has_all_sources =
+            members.clone().all(|it| self.history_nodes.contains(&get_node_index(&it.node)));
+        let is_unused = |node| has_all_sources && !self.used_nodes.contains(&node);
         let mut nodes = (record.membership.assignments.iter())
             .filter(|it| !record.membership.removed_members.contains(&it.node))
-            .map(|it| get_node_index(&it.node));
-        let mut members = record.membership.head.iter().flat_map(|head| &head.members);
+            .map(|it| get_node_index(&it.node))
+            .filter(|&node| !is_unused(node));
         ensure!(
             !is_confirmation
                 || self.adoption.is_some()
@@ -208,6 +214,10 @@ impl OwnerKnowledge {
         if !is_blank && !summary.is_damaged {
             self.history_nodes.insert(node);
         }
+        let members = summary.lineage.iter().chain(&summary.prepared).flat_map(|it| &it.members);
+        let targets = summary.copy_targets.iter().map(|target| &target.node);
+        self.used_nodes.extend(members.map(|it| &it.node).chain(targets).map(get_node_index));
+        self.used_nodes.extend(summary.is_damaged.then_some(node));
         if self.adoption.is_none() {
             if let Some(stream) = Stream::from_summary(summary).filter(|_| !summary.is_quarantined)
             {

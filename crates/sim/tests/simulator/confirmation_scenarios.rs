@@ -7,6 +7,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
+    content::Stamp,
     naming::get_node_name,
     simulation::Fault,
 };
@@ -262,10 +263,8 @@ fn first_copy_that_the_owner_has_begun_counts_toward_its_confirmation() {
     assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
 }
 
-/// Known issue, from seed 131101376: D may have continued alone, and have been rolled back since.
-#[test]
-#[should_panic(expected = "the sole member does not confirm the record")]
-fn sole_member_confirms_its_record_beside_a_blank_replica() {
+/// Returns a detached volume with the only member A and the blank replica D, and its last write.
+fn start_with_blank_replacement() -> (Script, Stamp) {
     let mut script = Script::start_with(1, 1, 4);
     script.cut_power(&[B, C]);
     let stamp = script.write_block(BLOCKS[0]);
@@ -273,6 +272,42 @@ fn sole_member_confirms_its_record_beside_a_blank_replica() {
     [B, C].into_iter().for_each(|node| script.remove_node(node));
     script.assign_node(D);
     script.run_for(SECOND);
+    (script, stamp)
+}
+
+/// D continues alone, and is then rolled back. Only A's list of copy targets shows that.
+#[test]
+fn sole_member_does_not_confirm_its_record_beside_a_blank_replica_that_it_has_supplied() {
+    let (mut script, _) = start_with_blank_replacement();
+    script.inject_fault(Fault::BackUpDisk(D));
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[D]), Some(OwnerRequest::Open { .. }))
+    });
+    script.attach_writer();
+    script.write_block(BLOCKS[1]);
+    script.run_for(20 * SECOND);
+    let backup = script.simulation.cluster.read_record(0);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.wait_until("the entry", |script| {
+        script.simulation.cluster.get_replica(D, 0).is_some_and(|it| it.summary.prepared.is_some())
+    });
+    script.cut_power(&[A]);
+    script.wait_until_in_sync(&[D]);
+    script.write_block(BLOCKS[0]);
+    script.abandon_writer();
+    script.restart_from_backup(D);
+    script.start_nodes(&[A]);
+    script.simulation.cluster.restore_record(0, backup);
+    script.attach_writer();
+    script.run_for(20 * SECOND);
+    assert!(!script.simulation.cluster.continuity.covers_record(script.get_record()));
+}
+
+#[test]
+fn sole_member_confirms_its_record_beside_a_blank_replica() {
+    let (mut script, stamp) = start_with_blank_replacement();
     script.simulation.cluster.restart_metadata();
     script.attach_writer();
     let result = script.read_block(BLOCKS[0]);

@@ -8,7 +8,10 @@ use mirrorvol_sim::{
     simulation::Fault,
 };
 
-use crate::script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request};
+use crate::{
+    script::{A, B, BLOCKS, C, D, SECOND, Script, expect_no_violation, get_owner_request},
+    waiver_scenarios::waive_node,
+};
 
 /// Acknowledges a write on `members` by the commit that ejects the other nodes, which keep running.
 /// Then erases that commit. No replica knows of the acknowledgement. Returns the write's stamp.
@@ -241,12 +244,15 @@ fn interrupt_ejection(script: &mut Script, members: &[NodeIndex]) {
 /// So a new owner must refuse in both cases, or lose the acknowledged write in one.
 #[test]
 fn restart_before_a_commit_equals_a_restore_after_it() {
-    let [mut restarted, mut restored] = [(); 2].map(|()| Script::start(1));
-    interrupt_ejection(&mut restarted, &[A, B]);
-    erase_ejection(&mut restored, &[A, B]);
-    assert_eq!(restarted.get_record(), restored.get_record());
-    for node in [A, B, C] {
-        assert_eq!(restarted.get_replica(node), restored.get_replica(node), "node {node}");
+    for members in [&[A, B][..], &[A]] {
+        let [mut restarted, mut restored] =
+            [(); 2].map(|()| Script::start_with(1, members.len(), 3));
+        interrupt_ejection(&mut restarted, members);
+        erase_ejection(&mut restored, members);
+        assert_eq!(restarted.get_record(), restored.get_record());
+        for node in [A, B, C] {
+            assert_eq!(restarted.get_replica(node), restored.get_replica(node), "node {node}");
+        }
     }
 }
 
@@ -268,6 +274,21 @@ fn one_faulty_node_stops_no_volume_after_an_etcd_restart_during_a_generation_cha
     let mut script = fail_only_member_of_interrupted_ejection(Fault::CutPower(A));
     script.run_for(20 * SECOND);
     assert!(script.read_block(BLOCKS[1]).is_some(), "one failed node has stopped the volume");
+}
+
+#[test]
+fn waiver_ends_the_wait_for_a_node_that_failed_after_it_had_answered_the_confirmation() {
+    for fault in [Fault::CutPower(A), Fault::WipeDisk(A)] {
+        let is_wiped = matches!(fault, Fault::WipeDisk(_));
+        let mut script = fail_only_member_of_interrupted_ejection(fault);
+        script.start_nodes(if is_wiped { &[A] } else { &[] });
+        script.run_for(20 * SECOND);
+        script.assert_unavailable();
+        waive_node(&mut script, A);
+        let stamp = script.write_block(BLOCKS[1]);
+        script.start_nodes(if is_wiped { &[] } else { &[A] });
+        script.assert_converged(&[(BLOCKS[1], stamp)]);
+    }
 }
 
 #[test]

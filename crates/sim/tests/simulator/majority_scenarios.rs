@@ -40,14 +40,24 @@ fn start_with_lagging_member() -> (Script, Stamp) {
     (script, stamp)
 }
 
-/// Known issue: without further requests, nothing ends the silent member's session.
 #[test]
-#[should_panic(expected = "the head keeps its silent member")]
 fn idle_majority_omits_a_silent_member() {
     let mut script = start_with_majority();
     script.inject_fault(Fault::SetPaused(Process::Node(C), true));
-    script.run_for(40 * SECOND);
+    script.run_for(13 * SECOND);
     assert_eq!(script.count_members(), 2, "the head keeps its silent member");
+}
+
+#[test]
+fn idle_majority_keeps_its_generation_while_all_or_none_of_its_members_answer() {
+    let mut script = start_with_majority();
+    let (head_id, nodes) = (script.get_record().get_head_id(), [A, B, C].map(Process::Node));
+    script.run_for(20 * SECOND);
+    script.cut_off_host(script.host, &nodes);
+    script.run_for(12 * SECOND);
+    script.reconnect_host(script.host, &nodes);
+    script.run_for(20 * SECOND);
+    assert_eq!(script.get_record().get_head_id(), head_id);
 }
 
 #[test]

@@ -369,6 +369,20 @@ fn inherited_write_that_was_read_outlasts_a_takeover_or_a_rebuild() {
     }
 }
 
+#[test]
+fn sole_reachable_member_serves_the_last_block_once_the_former_gateway_has_answered() {
+    let mut script = Script::start(1);
+    let stamp = script.write_block(BLOCKS[0]);
+    let owner = script.simulation.cluster.get_coordinator(script.host).unwrap();
+    let acked_position = owner.get_acked_position().unwrap();
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
+    script.update_record(|record| assert!(record.add_saved_acked_position(acked_position)));
+    assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
+}
+
 /// Known issue: A cannot tell this run from one in which only it has the write. See
 /// `journal/final-position.md`.
 #[test]
@@ -446,9 +460,36 @@ fn restarted_members_with_the_last_write_of_a_release_need_no_other_node() {
     release_during_power_loss(true);
 }
 
-/// Known issue: the record cannot state that the acked position of such a release is exact.
 #[test]
-#[should_panic(expected = "the volume waits for C")]
 fn restarted_members_without_the_last_write_of_a_release_need_no_other_node() {
     release_during_power_loss(false);
+}
+
+/// Only B has the unanswered write, and the backup of A lacks the acknowledged one.
+#[test]
+fn member_proves_a_release_with_an_unanswered_write_alone_unless_it_was_rolled_back() {
+    for is_rolled_back in [false, true] {
+        let mut script = Script::start(1);
+        script.inject_fault(Fault::BackUpDisk(A));
+        let stamp = script.write_block(BLOCKS[0]);
+        let sequence = script.get_summary(A).sequence;
+        script.hold_writes([(A, sequence), (C, sequence)]);
+        script.submit_write(BLOCKS[1]);
+        script.run_for(SECOND / 100);
+        script.cut_power(&[A, B, C]);
+        script.release_writer();
+        script.abandon_writer();
+        if is_rolled_back {
+            script.inject_fault(Fault::RestoreDisk(A));
+        }
+        script.start_nodes(&[A]);
+        script.attach_writer();
+        if is_rolled_back {
+            script.assert_unavailable();
+        } else {
+            assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
+        }
+        script.start_nodes(&[B, C]);
+        script.assert_converged(&[(BLOCKS[0], stamp)]);
+    }
 }

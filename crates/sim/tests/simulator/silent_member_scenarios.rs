@@ -215,9 +215,7 @@ fn count_members_after_requests(kind: OperationKind) -> usize {
     script.count_members()
 }
 
-/// Known issue: the failure detector does not time the queries for block status.
 #[test]
-#[should_panic(expected = "block status keeps waiting for the silent member")]
 fn block_status_ejects_a_silent_member() {
     assert_eq!(count_members_after_requests(OperationKind::Write), 2);
     let member_count = count_members_after_requests(OperationKind::ReadAllocation);

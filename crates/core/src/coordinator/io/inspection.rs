@@ -54,6 +54,8 @@ pub struct Inspection {
     /// The request and its range, for an allocation query.
     query: Option<(Serial, Range<u64>)>,
     is_hole_search: bool,
+    /// `poll_unanswered_queries` has reported it.
+    is_overdue: bool,
     deadline: Duration,
     waiting: Vec<SessionId>,
     answers: Vec<(Name, Vec<StoredCopy>)>,
@@ -292,6 +294,7 @@ impl Inspections {
             hole_end_block: block_count,
             query,
             is_hole_search: false,
+            is_overdue: false,
             deadline: io.volume.get_time()
                 + if verify { SCRUB_TIMEOUT } else { ALLOCATION_TIMEOUT },
             waiting: Vec::new(),
@@ -380,6 +383,22 @@ impl Inspections {
         inspection.end_hole_at(inspection.extent.get_end().saturating_add(hole_block_count));
         inspection.answers.push((replica.get_node().clone(), copies));
         Ok(())
+    }
+
+    /// Returns whether only some members have answered a client's query, once for each such query.
+    /// The duration of an answer depends on the extent, so it is no evidence of a silent member.
+    pub fn poll_unanswered_queries(&mut self) -> bool {
+        let mut has_new_query = false;
+        for inspection in self.running.values_mut() {
+            if inspection.query.is_some()
+                && !inspection.is_hole_search
+                && !inspection.answers.is_empty()
+                && !inspection.is_finished()
+            {
+                has_new_query |= !std::mem::replace(&mut inspection.is_overdue, true);
+            }
+        }
+        has_new_query
     }
 
     /// Returns the nodes on which a verification has timed out.

@@ -269,6 +269,9 @@ impl Io {
     pub fn expire_attempts(&mut self, volume: &mut VolumeAccess) {
         self.forget_ended_sessions(volume);
         self.reads.retry_slow_reads(volume);
+        if self.inspections.poll_unanswered_queries() {
+            self.reads.start_empty_round(volume, &self.state);
+        }
         let hung_nodes = self.inspections.expire_inspections(volume);
         self.scrubber.note_timeouts(hung_nodes);
         self.reservations.expire_answers(volume);

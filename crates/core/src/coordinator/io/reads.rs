@@ -407,10 +407,19 @@ impl Reads {
         })
     }
 
+    /// Starts a round without a read, so that the failure detector times every member.
+    pub fn start_empty_round(&mut self, volume: &mut VolumeAccess, state: &IoState) {
+        self.round += 1;
+        self.send_confirmations(volume, state);
+    }
+
     pub fn request_confirmations(&mut self, volume: &mut VolumeAccess, state: &IoState) {
-        if self.is_empty() {
-            return;
+        if !self.is_empty() {
+            self.send_confirmations(volume, state);
         }
+    }
+
+    fn send_confirmations(&self, volume: &mut VolumeAccess, state: &IoState) {
         for index in 0..volume.count_replicas() {
             let is_needed = volume.get_replica(index).get_member().is_some_and(|member| {
                 state
@@ -519,6 +528,7 @@ impl Reads {
             let inherited_sequence = volume.get_window().get_inherited_sequence();
             let sequence = (volume.find_stored_sequence())
                 .max(volume.get_record().get_required_sequence())
+                .max(volume.get_record().find_max_acked_sequence())
                 .map(|sequence| sequence.min(inherited_sequence))
                 .max(Some(volume.get_window().get_acked_sequence()));
             let mut barriers = self.answered.iter().map(|(read, _)| read.barrier);
