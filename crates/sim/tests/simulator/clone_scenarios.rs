@@ -179,9 +179,8 @@ fn target_that_crashes_before_it_invalidates_a_streamed_header_serves_no_zeros()
 
 #[test]
 fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
-    // The target alternates between its sources, so the number of pulls decides which one it asks.
-    for (lagging_node, last_block) in [(A, 3), (B, 3), (A, 69), (B, 69), (A, 139), (B, 139)] {
-        let mut script = start_clone_with_data(Format::NEWEST, last_block + 1);
+    for lagging_node in [A, B] {
+        let mut script = start_clone_with_data(Format::NEWEST, 4);
         script.inject_fault(Fault::ShutDownNode(C));
         script.wait_until_in_sync(&[A, B]);
         script.unassign_c();
@@ -191,12 +190,14 @@ fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
         });
         // The copy stops at this block, so no later write replaces the header.
         script.simulation.parent.behavior =
-            ParentBehavior { corrupt_block: Some(last_block), ..Default::default() };
+            ParentBehavior { corrupt_block: Some(3), ..Default::default() };
         let other_node = A + B - lagging_node;
         script.wait_until("the cursor", |script| has_retained_header(script, other_node));
         script.assign_node(C);
         script.start_nodes(&[C]);
         script.wait_until("the cursor reaches C", has_streamed_header);
+        // The target alternates between its sources. This write adds one comparison before its pull.
+        script.submit_write(0);
         script.run_for(SECOND / 50);
         script.release_messages();
         script.wait_until_in_sync(&[A, B, C]);
@@ -205,7 +206,7 @@ fn resync_target_pulls_no_header_from_before_the_one_in_its_stream() {
             script.simulation.probe_blocks(node, 0, |_| extents).unwrap().0
         };
         let [expected, actual] = [other_node, C].map(read_header);
-        assert_eq!(actual.checksums, expected.checksums, "{lagging_node}, {last_block}");
+        assert_eq!(actual.checksums, expected.checksums, "lagging_node={lagging_node}");
     }
 }
 
