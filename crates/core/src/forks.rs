@@ -161,8 +161,12 @@ pub fn find_recorded_fork(
 pub fn has_recorded_fork(record: &VolumeRecord, node: &Name, summary: &ReplicaSummary) -> bool {
     match summary.stream_generation.zip(summary.resync_epoch) {
         None => find_recorded_fork(record, node, summary).is_some(),
-        Some((_, epoch)) => (record.find_assignment(node).and_then(|it| it.stream_origin))
-            .is_some_and(|origin| origin.1 <= epoch),
+        Some((generation, epoch)) => {
+            let origin = record.find_assignment(node).and_then(|it| it.stream_origin);
+            // A member has its fork instead of an origin.
+            origin.is_some_and(|origin| origin.1 <= epoch)
+                || record.membership.forks.get(node).is_some_and(|it| it.generation == generation)
+        }
     }
 }
 

@@ -156,6 +156,18 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
         rebuilt.membership.min_acked_position_epoch = Some(rebuilt.membership.epoch);
         rebuilt.raise_min_takeover_position(&list_unannounced_sequences(input, head, sequence));
     }
+    let min_sequence = sequence.max(rebuilt.get_min_takeover_sequence().unwrap_or_default());
+    if let Some(entry) =
+        head.find_ending_entry(input).filter(|it| it.start_sequence >= min_sequence)
+    {
+        // That takeover may have skipped any other member, which therefore gets no fork.
+        let fork = Position { generation: head.entry.id, sequence: entry.start_sequence };
+        let members = entry.members.iter().filter(|it| head.entry.find_member(&it.node).is_some());
+        let nodes = members.map(|member| member.node.clone());
+        rebuilt.membership.forks.extend(nodes.clone().map(|node| (node, fork)));
+        // A read may also have returned the writes before that position.
+        rebuilt.raise_min_takeover_position(&nodes.map(|node| (node, fork.sequence)).collect());
+    }
     // The clients of a history that was quarantined before have ended with that quarantine.
     let has_given_up_replicas = if is_selected {
         has_lost_nodes || has_live_alternative(input, head, &heads, &rebuilt)

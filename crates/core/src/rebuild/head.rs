@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::RebuildInput;
 use crate::{
+    counter::Sequence,
     id::Name,
     lineage::{Generation, GenerationId, Lineage},
     message::ReplicaDetails,
@@ -35,6 +36,11 @@ impl<'a> Candidate<'a> {
         let history = self.history.filter(|_| !self.is_committed && !self.entry.is_forced())?;
         let entry = history.iter().find(|entry| entry.id == self.entry.parent_id)?;
         Some(Self { entry, is_committed: true, history: self.history })
+    }
+
+    /// Returns the disproved entry at whose start this generation ends. See `find_torn_takeover`.
+    pub fn find_ending_entry(&self, input: &RebuildInput<'a>) -> Option<&'a Generation> {
+        find_torn_takeover(input, self.find_unreplaced_parent().unwrap_or(*self).entry.id)
     }
 
     /// Beyond the known history, every generation of an earlier epoch counts as an ancestor. The
@@ -125,16 +131,42 @@ fn find_prepared_child<'a>(
     input: &RebuildInput<'a>,
     parent_id: GenerationId,
 ) -> Option<Candidate<'a>> {
-    let is_torn = |entry| input.replicas.iter().any(|details| disproves_commit(details, entry));
-    let get_own_entry = |details: &'a ReplicaDetails| {
-        let prepared = details.summary.prepared.as_ref();
-        prepared.filter(|entry| entry.find_member(&details.member.node).is_some())
-    };
-    (input.replicas.iter().filter_map(get_own_entry))
-        .filter(|entry| entry.parent_id == parent_id && !entry.is_forced())
-        .filter(|entry| !is_torn(entry))
+    let max_sequence =
+        find_torn_takeover(input, parent_id).map_or(Sequence::MAX, |entry| entry.start_sequence);
+    iterate_children(input, parent_id)
+        .map(|(_, entry)| entry)
+        .filter(|entry| !is_torn(input, entry) && entry.start_sequence <= max_sequence)
         .max_by_key(|entry| (entry.epoch, entry.start_sequence))
         .map(|entry| Candidate::new(input, entry, false))
+}
+
+/// Returns the last attempt at a child of `parent_id`, if it is a takeover's and is disproved. It may
+/// have replaced the entry of a final position, so no write after its start may take effect.
+fn find_torn_takeover<'a>(
+    input: &RebuildInput<'a>,
+    parent_id: GenerationId,
+) -> Option<&'a Generation> {
+    let (ReplicaDetails { summary, .. }, entry) =
+        iterate_children(input, parent_id).max_by_key(|(details, entry)| {
+            (entry.epoch, entry.start_sequence, !is_torn(input, entry), details.summary.is_intact())
+        })?;
+    let is_takeover = summary.lineage.get_last().is_some_and(|parent| parent.epoch < entry.epoch);
+    (is_takeover && summary.is_intact() && is_torn(input, entry)).then_some(entry)
+}
+
+/// Yields the unforced children of `parent_id` that their own members have prepared.
+fn iterate_children<'a>(
+    input: &RebuildInput<'a>,
+    parent_id: GenerationId,
+) -> impl Iterator<Item = (&'a ReplicaDetails, &'a Generation)> + use<'a> {
+    (input.replicas.iter())
+        .filter_map(|details| Some((details, details.summary.prepared.as_ref()?)))
+        .filter(|(details, entry)| entry.find_member(&details.member.node).is_some())
+        .filter(move |(_, entry)| entry.parent_id == parent_id && !entry.is_forced())
+}
+
+fn is_torn(input: &RebuildInput, entry: &Generation) -> bool {
+    input.replicas.iter().any(|details| disproves_commit(details, entry))
 }
 
 /// Returns whether the replica shows that `entry` was never committed. It lacks the entry, although it

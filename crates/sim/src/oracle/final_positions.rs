@@ -29,7 +29,7 @@ impl FinalPositions {
 
 impl Oracle {
     /// The head's owner may end the head only after its last write. Another one needs a client's read,
-    /// and a replica that has shown it exactly that position.
+    /// and a replica that has shown it exactly that position. A rebuild needs a later owner's entry there.
     pub(super) fn check_final_position(&mut self) -> CheckResult {
         let (membership, model) = (&self.record.membership, &mut self.final_positions);
         let (Some(head), Some(sequence)) =
@@ -42,6 +42,11 @@ impl Oracle {
         }
         let is_explained = if head.epoch == membership.epoch {
             membership.owner.is_none() && !self.history.has_stored_write(head, sequence.get_next())
+        } else if membership.owner.is_none() {
+            self.nodes.iter().filter_map(|node| node.replica.get_latest()).any(|snapshot| {
+                let entry = snapshot.replica.summary.prepared.as_ref();
+                entry.is_some_and(|it| it.start_sequence == sequence && it.epoch >= head.epoch)
+            })
         } else {
             model.reading_epochs.contains(&membership.epoch)
                 && model.fenced_sequences.contains(&(membership.epoch, sequence))

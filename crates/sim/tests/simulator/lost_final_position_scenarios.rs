@@ -2,13 +2,13 @@
 
 use mirrorvol_core::{
     counter::Sequence,
-    message::NodeError,
+    message::{NodeError, OwnerRequest},
     rebuild::RebuildRefusal,
     record::{Availability, VolumeRecord},
 };
 use mirrorvol_sim::{content::Stamp, naming::NodeIndex, simulation::Fault};
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
 
 pub fn rebuild_record(script: &mut Script, lost_nodes: &[NodeIndex]) {
     let cluster = &mut script.simulation.cluster;
@@ -47,6 +47,32 @@ fn serve_read_from_one_member(is_full: bool) -> Script {
 #[test]
 fn rebuild_keeps_the_position_that_a_full_member_has_served() {
     let mut script = serve_read_from_one_member(true);
+    rebuild_record(&mut script, &[]);
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
+
+/// The proposal of A and B replaces the entry that A has prepared for the read, and never reaches B.
+#[test]
+fn rebuild_keeps_the_position_that_was_read_although_a_torn_proposal_has_replaced_its_entry() {
+    let mut script = Script::start(1);
+    script.hold_writes([(A, Sequence::ZERO), (B, Sequence::ZERO)]);
+    script.submit_write(BLOCKS[0]);
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[B]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.start_nodes(&[B]);
+    script.wait_until("the proposal", |script| {
+        script.get_summary(A).prepared.as_ref().is_some_and(|entry| entry.members.len() == 2)
+    });
+    script.run_for(SECOND / 100);
+    script.abandon_writer();
+    script.start_nodes(&[C]);
     rebuild_record(&mut script, &[]);
     script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);

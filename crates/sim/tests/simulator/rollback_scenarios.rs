@@ -429,6 +429,32 @@ fn final_position_covers_a_target_whose_resync_was_not_recorded() {
     }
 }
 
+/// The wiped C stays a member during its resync, since writes need all three.
+#[test]
+fn final_position_covers_a_member_whose_resync_was_not_recorded() {
+    let mut script = Script::start_with(1, 3, 3);
+    script.hold_messages(|channel, message| {
+        let request = get_owner_request(channel, message, &[A]);
+        is_copy_report(message)
+            || matches!(message, Message::SwapRecord { .. })
+            || matches!(request, Some(OwnerRequest::Write { .. }))
+    });
+    let stamp = Stamp::from_request(script.submit_write(BLOCKS[0]));
+    script.run_for(DELIVERY_TIME);
+    script.inject_fault(Fault::WipeDisk(C));
+    script.start_nodes(&[C]);
+    script.wait_until("the stream", |script| script.get_stored_stamp(C, BLOCKS[0]) == stamp);
+    script.run_for(DELIVERY_TIME);
+    script.cut_off_host(script.host, &[Process::Metadata]);
+    script.abandon_writer();
+    script.cut_power(&[B, C]);
+    script.attach_writer();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(Stamp::ZERO));
+    script.cut_power(&[A]);
+    script.start_nodes(&[A, B, C]);
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
+
 /// An owner without a generation has streamed the write of B to C, and the operator proceeds without B.
 #[test]
 fn answering_target_with_the_write_of_a_waived_member_is_not_quarantined() {
