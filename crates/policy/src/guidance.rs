@@ -20,6 +20,7 @@ use crate::{
     lineage::MIXED_IMAGE_DESCRIPTION,
     losses::explain_losses,
     observations::{find_current_report, find_report, is_quarantined},
+    prediction::find_wait,
     remedies::{list_nodes, list_remedies, needs_space},
     space::get_volume_bytes,
     view::View,
@@ -51,10 +52,11 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
             let in_sync_count = assessment.count_replicas(ReplicaState::InSync);
             let full_nodes = list_nodes(assessment, |node, _| needs_space(view, assessment, node));
             let summary = format!("{in_sync_count} of {REPLICA_COUNT} replicas are in sync");
-            match join_names(&full_nodes).as_str() {
+            let summary = match join_names(&full_nodes).as_str() {
                 "" => summary,
                 nodes => format!("{summary}; the file system is full on {nodes}"),
-            }
+            };
+            summary + &explain_awaited_disks(view, record, status).unwrap_or_default()
         }
         VolumeState::Healthy if assessment.has_lost_blocks() => {
             format!("{REPLICA_COUNT} replicas are in sync")
@@ -91,6 +93,32 @@ pub fn explain_state(view: &View, assessment: &Assessment, status: &mut VolumeSt
     if !has_spare_node(view, assessment) {
         status.options.push(option.into());
     }
+}
+
+/// A majority keeps serving after an etcd restart, but adds no member before the record is confirmed.
+/// Returns the end of the reason, if that confirmation needs a former disk.
+fn explain_awaited_disks(
+    view: &View,
+    record: &VolumeRecord,
+    status: &mut VolumeStatus,
+) -> Option<String> {
+    if view.continuity.covers_record(record) {
+        return None;
+    }
+    let wait = find_wait(view, record).filter(|wait| !wait.former_disks.is_empty())?;
+    let nodes = join_names(&wait.former_disks);
+    let removals = (wait.former_disks.iter())
+        .map(|node| format!("`mirrorvol node remove {node} --former-disk`"));
+    status.options.push(format!(
+        "Mount the former disk at the data_dir of {nodes}, and restart each node. If that disk is \
+         lost for good, run {}.",
+        Vec::from_iter(removals).join(" and ")
+    ));
+    status.waiting_for = wait.former_disks;
+    Some(format!(
+        "; all of etcd has restarted, and no resync ends until the former disk of {nodes} has \
+         excluded a restore"
+    ))
 }
 
 /// Returns a sentence to append if a client would make the controller refuse a choice of history.
@@ -396,7 +424,9 @@ mod tests {
         fixture::{Divergence, Fleet},
         status::describe_volume,
     };
-    use mirrorvol_core::{block::Extent, counter::Epoch, id::SnapshotId, snapshot::Snapshot};
+    use mirrorvol_core::{
+        block::Extent, counter::Epoch, id::SnapshotId, lineage::WriteQuorum, snapshot::Snapshot,
+    };
 
     #[test]
     fn unavailable_volume_names_the_awaited_nodes_and_only_replicas_with_a_history() {
@@ -436,6 +466,29 @@ mod tests {
         fleet.edit_record().membership.head.as_mut().unwrap().members.truncate(2);
         fleet.stop_node("node-2-0");
         assert_awaited(&fleet, "node-2-0");
+    }
+
+    #[test]
+    fn degraded_majority_names_the_former_disk_that_its_confirmation_needs() {
+        let mut fleet = Fleet::with_one_volume(3, 1);
+        fleet.attach_gateway();
+        fleet.start_node("node-2-0");
+        fleet.edit_node("node-2-0").process.as_mut().unwrap().disk_id.0 += 1;
+        let incarnation = fleet.edit_node("node-2-0").process.as_ref().map(|it| it.incarnation);
+        let record = fleet.edit_record();
+        record.specification.min_write_replicas = 1;
+        record.membership.head.as_mut().unwrap().quorum = WriteQuorum::Majority;
+        let mut reports = record.status.report.replicas.iter_mut();
+        let report = reports.find(|it| it.node.to_string() == "node-2-0").unwrap();
+        (report.state, report.incarnation) = (ReportedState::Resyncing, incarnation);
+        for (raft_term, awaited_nodes) in [(0, ""), (1, "node-2-0")] {
+            fleet.view.continuity.terms.first.raft_term = raft_term;
+            let assessment = Assessment::new(&fleet.view, fleet.get_record());
+            let status = describe_volume(&fleet.view, &assessment);
+            assert_eq!(status.state, VolumeState::Degraded);
+            assert_eq!(join_names(&status.waiting_for), awaited_nodes);
+        }
+        assert!(join_options(&fleet).contains("`mirrorvol node remove node-2-0 --former-disk`"));
     }
 
     fn join_options(fleet: &Fleet) -> String {

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use mirrorvol_api::VolumeState;
 use mirrorvol_core::{
     block::BLOCK_BYTES,
     coordinator::IoError,
@@ -17,7 +18,11 @@ use mirrorvol_core::{
     replica::Replica,
     saved_acked_position::{AckedPositionVerdict, classify_acked_position},
 };
-use mirrorvol_policy::{assessment::is_scrub_pending, lineage::is_newer_than_record};
+use mirrorvol_policy::{
+    assessment::{Assessment, is_scrub_pending},
+    lineage::is_newer_than_record,
+    status::describe_volume,
+};
 
 use super::{Outcome, Run};
 use crate::{
@@ -322,6 +327,9 @@ impl Run {
                     operator_time = now + OPERATOR_DELAY;
                     self.run_for(POLL_INTERVAL)?;
                 }
+                if self.is_former_disk_named(volume) {
+                    self.remove_former_disks(volume)?;
+                }
                 self.delete_blocking_snapshots(volume)?;
                 self.unblock_revert(volume)?;
             }
@@ -467,6 +475,20 @@ impl Run {
                 .is_some_and(|replica| replica.summary.lineage.get_last().is_some())
         };
         self.simulation.cluster.get_oracle(volume).iterate_intact_members().any(has_history)
+    }
+
+    /// Returns whether the status of a degraded volume awaits former disks, and enough of them to have
+    /// acknowledged writes by themselves after a restore.
+    fn is_former_disk_named(&mut self, volume: VolumeIndex) -> bool {
+        let cluster = &self.simulation.cluster;
+        let record = cluster.get_record(volume);
+        if cluster.continuity.covers_record(record) {
+            return false;
+        }
+        let view = self.registry.read_view(&self.simulation);
+        let status = describe_volume(&view, &Assessment::new(&view, record));
+        status.state == VolumeState::Degraded
+            && status.waiting_for.len() >= record.specification.min_write_replicas
     }
 
     fn is_promotion_needed(&self, volume: VolumeIndex) -> bool {
