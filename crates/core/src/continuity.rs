@@ -246,11 +246,14 @@ impl<'a> NodeSurvey<'a> {
 
     /// Returns whether the owner that made `max_sequence` final may have raised it and committed `child`,
     /// both of which a restore has erased. That owner follows the head's, and no later one has served
-    /// at `max_sequence`. Any earlier owner had lost the record before it could commit.
+    /// at `max_sequence`. Any earlier owner had lost the record before it could commit. A promotion
+    /// shows neither, and serves nothing until it is activated.
     fn may_have_raised_position(&self, child: &Generation, max_sequence: Sequence) -> bool {
-        let is_later_service =
-            |other: &&Generation| other.epoch > child.epoch && other.start_sequence == max_sequence;
+        let is_later_service = |other: &&Generation| {
+            other.epoch > child.epoch && other.start_sequence == max_sequence && !other.is_forced()
+        };
         child.start_sequence > max_sequence
+            && !child.is_forced()
             && self.record.membership.head.as_ref().is_some_and(|head| child.epoch > head.epoch)
             && !self.children.iter().any(is_later_service)
     }

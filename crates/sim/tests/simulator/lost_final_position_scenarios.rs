@@ -1,4 +1,4 @@
-//! etcd is lost after a read-only owner has served from A, while C has a later write.
+//! etcd is lost or restarted after a read-only owner has served from A, while C has a later write.
 
 use mirrorvol_core::{
     counter::Sequence,
@@ -6,9 +6,9 @@ use mirrorvol_core::{
     rebuild::RebuildRefusal,
     record::{Availability, VolumeRecord},
 };
-use mirrorvol_sim::{content::Stamp, naming::NodeIndex, simulation::Fault};
+use mirrorvol_sim::{cluster::Message, content::Stamp, naming::NodeIndex, simulation::Fault};
 
-use crate::script::{A, B, BLOCKS, C, SECOND, Script, get_owner_request};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request};
 
 pub fn rebuild_record(script: &mut Script, lost_nodes: &[NodeIndex]) {
     let cluster = &mut script.simulation.cluster;
@@ -75,6 +75,26 @@ fn rebuild_keeps_the_position_that_was_read_although_a_torn_proposal_has_replace
     script.start_nodes(&[C]);
     rebuild_record(&mut script, &[]);
     script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
+}
+
+#[test]
+fn failed_promotion_does_not_stop_a_takeover_at_the_position_that_was_read() {
+    let mut script = serve_read_from_one_member(false);
+    let head_id = script.get_record().get_head_id();
+    script.hold_messages(move |_, message| {
+        matches!(message, Message::SwapRecord { record, .. } if record.get_head_id() != head_id)
+    });
+    script.host += 1;
+    expect_no_violation(script.simulation.start_owner(script.host, Some(C)));
+    script.wait_until("the promotion's entry", |script| script.get_summary(C).prepared.is_some());
+    script.run_for(SECOND / 100);
+    script.crash_writer();
+    script.simulation.cluster.restart_metadata();
+    let epoch = script.get_record().membership.epoch;
+    script.attach_writer();
+    script.wait_until("the takeover", |script| script.get_record().membership.epoch > epoch);
+    script.release_messages();
     script.assert_converged(&[(BLOCKS[0], Stamp::ZERO)]);
 }
 
