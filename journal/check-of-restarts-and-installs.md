@@ -68,6 +68,10 @@ A separate case was wrong. With two or three of a volume's nodes cut off from et
 With a takeover every few seconds and a replacement delay of 2 s, one volume stayed on two replicas for about two minutes and collected eight assignments. It recovered when its client stopped.
 The build of 631bdce8 also collected seven with that seed, but finished 63 resyncs instead of 36. That is one run each, under different loads. The pacer's lower minimum rate is the likely cause, and was not isolated.
 
+A later guess was that a delay of 2 s declares each restarted resync stalled, and that the further replacements then starve each other. A volume of 512 MiB with a takeover about every 1.3 s did collect six assignments.
+But it was healthy again after 13 and 19 s, and after 37 and 49 s with the default delay, `node remove` and one replacement. These are test builds on an overloaded machine.
+So a minimum for that timeout is no fix, and was not added. The resync itself is slow under takeovers, whatever the delay.
+
 ## Changed checks of the simulator
 
 | change | judgement |

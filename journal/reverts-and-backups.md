@@ -29,3 +29,12 @@ The simulator's checks and the product were written by the same model, and no ot
 
 Two of 8,000 seeds did not converge while the profile still destroyed all copies of several blocks of the snapshot area in one run. Neither had started a revert.
 In one, a write waited for an unreadable pool, which is a documented limit. In the other, the volume stayed read-only after it lost its directory, a header and a map page. The profile then destroyed only one block in each run, which hid that bug. A [review](combined-features.md) has fixed it and restored the damage.
+
+## The growth of an interrupted import
+
+An incremental import grows the volume, and then stores its snapshot. A crash in between leaves the former content at the new size. Neither of these was built:
+
+| option | obstacle |
+| --- | --- |
+| The next owner completes an import whose record has grown | The record does not show that its replicas have all the import's writes. After a promotion or a waiver, it would store a snapshot that lacks some |
+| The owner grows the volume when it publishes the snapshot | Until then the snapshot has blocks past the size, which the sweep of the tail zeroes if another snapshot is damaged. An owner of 0.2.0 would never grow it. It needs format 7, and a change of the simulator's oracle |

@@ -30,8 +30,6 @@ use crate::{
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONVERSION_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// A running finalization goes first, since it waits only for the records that it has converted itself.
-const CONVERSION_DELAY: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 fn has_former_limits(record: &VolumeRecord) -> bool {
@@ -40,10 +38,7 @@ fn has_former_limits(record: &VolumeRecord) -> bool {
         && !is_marked_outdated(record)
 }
 
-fn list_unconverted_volumes(context: &Context) -> Vec<Arc<StoredRecord>> {
-    if !context.metadata.get_active_format().is_enabled(Feature::VolumeSettings) {
-        return Vec::new();
-    }
+pub fn list_unconverted_volumes(context: &Context) -> Vec<Arc<StoredRecord>> {
     let volumes = &context.watcher.read_state().view.volumes;
     volumes.values().filter(|stored| has_former_limits(&stored.record)).cloned().collect()
 }
@@ -52,23 +47,28 @@ fn list_unconverted_volumes(context: &Context) -> Vec<Arc<StoredRecord>> {
 pub async fn convert_former_limits(context: Arc<Context>) {
     loop {
         context.leadership.wait_for_leadership(true).await;
-        if list_unconverted_volumes(&context).is_empty() {
-            sleep(CONVERSION_POLL_INTERVAL).await;
-            continue;
-        }
-        sleep(CONVERSION_DELAY).await;
-        if let Err(failure) = store_former_limits(&context).await {
+        if let Err(failure) = store_former_limits(&context, Vec::new()).await {
             tracing::debug!(%failure, "cannot convert the I/O limits of format 5");
         }
+        sleep(CONVERSION_POLL_INTERVAL).await;
     }
 }
 
 /// Gives the replicas the I/O limits that were set in format 5. A volume whose replicas do not answer
-/// gets them from its next owner.
-pub async fn store_former_limits(context: &Arc<Context>) -> Result<(), Failure> {
+/// gets them from its next owner. It also waits for those of `volumes`, which another task may have
+/// converted.
+pub async fn store_former_limits(
+    context: &Arc<Context>,
+    mut volumes: Vec<Arc<StoredRecord>>,
+) -> Result<(), Failure> {
+    let active_format = context.metadata.get_active_format();
+    volumes.extend(list_unconverted_volumes(context));
+    volumes.sort_by_key(|stored| stored.record.volume.id);
+    volumes.dedup_by_key(|stored| stored.record.volume.id);
+    if volumes.is_empty() || !active_format.is_enabled(Feature::VolumeSettings) {
+        return Ok(());
+    }
     context.metadata.check_cluster().await?;
-    let (active_format, volumes) =
-        (context.metadata.get_active_format(), list_unconverted_volumes(context));
     let updates = stream::iter(volumes).map(|stored| async move {
         let change = |record: &mut VolumeRecord| {
             if has_former_limits(record) {

@@ -16,7 +16,10 @@ use mirrorvol_metadata::{Error, Version};
 use mirrorvol_policy::{summary::abbreviate_names, view::View};
 use utoipa_axum::routes;
 
-use super::{ApiRouter, Reply, replica_settings::store_former_limits};
+use super::{
+    ApiRouter, Reply,
+    replica_settings::{list_unconverted_volumes, store_former_limits},
+};
 use crate::{context::Context, failure::Failure, watcher::WatchedState};
 
 /// Longer than a dead daemon stays registered.
@@ -41,6 +44,7 @@ async fn finalize_upgrade(
 ) -> Reply<UpgradeStatus> {
     // An empty or outdated etcd does not show which daemons exist.
     context.metadata.check_cluster().await?;
+    let unconverted_volumes = list_unconverted_volumes(&context);
     match context.metadata.raise_format(Format(request.format)).await {
         Ok(true) => {
             let message = format!("finalized the upgrade to format {}", request.format);
@@ -58,7 +62,7 @@ async fn finalize_upgrade(
         !state.daemon_versions.values().any(|version| is_pending(version, active_format))
     };
     context.watcher.wait_until(ACTIVATION_TIMEOUT, is_activated).await;
-    store_former_limits(&context).await?;
+    store_former_limits(&context, unconverted_volumes).await?;
     Ok(Json(describe_upgrade(active_format, &context.watcher.read_state())))
 }
 
