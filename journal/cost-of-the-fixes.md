@@ -43,3 +43,17 @@ No run had a failed request, a wrong answer or unequal images.
 | 1 MiB writes/s | 909, 929, 620* | 925, 434*, 858* |
 
 These runs show no cost. But only one of 69e044ac had a quiet host, and each row of one volume lasts 2 s, so a cost of 10% would not show.
+
+### One volume, with longer runs
+
+9bd625d9 and d0b1596f alternated five times on 32 quiet cores. One volume of 1 GiB was on three nodes on tmpfs, and the same generator loaded it over NBD. The runs at depth 128 lasted 8 s, and the others 3 or 4 s. The figures are medians, with ranges.
+
+| requests/s | 9bd625d9 | d0b1596f |
+| --- | --- | --- |
+| 4 KiB writes at depth 1 | 4,310 (2,860 to 4,680) | 4,180 (3,930 to 4,920) |
+| at depth 128 | 74,100 (69,000 to 74,900) | 74,600 (69,700 to 79,100) |
+| 4 KiB reads at depth 1 | 3,210 (3,020 to 3,720) | 3,390 (3,110 to 3,420) |
+| at depth 128 | 84,200 (77,800 to 87,800) | 83,700 (81,100 to 94,300) |
+| 1 MiB writes | 863 (846 to 883) | 870 (843 to 902) |
+
+Every median lies within the other release's range, so the nodes' queues and the later fixes cost nothing that these runs can show.

@@ -16,7 +16,7 @@ use mirrorvol_core::{
 use crate::{
     garbage::{Disposal, decide_disposal},
     lineage::{Answer, Survey, is_survey_consistent},
-    planner::RecordUpdate,
+    planner::{RecordUpdate, update_racks},
     verification::request_surplus_scrub,
     view::View,
 };
@@ -115,7 +115,7 @@ impl SurplusReplica {
                     is_surplus: true,
                     save_request,
                     quarantine: is_unproven
-                        .then(|| self.build_assignment(revision, record, Some(branch))),
+                        .then(|| self.build_assignment(view, revision, record, Some(branch))),
                 }
             }
             Disposal::Scrub => {
@@ -125,15 +125,18 @@ impl SurplusReplica {
                 Decision::Update(build_update(revision, record, reason))
             }
             Disposal::Quarantine => {
-                Decision::Update(self.build_assignment(revision, record, Some(branch)))
+                Decision::Update(self.build_assignment(view, revision, record, Some(branch)))
             }
-            Disposal::Reassign => Decision::Update(self.build_assignment(revision, record, None)),
+            Disposal::Reassign => {
+                Decision::Update(self.build_assignment(view, revision, record, None))
+            }
         }
     }
 
     /// Assigns the replica again, as quarantined if it has `diverged_branch`.
     fn build_assignment(
         &self,
+        view: &View,
         revision: i64,
         mut record: VolumeRecord,
         diverged_branch: Option<Branch>,
@@ -149,6 +152,7 @@ impl SurplusReplica {
         let assignment =
             Assignment { is_retiring, target_disk_id, ..Assignment::new(node.clone()) };
         record.membership.assignments.push(assignment);
+        update_racks(view, &mut record.membership);
         record.require_witnesses(&previous);
         record.specification.surplus_scrub = None;
         build_update(revision, record, format!("assigned {node}: {reason}"))

@@ -217,6 +217,26 @@ mod tests {
     }
 
     #[test]
+    fn replica_that_is_assigned_again_counts_for_its_rack() {
+        let (mut fleet, old_node, mut answers) = replace_replica();
+        let details = answers.remove(&old_node).unwrap().edit_details().clone();
+        let member = fleet.get_record().membership.assignments[0].node.clone();
+        fleet.edit_node(old_node.as_str()).rack = fleet.view.nodes[&member].rack.clone();
+        fleet.edit_record().status.lost_blocks.extents.push(Extent::from_block(1));
+        let record = fleet.get_record().clone();
+        let Collection::NeedsSurvey(surplus) =
+            start_collection(details, Some(record.clone()), false)
+        else {
+            panic!("an unassigned replica needs a survey");
+        };
+        let stored = Some(StoredRecord { revision: 1, record });
+        let decision = surplus.finish_collection(&fleet.view, answers, stored);
+        let Decision::Update(update) = decision else { panic!("decision={decision:?}") };
+        assert!(update.record.find_assignment(&old_node).is_some());
+        assert_eq!(update.record.count_racks([&old_node, &member].into_iter()), 1);
+    }
+
+    #[test]
     fn writes_past_a_fork_of_restarted_members_are_quarantined_unless_it_is_recorded() {
         let mut fleet = Fleet::with_one_volume(4, 1);
         for node in Vec::from_iter(fleet.view.nodes.keys().cloned()) {

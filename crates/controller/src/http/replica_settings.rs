@@ -1,7 +1,6 @@
 //! Waits until the replicas have a change of the record that a rebuild takes from them.
 
 use std::{
-    future::ready,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -125,8 +124,11 @@ pub async fn wait_for_replicas(
             .await;
             answer.get_details().is_some_and(is_stored)
         };
+        let assignments = &record.membership.assignments;
+        let count_racks =
+            |indexes: &[usize]| record.count_racks(indexes.iter().map(|&it| &assignments[it].node));
         let stored_count =
-            count_confirmations(record.membership.assignments.len(), required_count, query).await;
+            count_confirmations(assignments.len(), required_count, count_racks, query).await;
         if stored_count == required_count {
             return Ok(());
         }
@@ -143,11 +145,12 @@ pub async fn wait_for_replicas(
     }
 }
 
-/// Returns the number of nodes, up to `required_count`, for which `query` returns true. It repeats the
+/// Returns the number of racks, up to `required_count`, in which `query` returns true. It repeats the
 /// others' queries while any node has yet to answer, so that a silent node delays no confirmation.
 async fn count_confirmations<F: Future<Output = bool>>(
     node_count: usize,
     required_count: usize,
+    count_racks: impl Fn(&[usize]) -> usize,
     query: impl Fn(usize) -> F,
 ) -> usize {
     let (query, answer_count) = (&query, &AtomicUsize::new(0));
@@ -158,15 +161,21 @@ async fn count_confirmations<F: Future<Output = bool>>(
             sleep(MIN_RETRY_DELAY).await;
             is_confirmed = query(index).await;
         }
-        is_confirmed
+        is_confirmed.then_some(index)
     });
-    let confirmations =
-        FuturesUnordered::from_iter(polls).filter(|&is_confirmed| ready(is_confirmed));
-    confirmations.take(required_count).count().await
+    let (mut polls, mut confirmed_indexes) = (FuturesUnordered::from_iter(polls), Vec::new());
+    while count_racks(&confirmed_indexes) < required_count
+        && let Some(index) = polls.next().await
+    {
+        confirmed_indexes.extend(index);
+    }
+    count_racks(&confirmed_indexes)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{collections::BTreeSet, future::ready};
+
     use super::*;
 
     #[tokio::test]
@@ -178,8 +187,17 @@ mod tests {
                 None => std::future::pending().await,
             }
         };
-        let result = tokio::time::timeout(STORE_TIMEOUT, count_confirmations(3, 2, query)).await;
+        let result =
+            tokio::time::timeout(STORE_TIMEOUT, count_confirmations(3, 2, <[_]>::len, query)).await;
         assert_eq!(result, Ok(2), "the confirmations wait for the silent node");
-        assert_eq!(count_confirmations(3, 2, |index| ready(index == 0)).await, 1);
+        assert_eq!(count_confirmations(3, 2, <[_]>::len, |index| ready(index == 0)).await, 1);
+    }
+
+    #[tokio::test]
+    async fn confirmations_of_one_rack_count_once() {
+        let count_racks =
+            |indexes: &[usize]| BTreeSet::from_iter(indexes.iter().map(|it| it / 2)).len();
+        assert_eq!(count_confirmations(4, 2, count_racks, |index| ready(index < 2)).await, 1);
+        assert_eq!(count_confirmations(4, 2, count_racks, |index| ready(index < 3)).await, 2);
     }
 }
