@@ -621,6 +621,9 @@ impl Coordinator {
                 }
             }
         }
+        if self.membership.is_changing() {
+            self.takeover.forget_final_entries();
+        }
         self.finish_draining();
         self.write_record();
         self.io.set_state(self.derive_io_state());

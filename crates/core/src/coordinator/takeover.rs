@@ -157,6 +157,11 @@ impl Takeover {
         self.final_position.prepare_entries(volume);
     }
 
+    /// A proposal replaces the members' entries, perhaps before this owner has seen their confirmations.
+    pub fn forget_final_entries(&mut self) {
+        self.final_position.forget_entries();
+    }
+
     /// Returns the value that `VolumeRecord::get_max_takeover_sequence` should have.
     fn compute_max_sequence(&self, volume: &OwnedVolume) -> Option<Sequence> {
         let stored_sequence = volume.record.get_stored().get_max_takeover_sequence();

@@ -522,8 +522,17 @@ impl Run {
             oracle.get_record().get_head_id() != head.id
                 && head.members.iter().filter(has_history).count() < required_count
         });
+        // A member in its resync is no intact replica, which matters once another one has lost its data.
+        let is_whole = |&node: &usize| {
+            cluster.get_replica(node, volume).is_some_and(|it| it.summary.resync_epoch.is_none())
+        };
+        let member_count =
+            oracle.get_record().membership.head.as_ref().map_or(0, |it| it.members.len());
+        let has_lost_source = oracle.iterate_intact_members().count() < member_count
+            && oracle.iterate_intact_members().filter(is_whole).count() < required_count;
         (!is_available || record.membership.assignments.is_empty())
             && (!oracle.has_provable_head()
+                || has_lost_source
                 || is_blocked_by_quarantine
                 || self.lacks_intact_histories(volume)
                 || self.is_acked_position_from_lost_history(volume)

@@ -4,8 +4,7 @@ use mirrorvol_core::{
     coordinator::IoReply,
     counter::Sequence,
     message::{OwnerReply, OwnerRequest, Reply},
-    rebuild::RebuildRefusal,
-    record::{Availability, ReplicaState, VolumeRecord},
+    record::{Availability, ReplicaState},
 };
 use mirrorvol_sim::{
     cluster::{Channel, Message, Process},
@@ -15,6 +14,7 @@ use mirrorvol_sim::{
 };
 
 use crate::{
+    lost_final_position_scenarios::rebuild_record,
     protocol_scenarios::is_copy_report,
     script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation, get_owner_request},
     waiver_scenarios::waive_node,
@@ -166,19 +166,9 @@ fn rebuild_keeps_the_position_that_was_read() {
     script.crash_writer();
     script.cut_power(&[A]);
     script.start_nodes(&[A, B, C]);
-    rebuild_record(&mut script);
+    rebuild_record(&mut script, &[]);
     script.attach_writer();
     script.assert_converged(&[(BLOCKS[0], served_stamp)]);
-}
-
-fn rebuild_record(script: &mut Script) {
-    let cluster = &mut script.simulation.cluster;
-    if let Err(RebuildRefusal::UnfencedOwner { epoch }) = cluster.derive_record(&[]) {
-        cluster.send_fences(7, epoch);
-        script.run_for(SECOND);
-    }
-    let rebuilt = script.simulation.cluster.derive_record(&[]).unwrap();
-    script.update_record(|record| *record = VolumeRecord { version: record.version, ..rebuilt });
 }
 
 /// The new owner has enough followers, so it makes no position final, and holds the reply until its commit.
@@ -205,6 +195,31 @@ fn read_that_waits_for_the_first_commit_includes_the_write_of_a_late_member() {
         assert!(matches!(reply, Some(Ok(IoReply::Data(_)))), "{reply:?}");
         script.assert_converged(&[(BLOCKS[0], late_stamp)]);
     }
+}
+
+#[test]
+fn read_is_served_after_an_abandoned_proposal_has_replaced_an_unconfirmed_entry() {
+    let (mut script, [served_stamp, _]) = crash_with_late_write(2);
+    script.run_for(SECOND);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.submit_operation(script.host, Operation::from_block(OperationKind::Read, BLOCKS[1]));
+    script.start_nodes(&[B]);
+    script.wait_until("B to follow", |script| {
+        script.get_replica(B).fence == script.get_replica(A).fence
+    });
+    script.run_for(SECOND / 100);
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[B]), Some(OwnerRequest::Prepare(_)))
+    });
+    script.wait_until("the proposal", |script| {
+        script.get_summary(A).prepared.as_ref().is_some_and(|entry| entry.members.len() == 2)
+    });
+    script.run_for(SECOND / 100);
+    script.cut_power(&[B]);
+    script.release_messages();
+    assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp), "the read waits for ever");
 }
 
 /// B and C have prepared a generation after the late write, which their owner could not commit. Returns
@@ -357,7 +372,7 @@ fn inherited_write_that_was_read_outlasts_a_takeover_or_a_rebuild() {
         assert_eq!(script.read_block(BLOCKS[0]), Some(stamp));
         script.crash_writer();
         if is_rebuilt {
-            rebuild_record(&mut script);
+            rebuild_record(&mut script, &[]);
         } else {
             script.cut_power(&[B, C]);
             script.attach_writer();

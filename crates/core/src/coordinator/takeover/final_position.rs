@@ -41,6 +41,10 @@ fn iterate_holders(volume: &OwnedVolume) -> impl Iterator<Item = usize> {
 }
 
 impl FinalPosition {
+    pub fn forget_entries(&mut self) {
+        self.entries.clear();
+    }
+
     pub fn prepare_entries(&mut self, volume: &mut OwnedVolume) {
         if !self.is_final {
             return;
@@ -51,10 +55,8 @@ impl FinalPosition {
             let Some(open) = index.and_then(|it| volume.sessions[it].get_open()) else {
                 return false;
             };
-            let was_prepared = entry.is_prepared;
             entry.is_prepared = open.prepared_id == Some(entry.id);
-            // An abandoned proposal may have replaced it.
-            entry.start_sequence == start_sequence && (entry.is_prepared || !was_prepared)
+            entry.start_sequence == start_sequence
         });
         if self.entries.iter().any(|entry| entry.is_prepared) {
             self.prepared_sequence = Some(start_sequence);
