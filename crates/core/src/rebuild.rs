@@ -172,7 +172,7 @@ pub fn rebuild_record(input: &RebuildInput) -> Result<VolumeRecord, RebuildRefus
     let has_given_up_replicas = if is_selected {
         has_lost_nodes || has_live_alternative(input, head, &heads, &rebuilt)
     } else {
-        has_lost_nodes && !rebuilt.has_running_members(input.replicas)
+        has_lost_nodes && may_lose_list(input, head) && !rebuilt.has_running_members(input.replicas)
     };
     rebuilt.rebuild_settings(input.replicas);
     rebuilt.rebuild_attachments(input.replicas, has_given_up_replicas);
@@ -186,6 +186,19 @@ fn may_lose_writes(input: &RebuildInput, head: Candidate) -> bool {
     let mut nodes = list_involved_nodes(input, head);
     nodes.extend(input.replicas.iter().map(|details| details.member.node.clone()));
     !(&nodes - &intact_members).is_disjoint(input.lost_nodes)
+}
+
+/// Like `may_lose_writes`. A member of a restored record's earlier head has left the volume since, unless
+/// the replicas show otherwise, so it counts no more than without that record.
+fn may_lose_list(input: &RebuildInput, head: Candidate) -> bool {
+    let mut record = input.record.cloned();
+    if let Some(Membership { head: Some(recorded), assignments, .. }) =
+        record.as_mut().map(|record| &mut record.membership)
+        && head.descends_from(recorded)
+    {
+        assignments.retain(|assignment| recorded.find_member(&assignment.node).is_none());
+    }
+    may_lose_writes(&RebuildInput { record: record.as_ref(), ..*input }, head)
 }
 
 /// Returns the last write of each remaining intact holder of `head`, if it follows `acked_sequence`.

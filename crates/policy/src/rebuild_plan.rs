@@ -427,8 +427,17 @@ fn describe_rebuild(
         format!("rebuilt at generation {number}, epoch {}", rebuilt.membership.epoch);
     if has_given_up_writes(rebuilt) {
         description += "; other histories and writes that only its lost nodes hold are given up";
-        if rebuilt.attachments.is_empty() {
-            description += ", and its attachments have ended";
+        let entries =
+            find_newest_label(replicas).into_iter().flat_map(|it| &it.attachments.entries);
+        let ended =
+            Vec::from_iter(entries.map(|entry| format!("{} on {}", entry.id, entry.gateway)));
+        if rebuilt.attachments.is_empty() && !ended.is_empty() {
+            description += &format!(
+                ", and its attachments have ended ({}): stop their guests, and run `mirrorvol volume \
+                 attach {} --id ID` for each that is still needed",
+                ended.join(", "),
+                rebuilt.name
+            );
         }
     }
     if is_head_quarantined(rebuilt, replicas) {

@@ -377,6 +377,53 @@ fn lost_node_ends_the_attachments_of_a_volume_whose_writes_it_gives_up() {
     cluster.assert_refused(&[&REBUILD[..], &["--lost-node=ndoe-a"]].concat(), "--lost-node ndoe-a");
     let options = ["--lost-node", NODE_B, "--lost-node", NODE_C];
     let report = cluster.run(&[&REBUILD[..], &options].concat());
-    assert!(report.contains("its attachments have ended"), "{report}");
+    assert!(report.contains(&format!("its attachments have ended ({}", writer.id)), "{report}");
     assert_eq!(cluster.get_status(VOLUME).attachments, []);
+}
+
+/// Drains, removes and stops a node of the attached volume. Returns that node and an earlier backup.
+fn start_with_retired_node() -> (TestCluster, String, String) {
+    let cluster = TestCluster::start(Topology { racks: 4, ..Topology::default() });
+    cluster.create_volume(VOLUME, MIB);
+    cluster.create_attachment(VOLUME, "gateway-0", &[]);
+    let node = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas[0].node.to_string();
+    let backup = back_up_etcd(&cluster, "etcd-0");
+    cluster.run(&["node", "drain", &node, "--wait"]);
+    cluster.stop(&[&node]);
+    cluster.run(&["node", "remove", &node, "--yes"]);
+    (cluster, node, backup)
+}
+
+/// Replaces etcd's data, and restarts the three members of the volume.
+fn restart_with_replaced_etcd(cluster: &TestCluster, backup: Option<&str>) {
+    let replicas = cluster.wait_for_state(VOLUME, VolumeState::Healthy).replicas;
+    let mut members = Vec::from_iter(replicas.iter().map(|replica| replica.node.as_str()));
+    members.sort();
+    cluster.stop(&members);
+    replace_etcd(cluster, backup);
+    cluster.start_processes(&members);
+    wait_for_live_nodes(cluster, &members);
+}
+
+#[test]
+fn node_that_was_retired_after_the_backup_ends_no_attachment() {
+    let (cluster, node, backup) = start_with_retired_node();
+    restart_with_replaced_etcd(&cluster, Some(&backup));
+    let command = [&REBUILD_RESTORED[..], &["--lost-node", &node]].concat();
+    let report = wait_until("the rebuild succeeds", || cluster.run_command(&command));
+    assert_eq!(cluster.get_status(VOLUME).attachments.len(), 1, "{report}");
+}
+
+/// Known issue: journal/bugs/rebuild-waits-for-retired-nodes.md.
+#[test]
+#[should_panic(expected = "the rebuild waits for a retired node")]
+fn rebuild_needs_no_retired_node() {
+    let (cluster, node, _) = start_with_retired_node();
+    restart_with_replaced_etcd(&cluster, None);
+    let review = [&REBUILD[..2], &["--lost-node", &node]].concat();
+    wait_until("all other nodes answer", || {
+        let output = cluster.build_command(&review).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("0 refused").then_some(()).ok_or(output)
+    });
+    assert!(cluster.run_command(&REBUILD).is_ok(), "the rebuild waits for a retired node");
 }
