@@ -11,19 +11,28 @@
   Each worker now has its own binding, which lasts while the forwarder runs, and passes to a later worker once it has exited. A process counts as a worker only if it holds an accepted connection, so a program that is started for each connection counts too, and a process pool does not.
   The tests are `guest_that_started_beside_another_client_of_its_forwarder_is_fenced_on_a_plain_name`, `guest_behind_a_program_for_each_connection_is_fenced_on_a_plain_name`, `later_job_of_a_forking_program_opens_a_plain_name_after_a_detach` and `worker_inherits_first_a_lost_attachment_and_then_that_of_the_writer`.
 - **Wrong guess:** That nothing distinguishes a pool's worker from a forwarder's. Their descriptors do.
-- **Cost:** `/proc` hides the descriptors of another user's process. There only `socat` is recognized, by its name: refusing every forking program would break those that follow the manual, which has always ruled out forwarders on a plain name.
+- **Fourth fix:** A forwarder that was restarted, or that belonged to another user and was not `socat`, still let its guest write after a detach.
+  On a volume's name, all recognized forwarders now have the host's first process as their parent, so a binding outlasts them. Common forwarders are recognized by name, also if they do not fork.
+  A forked copy whose descriptors are hidden counts as a worker while its parent runs. A binding that has lost the volume also passes from a worker that still runs, as the session of a broken tunnel does.
+  The tests are `guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name`, `guest_whose_former_worker_still_runs_is_fenced_on_a_plain_name` and `forked_worker_with_hidden_descriptors_counts_as_that_of_a_forwarder`.
+- **Wrong guess:** That a restarted forwarder must be served because a new guest could be behind it. That guest can use an attachment, so the refusal costs only availability.
+- **Cost:** After a forwarded client has lost a volume, that name is refused to all forwarders until the host restarts. Another user's process pool is refused until its own restart, if a worker that omitted `NBD_CMD_DISC` has lost the volume.
   A forking server that opens a volume while it holds a client's connection counts as a forwarder.
 
 Two expected failures remain. In each pair of runs, the gateway sees the same processes and the same bytes.
 
 | test | the run that must be refused | the run that must be served |
 | --- | --- | --- |
-| `guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name` | A detached guest reconnects through a restarted forwarder, and resends a write | That guest is stopped, the forwarder is restarted, and a new guest writes |
-| `worker_of_a_new_guest_opens_a_plain_name_after_the_detach_of_its_sibling` | A detached guest reconnects through the same forwarder | A new guest connects through it. It is refused too |
+| `guest_behind_a_restarted_unrecognized_forwarder_is_fenced_on_a_plain_name` | A detached guest reconnects through a restarted program that relays its bytes, and resends a write | A detached program is restarted, and writes by itself |
+| `worker_of_a_new_guest_opens_a_plain_name_after_the_detach_of_its_sibling` | A detached guest reconnects through a forwarder | A new guest connects through it. It is refused too |
+
+A refusal of both runs in the first row would make every detach final for all programs of the host, and so end the plain names.
 
 | option | problem |
 | --- | --- |
 | Pass an exited process's id to the host's next one | Every killed QEMU would keep its attachment, and after a detach no process of that host could open the name |
 | Bind the forwarder's listening address | A QEMU with a monitor has one too, and `ssh -L` has only port 22. Nothing would end that binding |
 | Follow the accepted connection to its peer | The guest of a forwarder is usually on another host |
+| Refuse every recognized forwarder at once | It would also cover the host's restart, but version 0.2.0 allowed `ssh -L`, and a guest that never loses its volume is safe |
+| Ask whether a hidden worker's user owns an accepted connection | Root always does, and `/proc` shows no owner of a Unix socket |
 | Recognize QEMU by its cookies | Only releases before 8.1 derive them from an address in their process |

@@ -1,7 +1,7 @@
-//! Recognizes a process that a forwarder has started for one connection of its guest.
+//! Recognizes a process that forwards the connection of a guest, whose requests outlast its exit.
 //!
-//! Such a worker holds a socket that a listener has accepted. A worker of any other forking program
-//! is the client itself, so its exit ends its requests.
+//! A forwarder's worker holds a socket that a listener has accepted. A worker of any other forking
+//! program is the client itself, so its exit ends its requests.
 
 use std::{collections::HashSet, iter::successors};
 
@@ -11,9 +11,38 @@ use procfs::{
     process::{FDTarget, Process, Stat, StatFlags},
 };
 
-/// The only forwarder that is recognized if `/proc` hides its descriptors, as it does another user's.
-const KNOWN_FORWARDER: &str = "socat";
+use crate::process::UNKNOWN_START_TICKS;
+
+/// These count whether or not they fork, and whether or not `/proc` shows their descriptors. The kernel
+/// truncates a name to 15 bytes.
+const KNOWN_FORWARDERS: [&str; 13] = [
+    "dropbear",
+    "haproxy",
+    "nc",
+    "nc.openbsd",
+    "ncat",
+    "netcat",
+    "nginx",
+    "socat",
+    "ssh",
+    "sshd",
+    "sshd-session",
+    "stunnel",
+    "systemd-socket-",
+];
+/// Stands for every forwarder of the host. It runs until the host restarts.
+const INIT_PROCESS: (i32, u64) = (1, UNKNOWN_START_TICKS);
 const MAX_FORK_DEPTH: usize = 8;
+
+struct Forwarder {
+    root: Stat,
+    /// Otherwise `/proc` hides its descriptors, as it does another user's, and it may be a process pool.
+    is_proven: bool,
+}
+
+fn has_forwarder_name(process: &Stat) -> bool {
+    KNOWN_FORWARDERS.contains(&process.comm.as_str())
+}
 
 /// A daemon starts its own session.
 fn find_session_parent(child: &Stat) -> Option<Stat> {
@@ -67,31 +96,101 @@ fn list_socket_inodes(process: &Process) -> ProcResult<Vec<u64>> {
 }
 
 /// Returns the forwarder of which `worker` is a forked copy.
-fn find_forking_forwarder(worker: &Stat) -> Option<Stat> {
+fn find_forking_forwarder(worker: &Stat) -> Option<Forwarder> {
     let ancestors = successors(find_forking_parent(worker), find_forking_parent);
     let root = ancestors.take(MAX_FORK_DEPTH).last()?;
     let check_sockets = |it| has_accepted_socket(&it, list_socket_inodes(&it)?, &root);
-    let is_forwarding = match Process::new(worker.pid).and_then(check_sockets) {
-        Err(ProcError::PermissionDenied(_)) => worker.comm == KNOWN_FORWARDER,
-        result => result.unwrap_or(true),
+    let is_proven = match Process::new(worker.pid).and_then(check_sockets) {
+        _ if has_forwarder_name(worker) => true,
+        Ok(has_socket) => has_socket.then_some(true)?,
+        Err(_) => false,
     };
-    is_forwarding.then_some(root)
+    Some(Forwarder { root, is_proven })
 }
 
 /// Returns the forwarder that has started `client`, as a copy of itself or as a program whose standard
 /// input is the connection.
-pub fn find_forwarder(process: &Process, client: &Stat) -> Option<Stat> {
+fn find_forwarder(process: &Process, client: &Stat) -> Option<Forwarder> {
     find_forking_forwarder(client).or_else(|| {
         let input = process.fd_from_fd(0).map(|it| get_socket_inode(it.target));
         if matches!(input, Ok(None) | Err(ProcError::NotFound(_))) {
             return None;
         }
         let parent = find_session_parent(client)?;
-        // A shell may be between the forked copy and the program.
-        let forking_forwarder = find_forking_forwarder(&parent)
-            .or_else(|| find_forking_forwarder(&find_session_parent(&parent)?));
+        // A shell may be between the forked copy and the program. A subshell is a forked copy too.
+        let find_proven = |worker: &Stat| find_forking_forwarder(worker).filter(|it| it.is_proven);
+        let forking_forwarder =
+            find_proven(&parent).or_else(|| find_proven(&find_session_parent(&parent)?));
         forking_forwarder.or_else(|| {
-            has_accepted_socket(process, vec![input.ok()??], &parent).ok()?.then_some(parent)
+            let has_socket = has_accepted_socket(process, vec![input.ok()??], &parent).ok()?;
+            has_socket.then_some(Forwarder { root: parent, is_proven: true })
         })
     })
+}
+
+/// Returns the `ProcessIdentity::parent` under which the workers of one forwarder are siblings.
+pub fn find_own_parent(process: &Process, client: &Stat) -> Option<(i32, u64)> {
+    find_forwarder(process, client).map(|Forwarder { root, .. }| (root.pid, root.starttime))
+}
+
+/// Like `find_own_parent`, and all proven forwarders of the host are siblings. So a binding outlasts
+/// the restart of its forwarder, as the guest does.
+pub fn find_shared_parent(process: &Process, client: &Stat) -> Option<(i32, u64)> {
+    match find_forwarder(process, client) {
+        Some(Forwarder { root, is_proven: false }) => Some((root.pid, root.starttime)),
+        Some(_) => Some(INIT_PROCESS),
+        None => has_forwarder_name(client).then_some(INIT_PROCESS),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader},
+        process::{Command, Stdio},
+    };
+
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+    use super::*;
+
+    /// Returns the pid of a program, and the shared parent of its forked worker, which has no socket.
+    fn inspect_forked_worker(name: &str, is_hidden: bool) -> (i32, Option<i32>) {
+        const SCRIPT: &str = "
+import ctypes, os, sys
+
+PR_SET_DUMPABLE, PR_SET_NAME = 4, 15
+prctl = ctypes.CDLL(None).prctl
+prctl(PR_SET_NAME, sys.argv[1].encode())
+prctl(PR_SET_DUMPABLE, int(sys.argv[2] == 'false'))
+if os.fork() == 0:
+    print(os.getpid(), flush=True)
+sys.stdin.read()
+";
+        let mut command = Command::new("python3");
+        command.args(["-c", SCRIPT, name, &is_hidden.to_string()]);
+        let mut program = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(program.stdout.take().unwrap()).lines().next();
+        let worker = Process::new(line.unwrap().unwrap().parse().unwrap()).unwrap();
+        let find_parent = move || {
+            // The capabilities are those of this thread. Without them, root cannot inspect every process.
+            let mut sets = capabilities(None).unwrap();
+            if is_hidden {
+                sets.effective = CapabilitySet::empty();
+            }
+            set_capabilities(None, sets).unwrap();
+            find_shared_parent(&worker, &worker.stat().unwrap())
+        };
+        let parent = std::thread::spawn(find_parent).join().unwrap();
+        program.wait().unwrap();
+        (program.id() as i32, parent.map(|(pid, _)| pid))
+    }
+
+    #[test]
+    fn forked_worker_with_hidden_descriptors_counts_as_that_of_a_forwarder() {
+        assert_eq!(inspect_forked_worker("program", false).1, None);
+        let (program_pid, parent_pid) = inspect_forked_worker("program", true);
+        assert_eq!(parent_pid, Some(program_pid));
+        assert_eq!(inspect_forked_worker("sshd", true).1, Some(INIT_PROCESS.0));
+    }
 }

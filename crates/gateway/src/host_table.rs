@@ -220,7 +220,7 @@ mod tests {
     use crate::process::identify_process;
 
     async fn build_binding(gateway: &str) -> Binding {
-        let process = identify_process(std::process::id() as i32).await.unwrap();
+        let process = identify_process(std::process::id() as i32, |_, _| None).await.unwrap();
         Binding {
             process,
             id: AttachmentId(7),

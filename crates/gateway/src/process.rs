@@ -3,7 +3,7 @@
 use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{
     ProcError, ProcResult,
-    process::{Process, Task},
+    process::{Process, Stat, Task},
     sys::kernel::random,
 };
 use rustix::{
@@ -12,20 +12,22 @@ use rustix::{
 };
 use tokio::task::spawn_blocking;
 
-use crate::forwarder::find_forwarder;
+use crate::forwarder::find_own_parent;
 
 /// The `start_ticks` of a process that `/proc` does not show.
-const UNKNOWN_START_TICKS: u64 = 0;
+pub const UNKNOWN_START_TICKS: u64 = 0;
 
-/// Returns `None` if no running process has `pid`. Only `finds_forwarder` sets the `parent`.
-fn read_identity(pid: i32, finds_forwarder: bool) -> ProcResult<Option<ProcessIdentity>> {
+/// Returns the `ProcessIdentity::parent` of a client.
+pub type FindParent = fn(&Process, &Stat) -> Option<(i32, u64)>;
+
+/// Returns `None` if no running process has `pid`.
+fn read_identity(pid: i32, find_parent: FindParent) -> ProcResult<Option<ProcessIdentity>> {
     let boot_id = random::boot_id()?;
     match Process::new(pid).and_then(|process| Ok((process.stat()?, process))) {
         // A main thread that has exited shows as a zombie while other threads still run.
         Ok((stat, _)) if stat.state == 'Z' && stat.num_threads <= 1 => Ok(None),
         Ok((stat, process)) => {
-            let forwarder = finds_forwarder.then(|| find_forwarder(&process, &stat)).flatten();
-            let parent = forwarder.map(|it| (it.pid, it.starttime));
+            let parent = find_parent(&process, &stat);
             Ok(Some(ProcessIdentity { boot_id, pid, start_ticks: stat.starttime, parent }))
         }
         Err(ProcError::NotFound(_)) => Ok(None),
@@ -33,8 +35,11 @@ fn read_identity(pid: i32, finds_forwarder: bool) -> ProcResult<Option<ProcessId
     }
 }
 
-pub async fn identify_process(pid: i32) -> Result<ProcessIdentity, String> {
-    let result = spawn_blocking(move || read_identity(pid, true)).await;
+pub async fn identify_process(
+    pid: i32,
+    find_parent: FindParent,
+) -> Result<ProcessIdentity, String> {
+    let result = spawn_blocking(move || read_identity(pid, find_parent)).await;
     match result.map_err(|error| error.to_string())? {
         Ok(Some(identity)) => Ok(identity),
         Ok(None) => Err(format!("/proc has no process with the client's pid {pid}")),
@@ -50,7 +55,7 @@ pub async fn identify_peer(pid: i32) -> Result<ProcessIdentity, String> {
             "it is outside the gateway's PID namespace; run the gateway in the host's".into()
         );
     }
-    let identify = move || match read_identity(pid, true) {
+    let identify = move || match read_identity(pid, find_own_parent) {
         Ok(Some(identity)) => Ok(identity),
         Ok(None) | Err(ProcError::PermissionDenied(_)) => random::boot_id().map(|boot_id| {
             ProcessIdentity { boot_id, pid, start_ticks: UNKNOWN_START_TICKS, parent: None }
@@ -68,7 +73,7 @@ fn has_exited(process: &ProcessIdentity) -> bool {
             || Pid::from_raw(process.pid)
                 .is_none_or(|pid| test_kill_process(pid) == Err(Errno::SRCH));
     }
-    read_identity(process.pid, false)
+    read_identity(process.pid, |_, _| None)
         .is_ok_and(|present| present.is_none_or(|it| !it.is_same_process(process)))
 }
 

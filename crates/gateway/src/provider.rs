@@ -32,7 +32,8 @@ use crate::{
     connection::{Connection, Transport},
     daemon::Gateway,
     export::{GatewayExport, VolumeExport},
-    process::{identify_peer, identify_process},
+    forwarder::{find_own_parent, find_shared_parent},
+    process::{FindParent, identify_peer, identify_process},
     quota::{ConnectionQuota, VolumeCharge},
     refusal::{
         describe_missing_tcp_export, describe_missing_volume, describe_outage, describe_refusal,
@@ -186,7 +187,7 @@ impl VolumeProvider {
         Ok(Some(found))
     }
 
-    fn get_peer_pid(&self) -> i32 {
+    pub fn get_peer_pid(&self) -> i32 {
         match self.peer {
             ConnectionSource::Process(Some(pid)) => pid,
             ConnectionSource::Process(None) | ConnectionSource::Address(_) => 0,
@@ -194,8 +195,12 @@ impl VolumeProvider {
     }
 
     /// Identifies a client that opens `volume`, or one of its snapshots, by the plain name.
-    async fn identify_process(&self, volume: &Name) -> Result<ProcessIdentity, Refusal> {
-        identify_process(self.get_peer_pid()).await.map_err(|cause| {
+    async fn identify_process(
+        &self,
+        volume: &Name,
+        find_parent: FindParent,
+    ) -> Result<ProcessIdentity, Refusal> {
+        identify_process(self.get_peer_pid(), find_parent).await.map_err(|cause| {
             let next_step =
                 format!("run `mirrorvol volume attach {volume} --gateway {}`", self.gateway.name);
             describe_refusal(volume, format!("cannot identify the client: {cause}; {next_step}"))
@@ -207,7 +212,7 @@ impl VolumeProvider {
         Selection { volume, attached, .. }: &Selection,
     ) -> Result<Client, Refusal> {
         let Some(attachment) = attached.as_ref().map(|export| &export.attachment) else {
-            return Ok(Client::ByName(self.identify_process(volume).await?));
+            return Ok(Client::ByName(self.identify_process(volume, find_shared_parent).await?));
         };
         let scope = if self.transport.is_unix_socket() && attachment.is_writer() {
             WriterScope::Process(identify_peer(self.get_peer_pid()).await.map_err(|cause| {
@@ -244,7 +249,7 @@ impl VolumeProvider {
         // An attachment reaches only one snapshot, so it needs no binding.
         let process = match selection.attached {
             Some(_) => None,
-            None => Some(self.identify_process(&selection.volume).await?),
+            None => Some(self.identify_process(&selection.volume, find_own_parent).await?),
         };
         let parent =
             process.as_ref().filter(|it| it.parent.is_some()).map(ProcessIdentity::get_client);

@@ -47,8 +47,8 @@ pub fn explain_refusal(name: &Name, gateway: &Name, refusal: &attachment::Refusa
         MissingVolume => return describe_missing_volume(name),
         Unavailable(availability) => format!("{}; {status}", describe_availability(availability)),
         Fenced => format!(
-            "{refusal}; restart it (behind a forwarder: stop the former guest, then restart the \
-             forwarder), or {attach} and use that URI"
+            "{refusal}; restart it, or {attach} and use that URI (behind a forwarder, only the \
+             latter helps)"
         ),
         Detached => format!("{refusal}; {attach}, and start a new client on its URI"),
         InUse(_) => format!("{refusal}; run `mirrorvol volume detach {name}`, or {takeover}"),

@@ -228,6 +228,10 @@ enum Worker {
     Program,
     /// A copy starts that program, as with the `EXEC` address of `socat`.
     ProgramOfForkedCopy,
+    /// The forwarder itself serves one connection at a time.
+    Parent,
+    /// The same, and the process has the name `sshd`.
+    NamedParent,
 }
 
 /// Forwards each connection to a Unix socket in a new process, as `socat` does with `fork`.
@@ -235,7 +239,7 @@ struct ForkingForwarder(Child);
 
 impl ForkingForwarder {
     const SCRIPT: &str = "
-import os, socketserver, subprocess, sys, time
+import os, pathlib, socketserver, subprocess, sys, time
 
 RELAY = '''
 import contextlib, select, socket, sys
@@ -252,6 +256,7 @@ PROGRAM = [sys.executable, '-c', f'import socket; guest, path = socket.socket(fi
 class Handler(socketserver.BaseRequestHandler):
     def handle(self):
         if sys.argv[3] == 'Program':
+            print(flush=True)
             os.dup2(self.request.fileno(), 0)
             os.execv(PROGRAM[0], PROGRAM)
         elif sys.argv[3] == 'ProgramOfForkedCopy':
@@ -269,7 +274,10 @@ class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
     pass
 
 parent_pid = os.getpid()
-server = Server(sys.argv[1], Handler)
+if sys.argv[3] == 'NamedParent':
+    pathlib.Path('/proc/self/comm').write_text('sshd')
+server_type = socketserver.UnixStreamServer if sys.argv[3].endswith('Parent') else Server
+server = server_type(sys.argv[1], Handler)
 print(flush=True)
 server.serve_forever()
 ";
@@ -318,6 +326,13 @@ fn replace_forwarded_guest(cluster: &TestCluster, uri: &NbdUri) -> (Guest, Forki
     (former, forwarder)
 }
 
+fn start_forwarded_guest(cluster: &TestCluster, worker: Worker) -> (Guest, ForkingForwarder) {
+    let listen_path = cluster.get_scratch_path("forwarder.sock");
+    let target = cluster.get_uri("gateway-0", "vm");
+    let forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, worker);
+    (Guest::start(&NbdUri::from_socket(listen_path, "vm")), forwarder)
+}
+
 fn replace_interrupted_guest(cluster: &TestCluster, former: &Guest) {
     former.write_block(1);
     cluster.stop(&["gateway-0"]);
@@ -356,10 +371,7 @@ fn assert_forwarded_guest_is_fenced(cluster: &TestCluster, former: &Guest) {
 fn guest_behind_a_program_for_each_connection_is_fenced_on_a_plain_name() {
     for worker in [Worker::Program, Worker::ProgramOfForkedCopy] {
         let cluster = TestCluster::start_for_guests();
-        let listen_path = cluster.get_scratch_path("forwarder.sock");
-        let target = cluster.get_uri("gateway-0", "vm");
-        let _forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, worker);
-        let former = Guest::start(&NbdUri::from_socket(listen_path, "vm"));
+        let (former, _forwarder) = start_forwarded_guest(&cluster, worker);
         replace_interrupted_guest(&cluster, &former);
         assert_forwarded_guest_is_fenced(&cluster, &former);
     }
@@ -404,19 +416,45 @@ fn guest_behind_a_forking_forwarder_is_fenced_on_a_plain_name() {
     assert_forwarded_guest_is_fenced(&cluster, &former);
 }
 
+#[test]
+fn guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name() {
+    for worker in [Worker::Copy, Worker::Program, Worker::NamedParent] {
+        let cluster = TestCluster::start_for_guests();
+        let (former, forwarder) = start_forwarded_guest(&cluster, worker);
+        replace_interrupted_guest(&cluster, &former);
+        drop(forwarder);
+        let listen_path = cluster.get_scratch_path("forwarder.sock");
+        fs::remove_file(&listen_path).unwrap();
+        let target = cluster.get_uri("gateway-0", "vm");
+        let forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, worker);
+        forwarder.wait_for_next_connection();
+        former.assert_request_waits();
+        Guest::start(&target).verify_block(3);
+    }
+}
+
 /// Known issue: such a process looks exactly like a guest that was restarted.
 #[test]
 #[should_panic(expected = "the former guest has written")]
-fn guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name() {
+fn guest_behind_a_restarted_unrecognized_forwarder_is_fenced_on_a_plain_name() {
     let cluster = TestCluster::start_for_guests();
-    let uri = cluster.get_uri("gateway-0", "vm");
-    let (former, forwarder) = replace_forwarded_guest(&cluster, &uri);
+    let (former, forwarder) = start_forwarded_guest(&cluster, Worker::Parent);
+    replace_interrupted_guest(&cluster, &former);
     drop(forwarder);
     let listen_path = cluster.get_scratch_path("forwarder.sock");
-    std::fs::remove_file(&listen_path).unwrap();
-    let _forwarder = ForkingForwarder::start(&listen_path, &uri);
+    fs::remove_file(&listen_path).unwrap();
+    let target = cluster.get_uri("gateway-0", "vm");
+    let _forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, Worker::Parent);
     let is_written = wait_until("the write has a result", || former.poll_request().ok_or(()));
     assert!(!is_written, "the former guest has written");
+}
+
+#[test]
+fn guest_whose_former_worker_still_runs_is_fenced_on_a_plain_name() {
+    let cluster = TestCluster::start_for_guests();
+    let (former, _forwarder) = start_forwarded_guest(&cluster, Worker::LastingCopy);
+    replace_interrupted_guest(&cluster, &former);
+    assert_forwarded_guest_is_fenced(&cluster, &former);
 }
 
 /// Known issue: such a worker looks exactly like that of the former guest's next connection.

@@ -165,6 +165,8 @@ pub struct Connections {
     pub bindings: Vec<Binding>,
     /// The processes among `bindings` that have exited, while their forwarders run.
     pub exited_workers: Vec<ProcessIdentity>,
+    /// The ids among the `bindings` of the name that the record does not list.
+    lost_ids: BTreeSet<AttachmentId>,
     accepted: BTreeMap<ConnectionId, AcceptedConnection>,
     /// The implicit attachments whose processes have closed their last connections.
     disconnected_ids: BTreeSet<AttachmentId>,
@@ -194,7 +196,10 @@ impl Connections {
     ) -> Option<&Binding> {
         let mut bindings = self.bindings.iter().filter(|it| it.get_socket_id() == socket_id);
         let is_inheritable = |it: &&Binding| {
-            it.process.has_same_parent(process) && self.exited_workers.contains(&it.process)
+            // A worker can outlast its guest's connection, as the session of a broken tunnel does.
+            let is_lost = socket_id.is_none() && self.lost_ids.contains(&it.id);
+            it.process.has_same_parent(process)
+                && (is_lost || self.exited_workers.contains(&it.process))
         };
         let own = bindings.clone().find(|it| it.process.is_same_process(process));
         own.or_else(|| bindings.find(is_inheritable))
@@ -203,6 +208,8 @@ impl Connections {
     /// A new worker may serve the guest of any exited one. So it first inherits a binding that has lost
     /// the volume, and then that of a writer.
     pub fn sort_bindings(&mut self, attachments: &Attachments) {
+        let ids = self.bindings.iter().filter(|it| it.kind == BindingKind::Name).map(|it| it.id);
+        self.lost_ids = ids.filter(|&id| attachments.find_by_id(id).is_none()).collect();
         self.bindings.sort_by_key(|binding| match attachments.find_by_id(binding.id) {
             Some(entry) if binding.kind != BindingKind::FormerSocketWriter => {
                 Some(!entry.is_writer())

@@ -20,7 +20,8 @@ pub struct ProcessIdentity {
     /// Clock ticks between the boot and the start of the process.
     pub start_ticks: u64,
     /// The `pid` and `start_ticks` of the forwarder of which this process is a worker. One such as
-    /// `socat` starts a worker for each connection of the same guest.
+    /// `socat` starts a worker for each connection of the same guest. On a volume's plain name, the
+    /// host's first process stands for all forwarders.
     #[serde(default)]
     pub parent: Option<(i32, u64)>,
 }
