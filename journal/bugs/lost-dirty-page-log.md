@@ -68,11 +68,33 @@ A tester (a model) then found three faults of the first version:
 | One entry for the whole volume, matched by a marker that outlasts the stop | It misses a restore on a clone and the time before format 7, and the entries of dead guests never end |
 | Always set the lowest flag, and delete the entries | Every migration would have the step that can hang |
 
-**What remains** has two expected failures. In each pair of runs, the destination receives the same messages, record and rings.
+## Saved guests, rebuilds and siblings
+
+- **Found by:** A review by a model, and a tester (a model).
+- **Symptom:** A saved guest ran with stale memory if an incoming QEMU had waited elsewhere during the save, or if it was between two drivers. A rebuild of etcd during a migration erased the only evidence. On a shared volume, a guest that was destroyed during its migration left an entry that refused another guest's.
+- **Wrong guess:** That the destination sees the same in a save as in a cancelled migration, and the same in a restore as in a boot. Its messages are equal, but QEMU's process is not: only a receiving one touches its shared memory, and only a restored one has `-incoming`.
+- **Cause:** The marker was omitted on the strength of an entry, so a missing entry admitted the guest.
+- **Fix:**
+  - The marker is always set. The record can only excuse it: the source confirms, while it still logs, that another QEMU receives the memory. A QEMU that connects after that has a later, complete copy.
+  - The source adds an entry to the volume itself. It outlasts the attachment, and blocks an incoming QEMU whose rings have no answer yet.
+  - A source stores its entries again after a rebuild, and removes them when its QEMU exits. A guest that is not the sole writer needs only its marker.
+- **Test:** `memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_a_later_destination`, `guest_that_was_saved_between_two_drivers_is_refused_if_its_log_was_lost`, `guest_whose_driver_started_after_the_loss_of_its_log_is_refused_at_a_later_attachment`, `lost_log_is_refused_although_a_rebuild_has_erased_its_entries`, `migration_is_not_refused_for_the_log_of_another_guest`.
+- **Cost:** A save writes to etcd, and a migration's start has a third write. A QEMU with preallocated memory shows no reception: its guest's requests wait 0.3 s, its migration has the step that can hang, and it cannot migrate twice from one dead gateway.
+  A disk that is added to a migrated QEMU is refused if its volume has such an entry.
+
+| option | problem |
+| --- | --- |
+| Never excuse a marker | Version 0.2.0 promises a migration away from a dead gateway |
+| Let the destination alone record the reception | It may load a file after the source's death, and a second restore would be accepted |
+| Let the rebuild add an entry for each pair of attachments | It misses an undetected restore and `volume attach --id` |
+| Keep the volume's entry forever | It would refuse every later migration of a booting guest |
+
+**What remains.** In each pair of runs, the destination sees the same process, messages, record and rings.
 
 | the stale run | the correct run |
 | --- | --- |
-| A guest is saved while an incoming QEMU waits elsewhere. Its gateway dies. The destination is replaced, and the file is restored there | That guest migrates to the waiting QEMU. Its gateway dies, and the migration is cancelled. The destination is replaced, and the guest migrates again |
-| A guest is saved after its gateway's death and the reset of its device, which discards the marker. It is restored, and its next driver starts | Its host dies during the save, and the guest boots again |
+| A migration's stream is copied to a file, and its gateway dies. The file is restored on a later attachment | That migration is cancelled, and the guest migrates again to that attachment |
+| A guest is saved between two drivers after its gateway's death. It is restored on a volume without the entry, such as a clone | It is saved between two drivers without any fault, and restored there |
 
-A refusal of both would stop every migration away from such a gateway, or the boot after a host's crash.
+A refusal of both would stop every second migration from such a gateway, or every migration of a booting guest.
+The expected failures are `copy_of_a_received_stream_is_refused_at_a_later_destination` and `guest_that_was_saved_between_two_drivers_is_refused_before_format_7`.

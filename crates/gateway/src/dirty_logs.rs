@@ -13,14 +13,19 @@ use mirrorvol_vhost::{Device, LogEvidence, LogState, MigrationDecisions, Migrati
 use mirrorvol_wire::credentials::generate_random_bytes;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::{attached_exports::AttachedExport, daemon::Gateway};
+use crate::{
+    attached_exports::AttachedExport,
+    daemon::Gateway,
+    incoming_qemu::{is_incoming, wait_for_received_memory},
+};
 
-/// A guest's requests wait this long for etcd and for the destination when a migration starts. The
-/// device then uses the marker.
+/// A guest's requests wait this long for etcd when a migration starts. The marker then has to suffice.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// They then wait this long for the destination, whose answer lets a later one accept their marker.
+const DESTINATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long a source gets to answer while its gateway is registered. It exceeds a gateway's lease.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this long, a waiting guest is reported.
@@ -32,6 +37,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct DirtyLogs {
     gateway: Arc<Gateway>,
     attached: Arc<AttachedExport>,
+    front_end_pid: i32,
     /// The newest that the gateway knows. It is `None` for a snapshot.
     record: Option<watch::Receiver<Option<Arc<VolumeRecord>>>>,
     status: watch::Receiver<MigrationStatus>,
@@ -44,12 +50,14 @@ struct Period {
     number: u64,
     nonce: u64,
     destination_ids: Vec<AttachmentId>,
+    /// It has tried to add the entry of the volume itself.
+    has_volume_entry: bool,
     /// The record may have one of its entries.
     has_entries: bool,
     /// The record may lack one of its entries.
     has_failed: bool,
-    /// See `UnreadLog::is_awaited`.
-    is_awaited: bool,
+    /// A record has had its entries, and this connection has removed none since.
+    is_listed: bool,
 }
 
 /// What a destination has learned of its sources.
@@ -67,6 +75,7 @@ impl DirtyLogs {
         gateway: &Arc<Gateway>,
         attached: &Arc<AttachedExport>,
         device: &Device,
+        front_end_pid: i32,
     ) -> Self {
         let volume = gateway.volumes.lock().get(&attached.volume).cloned();
         let record = volume.filter(|_| attached.snapshot.is_none()).map(|it| it.record.subscribe());
@@ -74,6 +83,7 @@ impl DirtyLogs {
         let logs = Self {
             gateway: gateway.clone(),
             attached: attached.clone(),
+            front_end_pid,
             record,
             status,
             decisions,
@@ -145,28 +155,21 @@ impl DirtyLogs {
             *period =
                 Period { number, nonce, has_entries: period.has_entries, ..Period::default() };
         }
-        let deadline = Instant::now() + PERMIT_TIMEOUT;
         let mut evidence = LogEvidence::Marker;
         if let Some(record) = record {
-            let is_sole_writer =
-                self.attached.attachment.is_writer() && !record.attachments.is_shared();
-            let addition = timeout_at(deadline, self.add_entries(record, is_sole_writer, period));
+            let is_listed = record.attachments.has_unread_log(|log| log.nonce == period.nonce);
+            // A rebuild or a restore of etcd has erased them.
+            if std::mem::replace(&mut period.is_listed, is_listed) && !is_listed {
+                (period.destination_ids, period.has_volume_entry) = Default::default();
+            }
+            let is_sole_writer = self.is_sole_writer(record);
+            let addition = timeout(PERMIT_TIMEOUT, self.add_entries(record, period));
             let is_stored = matches!(addition.await, Ok(Ok(())));
             period.has_failed |= !is_stored;
             // Any other guest may be moving to a file, or to a socket that has no entry.
             if is_sole_writer && !period.has_failed && !period.destination_ids.is_empty() {
-                let is_awaited = |record: &Option<Arc<VolumeRecord>>| {
-                    let is_own = |log: &UnreadLog| log.is_awaited && log.nonce == period.nonce;
-                    record.as_ref().is_some_and(|it| it.attachments.has_unread_log(is_own))
-                };
-                let records = self.record.as_mut().expect("it has a record");
-                let deadline = if is_new { deadline } else { Instant::now() };
-                period.is_awaited = period.is_awaited
-                    || matches!(
-                        timeout_at(deadline, records.wait_for(is_awaited)).await,
-                        Ok(Ok(_))
-                    );
-                if period.is_awaited {
+                let duration = if is_new { DESTINATION_TIMEOUT } else { Duration::ZERO };
+                if self.confirm_reception(period.nonce, duration).await {
                     evidence = LogEvidence::Record;
                 }
             }
@@ -175,29 +178,44 @@ impl DirtyLogs {
         self.decisions.send_if_modified(|it| std::mem::replace(&mut it.permit, permit) != permit);
     }
 
-    async fn add_entries(
-        &self,
-        record: &VolumeRecord,
-        is_sole_writer: bool,
-        period: &mut Period,
-    ) -> Result<(), Error> {
+    /// Returns whether a destination receives the memory of the log `nonce` within `duration`.
+    async fn confirm_reception(&mut self, nonce: u64, duration: Duration) -> bool {
+        let is_awaited = |record: &Option<Arc<VolumeRecord>>| {
+            let is_own = |log: &UnreadLog| log.is_awaited && log.nonce == nonce;
+            record.as_ref().is_some_and(|it| it.attachments.has_unread_log(is_own))
+        };
+        let records = self.record.as_mut().expect("it has a record");
+        let record = timeout(duration, records.wait_for(is_awaited)).await;
+        let Some(record) = record.ok().and_then(|it| it.ok()?.clone()) else { return false };
+        if !record.attachments.iter_received_logs().any(|log| log.nonce == nonce) {
+            let update = self.update_attachments(|it| it.mark_log_received(nonce));
+            timeout(PERMIT_TIMEOUT, update).await.ok();
+        }
+        true
+    }
+
+    fn is_sole_writer(&self, record: &VolumeRecord) -> bool {
+        self.attached.attachment.is_writer() && !record.attachments.is_shared()
+    }
+
+    async fn add_entries(&self, record: &VolumeRecord, period: &mut Period) -> Result<(), Error> {
         let (source, nonce) = (&self.attached.attachment, period.nonce);
         let log = UnreadLog { source_id: source.id, nonce, is_queried: false, is_awaited: false };
         let format = self.gateway.metadata.get_active_format();
         let Ok(log) = format.gate_value(Feature::UnreadLogs, log) else { return Ok(()) };
         let mut ids = record.attachments.list_destinations(source);
-        // Its guest may have no marker, and could be restored from a file on this attachment.
-        if is_sole_writer && !ids.is_empty() {
-            ids.push(source.id);
-        }
         ids.retain(|id| !period.destination_ids.contains(id));
-        if ids.is_empty() {
+        let is_first = !std::mem::replace(&mut period.has_volume_entry, true);
+        if ids.is_empty() && !is_first {
             return Ok(());
         }
         period.destination_ids.extend(&ids);
         period.has_entries = true;
-        self.update_attachments(|it| ids.iter().for_each(|&id| it.add_unread_log(id, log.clone())))
-            .await
+        self.update_attachments(|attachments| {
+            attachments.add_volume_log(log.clone());
+            ids.iter().for_each(|&id| attachments.add_unread_log(id, log.clone()));
+        })
+        .await
     }
 
     /// Answers `MigrationStatus::is_stopping`, unless there are entries to remove and etcd is silent.
@@ -225,6 +243,7 @@ impl DirtyLogs {
         record: &VolumeRecord,
         period: &mut Period,
     ) -> Result<(), Error> {
+        let nonce = period.nonce;
         let is_removable = |entry: &UnreadLog| {
             let is_open = self.status.has_changed().is_ok();
             entry.source_id == self.attached.attachment.id
@@ -232,16 +251,23 @@ impl DirtyLogs {
                     LogState::Unknown => false,
                     LogState::Storing(_) | LogState::Unread => is_open && entry.is_queried,
                     // A later connection may have added its own.
-                    LogState::Read => is_open || entry.nonce == period.nonce,
+                    LogState::Read => is_open || entry.nonce == nonce,
                     // A destination that already waits has the memory of an earlier migration.
-                    LogState::Disabled => {
-                        (is_open && !entry.is_queried) || entry.nonce == period.nonce
-                    }
+                    LogState::Disabled => (is_open && !entry.is_queried) || entry.nonce == nonce,
                 }
         };
         let is_due = matches!(log, LogState::Read | LogState::Disabled) && period.has_entries;
-        if is_due || record.attachments.has_unread_log(is_removable) {
-            self.update_attachments(|it| it.remove_unread_logs(is_removable)).await?;
+        // A writer that runs has outdated every saved guest.
+        let mut orphans = record.attachments.list_orphaned_logs();
+        let is_running = log == LogState::Disabled && self.status.has_changed().is_ok();
+        orphans.retain(|_| is_running && self.attached.attachment.is_writer());
+        if is_due || !orphans.is_empty() || record.attachments.has_unread_log(is_removable) {
+            period.is_listed &= !record.attachments.has_unread_log(is_removable);
+            self.update_attachments(|attachments| {
+                attachments.remove_unread_logs(is_removable);
+                attachments.remove_volume_logs(&orphans);
+            })
+            .await?;
         }
         period.has_entries &= !is_due;
         Ok(())
@@ -252,8 +278,15 @@ impl DirtyLogs {
         let record = self.get_cached_record().await;
         let earlier_logs = record.iter().flat_map(|it| it.attachments.iter_unread_logs(id));
         let earlier_nonces = Vec::from_iter(earlier_logs.map(|log| log.nonce));
-        let is_later =
-            |log: &UnreadLog| log.source_id != id && !earlier_nonces.contains(&log.nonce);
+        let find_received_log = |record: &VolumeRecord| {
+            record
+                .attachments
+                .iter_received_logs()
+                .find(|log| log.source_id != id)
+                .map(|it| it.nonce)
+        };
+        let received_log = record.as_deref().and_then(find_received_log);
+        let is_later = |log: &UnreadLog| !earlier_nonces.contains(&log.nonce);
         let mut statuses = self.status.clone();
         let start = statuses.wait_for(|it| it.has_used_queues.is_some());
         let status = tokio::select! {
@@ -262,6 +295,8 @@ impl DirtyLogs {
         };
         let Ok(MigrationStatus {
             has_used_queues: Some(has_used_queues),
+            has_answered_queues,
+            has_foreign_marker,
             is_new_device,
             is_log_complete,
             ..
@@ -269,23 +304,43 @@ impl DirtyLogs {
         else {
             return;
         };
+        let record = self.get_cached_record().await;
+        let is_sole_writer = record.as_ref().is_some_and(|it| self.is_sole_writer(it));
+        // Another QEMU had received the memory of that log before this one connected. So the guest has
+        // continued at its source, and this migration has copied all its memory again.
+        let accepts_markers = is_sole_writer
+            && is_new_device
+            && received_log.is_some()
+            && record.as_deref().and_then(find_received_log) == received_log;
+        if has_foreign_marker && !accepts_markers {
+            return self.decisions.send_modify(|it| it.is_memory_current = Some(false));
+        }
+        // An entry may be another guest's, whose connection outlasts its last marker anyway.
+        let needs_entries = is_sole_writer || !has_answered_queues;
         // A guest can migrate between two drivers. Its new QEMU connects before the migration starts.
         let may_be_source = |log: &UnreadLog| {
-            let may_be_new_driver = is_later(log) || (!is_new_device && log.source_id != id);
-            (has_used_queues || may_be_new_driver) && !is_log_complete
+            let may_be_new_driver = is_later(log) || !is_new_device;
+            (has_used_queues || may_be_new_driver) && !is_log_complete && needs_entries
         };
         let format = self.gateway.metadata.get_active_format().clone();
-        let needs_query = self.get_cached_record().await.is_some_and(|record| {
+        let needs_query = record.is_some_and(|record| {
             let has_source =
                 !record.attachments.list_destinations(&self.attached.attachment).is_empty();
             record.attachments.has_unread_log(|_| true)
                 || (has_source && format.is_enabled(Feature::UnreadLogs))
         });
-        let verdict = !needs_query || self.wait_for_sources(&may_be_source).await;
-        self.decisions.send_modify(|it| it.is_memory_current = Some(verdict));
+        // A reset of the device discards the marker. Only a guest that boots needs none.
+        let may_lack_marker = needs_query
+            && !has_answered_queues
+            && !is_log_complete
+            && is_incoming(self.front_end_pid).await;
+        let verdict = !needs_query || self.wait_for_sources(&may_be_source, may_lack_marker).await;
+        self.decisions.send_modify(|it| {
+            (it.is_memory_current, it.accepts_markers) = (Some(verdict), accepts_markers);
+        });
     }
 
-    /// Tells the sources of the entries that are `is_selected` that a front end waits for a guest here.
+    /// Tells the sources of the entries that are `is_selected` that the front end receives a guest here.
     async fn mark_logs_awaited(&mut self, is_selected: impl Fn(&UnreadLog) -> bool) -> Infallible {
         let id = self.attached.attachment.id;
         let has_unmarked_log = |record: &Option<Arc<VolumeRecord>>| {
@@ -297,6 +352,7 @@ impl DirtyLogs {
             // A front end that has reconnected with its guest needs no verdict, and awaits none.
             && self.status.borrow().log == LogState::Unknown
         {
+            wait_for_received_memory(self.front_end_pid).await;
             self.update_attachments(|it| it.mark_logs_awaited(id, &is_selected)).await.ok();
             sleep(RETRY_DELAY).await;
         }
@@ -305,12 +361,16 @@ impl DirtyLogs {
 
     /// Returns whether each source has confirmed that QEMU has read its log. A source's gateway that is
     /// not registered may only be cut off from etcd, and answer later. So the guest waits for it.
-    async fn wait_for_sources(&self, may_be_source: &impl Fn(&UnreadLog) -> bool) -> bool {
+    async fn wait_for_sources(
+        &self,
+        may_be_source: &impl Fn(&UnreadLog) -> bool,
+        may_lack_marker: bool,
+    ) -> bool {
         let (mut delay, mut deadline) = (MIN_POLL_INTERVAL, None);
         let mut report_time = Some(Instant::now() + REPORT_DELAY);
         while !self.decisions.is_closed() {
             let start_time = Instant::now();
-            match self.query_sources(may_be_source).await {
+            match self.query_sources(may_be_source, may_lack_marker).await {
                 Ok(Answer::Confirmed) => return true,
                 Ok(Answer::Silent) => {
                     if *deadline.get_or_insert(Instant::now() + ANSWER_TIMEOUT) < start_time {
@@ -341,10 +401,14 @@ impl DirtyLogs {
     async fn query_sources(
         &self,
         may_be_source: &impl Fn(&UnreadLog) -> bool,
+        may_lack_marker: bool,
     ) -> Result<Answer, Error> {
         let mut sources = Vec::new();
         self.update_attachments(|attachments| {
-            let ids = attachments.query_unread_logs(self.attached.attachment.id, may_be_source);
+            let mut ids = attachments.query_unread_logs(self.attached.attachment.id, may_be_source);
+            if may_lack_marker {
+                ids.extend(attachments.query_volume_logs());
+            }
             sources = Vec::from_iter(ids.into_iter().map(|id| attachments.find_by_id(id).cloned()));
         })
         .await?;

@@ -10,6 +10,7 @@ mod export;
 mod former_fences;
 mod forwarder;
 mod host_table;
+mod incoming_qemu;
 mod limiter;
 mod listener;
 mod loopback_peer;

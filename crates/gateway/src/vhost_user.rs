@@ -57,7 +57,8 @@ impl DeviceConnection {
             ),
             None => (Device::new(socket, attachment.id.0, !attachment.is_writer()), None),
         };
-        let logs = DirtyLogs::follow_device(&self.provider.gateway, &self.attached, &device);
+        let pid = self.provider.get_peer_pid();
+        let logs = DirtyLogs::follow_device(&self.provider.gateway, &self.attached, &device, pid);
         let opening = self.open_disk(&mut device, takeover_token);
         let disk = match self.attached.removal.run_until_cancelled(opening).await {
             Some(Ok(disk)) => disk,
@@ -162,6 +163,9 @@ impl DeviceConnection {
         let AttachedExport { volume, attachment, removal, .. } = &*self.attached;
         // QEMU may have read the log just before its exit.
         let is_stale = matches!(device.update_migration(), Err(DeviceError::StaleMemory));
+        if error.is_disconnect() {
+            device.note_hangup();
+        }
         if is_stale || (device.is_awaiting_verdict() && removal.is_cancelled()) {
             device.block_front_end();
             tracing::error!(%volume, attachment = %attachment.id, peer = ?self.provider.peer, "{error}");

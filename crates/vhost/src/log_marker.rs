@@ -1,10 +1,11 @@
-//! The evidence of an unread dirty page log, unless the volume's record has it for a destination that
-//! awaits the guest. Version 0.2.0 sets and checks only this.
+//! The evidence of an unread dirty page log that travels with the guest, and so outlasts a loss of etcd.
+//! Version 0.2.0 sets and checks only this.
 //!
-//! QEMU always sends the used rings after their device has stopped. **While a queue stores under this
-//! evidence, its used ring's flags name the memory that it is in.** Only a stop that the device answers,
+//! QEMU always sends the used rings after their device has stopped. **While a queue stores under
+//! logging, its used ring's flags name the memory that it is in.** Only a stop that the device answers,
 //! or the end of logging, clears them. So a marker in another memory proves that this memory may be
-//! stale. The last marker is cleared only once this process's death cannot prevent QEMU's read of the log.
+//! stale. The last marker is cleared only once this process's death cannot prevent QEMU's read of the
+//! log, or the volume's record would show that death.
 
 use std::{
     fs::read_to_string,
@@ -59,7 +60,7 @@ impl Device {
                 queue.marker_address = Some(address);
                 // Two memories can have the same marker, but a new device has set none.
                 if !*has_inherited_requests || marker != compute_marker(memory, address)? {
-                    migration.is_memory_current = Some(false);
+                    migration.has_foreign_marker = true;
                 }
             }
             Ok(())
@@ -78,7 +79,10 @@ impl Device {
             return self.update_migration();
         };
         let needs_completion_marker = !self.migration.can_remove_record().await;
-        if !needs_completion_marker && self.queues.iter().all(|it| it.marker_address.is_none()) {
+        let is_recorded = self.migration.evidence == Some(LogEvidence::Record);
+        if !needs_completion_marker
+            && (is_recorded || self.queues.iter().all(|it| it.marker_address.is_none()))
+        {
             return self.update_migration();
         }
         send_config_change(&channel, &[self.socket.as_fd()]);
@@ -116,13 +120,13 @@ impl Device {
         Ok(())
     }
 
-    /// An earlier connection's marker stays until other evidence replaces it, or the log is complete.
+    /// An earlier connection's marker stays until this one's replaces it, or the log is complete.
     pub(crate) fn update_log_markers(&mut self) -> Result<(), DeviceError> {
         self.clear_completion_markers()?;
         let Self { queues, memory, migration, .. } = self;
         let is_decided = migration.evidence.is_some()
             || !matches!(migration.log, LogState::Unknown | LogState::Storing(_));
-        let needs_markers = migration.evidence == Some(LogEvidence::Marker);
+        let needs_markers = migration.evidence.is_some();
         for queue in
             queues.iter_mut().filter(|_| is_decided && (!memory.is_logging || memory.has_log()))
         {

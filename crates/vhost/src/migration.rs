@@ -47,6 +47,10 @@ pub struct MigrationStatus {
     pub log: LogState,
     /// Set while the front end waits for `is_memory_current`. It is false if no queue has had a request.
     pub has_used_queues: Option<bool>,
+    /// Accompanies `has_used_queues`. Without an answer, the rings may be newer than the last marker.
+    pub has_answered_queues: bool,
+    /// A ring has the marker of another memory. See `log_marker`.
+    pub has_foreign_marker: bool,
     /// The front end has created its device on this connection, in this process of the gateway.
     pub is_new_device: bool,
     /// The rings show that QEMU has read the source's log. See `log_marker`.
@@ -55,11 +59,11 @@ pub struct MigrationStatus {
     pub is_stopping: bool,
 }
 
-/// How a destination learns of an unread log.
+/// How a destination learns of a death after the last marker is cleared.
 #[derive(Clone, Copy, PartialEq)]
 pub enum LogEvidence {
     Record,
-    /// See `log_marker`.
+    /// It needs not, since the connection outlasts that death. See `log_marker`.
     Marker,
 }
 
@@ -69,6 +73,8 @@ pub struct MigrationDecisions {
     /// Applies to the `LogState::Storing` with this number.
     pub permit: Option<(u64, LogEvidence)>,
     pub is_memory_current: Option<bool>,
+    /// The markers are those of an abandoned migration, which this one has replaced.
+    pub accepts_markers: bool,
     /// A source has not answered in time, so the memory is probably stale.
     pub is_overdue: bool,
     /// At the end of the `LogState::Storing` with this number, the gateway could change the record.
@@ -81,6 +87,7 @@ pub(crate) struct Migration {
     pub evidence: Option<LogEvidence>,
     pub is_memory_current: Option<bool>,
     pub is_new_device: bool,
+    pub has_foreign_marker: bool,
     is_blocked: bool,
     period_count: u64,
     status: watch::Sender<MigrationStatus>,
@@ -97,6 +104,7 @@ impl Default for Migration {
             evidence,
             is_memory_current,
             is_new_device,
+            has_foreign_marker: false,
             is_blocked,
             period_count,
             status,
@@ -150,10 +158,13 @@ impl Device {
 
     /// Precedes each reply, and follows the end of the rings that its message has stopped.
     pub fn update_migration(&mut self) -> Result<(), DeviceError> {
-        let MigrationDecisions { permit, is_memory_current, is_overdue, .. } =
+        let MigrationDecisions { permit, is_memory_current, accepts_markers, is_overdue, .. } =
             *self.migration.decisions.1.borrow_and_update();
         let verdict = &mut self.migration.is_memory_current;
         *verdict = verdict.or(is_memory_current).or(self.has_run.then_some(true));
+        if self.migration.has_foreign_marker && !accepts_markers {
+            *verdict = verdict.map(|_| false);
+        }
         if *verdict == Some(false) {
             return Err(DeviceError::StaleMemory);
         }
@@ -167,11 +178,15 @@ impl Device {
         self.update_log_markers()?;
         let is_used = |queue: &Queue| queue.has_had_requests(&self.memory);
         let has_used_queues = self.is_awaiting_verdict().then(|| self.queues.iter().any(is_used));
-        // A guest that has migrated may have missed a growth that this front end has read.
-        self.reported_size_bytes.take_if(|_| has_used_queues == Some(true));
+        // A guest that has migrated may have missed a growth that this front end has read, and its
+        // queues do not show a migration if they are unused.
+        self.reported_size_bytes.take_if(|_| has_used_queues.is_some());
         let status = MigrationStatus {
             log,
             has_used_queues,
+            has_answered_queues: has_used_queues.is_some()
+                && self.queues.iter().any(|queue| queue.has_had_answers(&self.memory)),
+            has_foreign_marker: self.migration.has_foreign_marker,
             is_new_device: self.migration.is_new_device,
             is_log_complete: self.queues.iter().any(|it| it.has_completion_marker),
             is_stopping: false,
@@ -209,6 +224,13 @@ impl Device {
                 LogState::Read
             }
             _ => log,
+        }
+    }
+
+    /// QEMU closes a connection with started queues only at its exit, so no migration has completed.
+    pub fn note_hangup(&mut self) {
+        if let LogState::Storing(_) = self.migration.log {
+            self.migration.status.send_modify(|it| it.log = LogState::Disabled);
         }
     }
 

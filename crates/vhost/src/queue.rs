@@ -75,10 +75,14 @@ impl Queue {
 
     /// A new ring is zeroed, and an index can wrap.
     pub fn has_had_requests(&self, memory: &GuestMemory) -> bool {
-        self.get_layout().is_some_and(|layout| {
-            memory.load_u16(layout.locate_available_index()) != Ok(0)
-                || memory.load_u32(layout.locate_used_length(0)) != Ok(0)
-        })
+        self.has_had_answers(memory)
+            || (self.get_layout())
+                .is_some_and(|layout| memory.load_u16(layout.locate_available_index()) != Ok(0))
+    }
+
+    /// An answer has a status byte, so its length is not 0.
+    pub fn has_had_answers(&self, memory: &GuestMemory) -> bool {
+        self.get_layout().is_some_and(|it| memory.load_u32(it.locate_used_length(0)) != Ok(0))
     }
 
     /// Returns the number of unanswered requests that the queue had at its last start.

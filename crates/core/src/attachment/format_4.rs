@@ -102,6 +102,8 @@ pub struct DecodedAttachments {
     #[serde(default)]
     is_converted: bool,
     reader_end_epoch: Option<Gated<Epoch, 7>>,
+    #[serde(default)]
+    unread_logs: Vec<Gated<StoredUnreadLog, 7>>,
 }
 
 impl From<DecodedAttachments> for StoredAttachments {
@@ -115,6 +117,7 @@ impl From<DecodedAttachments> for StoredAttachments {
             unconfirmed_gateways,
             is_converted,
             reader_end_epoch,
+            unread_logs,
         } = decoded;
         let mut entries: Vec<Attachment> = entries.into_domain();
         entries.retain(|entry| epoch.is_some() || entry.state != AttachmentState::Ended);
@@ -129,6 +132,7 @@ impl From<DecodedAttachments> for StoredAttachments {
             unconfirmed_gateways,
             is_converted,
             reader_end_epoch,
+            unread_logs: unread_logs.into_domain(),
         })
     }
 }

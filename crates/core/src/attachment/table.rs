@@ -161,6 +161,8 @@ pub struct Attachments {
     pub is_converted: bool,
     /// The epoch of the last change that has ended an unlisted reader, which no `ancestors` show.
     pub(crate) reader_end_epoch: Option<Gated<Epoch, 7>>,
+    /// A guest that is restored from a file may have stale memory while there are any.
+    pub(crate) unread_logs: Vec<Gated<super::UnreadLog, 7>>,
 }
 
 impl Attachments {

@@ -210,6 +210,8 @@ define_stored_struct!(#[serde(from = "DecodedAttachments")] StoredAttachments fo
     is_converted: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     reader_end_epoch: Option<Gated<u64, 7>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unread_logs: Vec<Gated<StoredUnreadLog, 7>>,
 });
 
 define_stored_struct!(StoredBranch for Branch {

@@ -48,7 +48,11 @@ pub struct ControlChannel {
 impl ControlChannel {
     /// Also returns whether the device is read-only.
     pub async fn connect(path: &Path) -> io::Result<(Self, bool)> {
-        let socket = tokio::net::UnixStream::connect(path).await?.into_std()?;
+        Self::from_socket(tokio::net::UnixStream::connect(path).await?.into_std()?).await
+    }
+
+    /// Like `connect`, for a socket that is connected.
+    pub async fn from_socket(socket: UnixStream) -> io::Result<(Self, bool)> {
         let frontend = Frontend::from_stream(socket.try_clone()?, QUEUE_COUNT as u64);
         let channel = Self { frontend, socket };
         let features = channel.call_backend(|frontend| {

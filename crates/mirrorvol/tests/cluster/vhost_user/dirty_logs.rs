@@ -13,6 +13,7 @@ use mirrorvol_bench::client::{
     NbdUri,
     vhost_user::driver::{ControlChannel, DRIVER_FEATURES, GuestDriver, create_shared_file},
 };
+use mirrorvol_core::attachment::Attachments;
 use vhost::{
     VhostBackend, VhostUserDirtyLogRegion,
     vhost_user::{VhostUserVirtioFeatures, message::VhostUserHeaderFlag},
@@ -20,11 +21,13 @@ use vhost::{
 
 use super::{
     attach_guest,
+    incoming_qemu::IncomingQemu,
     scripted_guest::{MEMORY_BYTES, ScriptedGuest, connect_channel},
 };
 use crate::{
     attachments::start_with_etcd_proxy,
     harness::{Disk, MIB, TestCluster, Topology, wait_until},
+    metadata_loss::rebuild_metadata,
 };
 
 /// Those of a front end that logs dirty pages.
@@ -84,17 +87,21 @@ impl Migration {
         self.source.verify_block(0, 1);
     }
 
-    /// Returns a front end that waits at the destination, once the source relies on the record alone.
-    fn read_beside_incoming_front_end(&mut self) -> ControlChannel {
-        let incoming = connect_channel(&self.destination_uri);
-        Disk::block_on(incoming.read_config()).unwrap();
+    /// Returns a front end that receives the guest, once the record shows that.
+    fn read_beside_incoming_front_end(&mut self) -> (IncomingQemu, ControlChannel) {
+        let mut incoming = IncomingQemu::start(&self.destination_uri);
+        incoming.0.receive_memory();
         self.read_under_logging();
-        let flags_address = self.source.driver.get_layout(0).used;
-        wait_until("the ring has no marker", || {
-            let flags = self.source.driver.read_bytes(flags_address, 2);
-            (flags == [0; 2]).then_some(()).ok_or(format!("its flags are {flags:?}"))
-        });
+        self.wait_for_attachments(|it| it.iter_received_logs().next().is_some());
         incoming
+    }
+
+    fn wait_for_attachments(&self, is_expected: impl Fn(&Attachments) -> bool) {
+        let etcd = self.cluster.connect_etcd();
+        wait_until("the record has the expected logs", || {
+            let stored = Disk::block_on(etcd.read_record(&"vm".parse().unwrap())).unwrap().unwrap();
+            is_expected(&stored.record.attachments).then_some(()).ok_or(stored.record.attachments)
+        })
     }
 
     fn detach_destination(&self) {
@@ -223,12 +230,17 @@ fn paused_guest_migrates_after_a_restart_of_its_gateway() {
 
 #[test]
 fn destination_announces_its_size_to_a_migrated_guest() {
-    let migration = Migration::attach_gateways(FORMATS[1]);
-    migration.source.stop_queues();
-    let destination = migration.source.copy_guest(&migration.destination_uri);
-    let mut announcements = destination.open_backend_channel();
-    destination.start_queues();
-    announcements.read_exact(&mut [0; 12]).unwrap();
+    for has_used_queues in [true, false] {
+        let migration = Migration::attach_gateways(FORMATS[1]);
+        migration.source.stop_queues();
+        let mut destination = migration.source.copy_guest(&migration.destination_uri);
+        if !has_used_queues {
+            destination.driver = GuestDriver::new(MEMORY_BYTES).unwrap();
+        }
+        let mut announcements = destination.open_backend_channel();
+        destination.start_queues();
+        announcements.read_exact(&mut [0; 12]).unwrap();
+    }
 }
 
 #[test]
@@ -276,10 +288,15 @@ fn evidence_of_a_read_log_does_not_outlast_the_next_start_of_the_queues() {
 
 #[test]
 fn guest_boots_at_the_destination_after_the_death_of_its_source() {
-    let mut migration = Migration::attach_gateways(FORMATS[1]);
-    migration.read_beside_incoming_front_end();
-    drop(migration.source);
-    ScriptedGuest::start(&migration.destination_uri).verify_block(0, 1);
+    for has_incoming_front_end in [true, false] {
+        let mut migration = Migration::attach_gateways(FORMATS[1]);
+        match has_incoming_front_end {
+            true => drop(migration.read_beside_incoming_front_end()),
+            false => migration.read_under_logging(),
+        }
+        drop(migration.source);
+        ScriptedGuest::start(&migration.destination_uri).verify_block(0, 1);
+    }
 }
 
 #[test]
@@ -353,16 +370,76 @@ fn memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_its_source() {
     assert_stale_copy_does_not_start(&migration, &migration.source_uri);
 }
 
+#[test]
+fn memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_a_later_destination() {
+    for loads_file in [false, true] {
+        let mut migration = Migration::attach_gateways(FORMATS[1]);
+        let mut incoming = IncomingQemu::start(&migration.destination_uri);
+        migration.read_under_logging();
+        migration.cluster.kill(&["gateway-0"]);
+        if loads_file {
+            incoming.0.receive_memory();
+            migration.wait_for_attachments(|it| it.has_unread_log(|log| log.is_awaited));
+        }
+        drop(incoming);
+        migration.replace_destination();
+        assert_stale_copy_does_not_start(&migration, &migration.destination_uri);
+    }
+}
+
 /// Known issue: the destination sees what it does in
 /// `guest_leaves_a_gateway_that_died_during_a_cancelled_migration`.
 #[test]
 #[should_panic(expected = "the guest runs with stale memory")]
-fn memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_a_later_destination() {
+fn copy_of_a_received_stream_is_refused_at_a_later_destination() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
     migration.read_beside_incoming_front_end();
     migration.cluster.kill(&["gateway-0"]);
     migration.replace_destination();
     assert_stale_copy_does_not_start(&migration, &migration.destination_uri);
+}
+
+#[test]
+fn lost_log_is_refused_although_a_rebuild_has_erased_its_entries() {
+    for crashes_first in [false, true] {
+        let mut migration = Migration::attach_gateways(FORMATS[1]);
+        let (_qemu, channel) = migration.read_beside_incoming_front_end();
+        if crashes_first {
+            migration.crash_source_gateway();
+        }
+        rebuild_metadata(&migration.cluster, None);
+        if !crashes_first {
+            migration.wait_for_attachments(|it| it.has_unread_log(|_| true));
+            migration.cluster.kill(&["gateway-0"]);
+        }
+        let guest =
+            ScriptedGuest { driver: migration.source.driver.copy_driver().unwrap(), channel };
+        assert_stale_guest_does_not_start(&migration, &guest);
+    }
+}
+
+#[test]
+fn migration_is_not_refused_for_the_log_of_another_guest() {
+    for is_sibling_destroyed in [true, false] {
+        let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
+        cluster.create_volume("vm", MIB);
+        cluster.run(&["volume", "share", "vm"]);
+        let mut sibling = ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[]));
+        let mut migration = Migration::attach_volume(cluster);
+        start_logging(&sibling, &migration.log);
+        sibling.verify_block(0, 1);
+        migration.wait_for_attachments(|it| it.has_unread_log(|_| true));
+        if is_sibling_destroyed {
+            drop(sibling);
+            migration.wait_for_attachments(|it| !it.has_unread_log(|_| true));
+        } else {
+            migration.crash_source_gateway();
+            migration.source.reconnect(&migration.source_uri);
+        }
+        migration.read_under_logging();
+        migration.source.stop_queues();
+        migration.assert_destination_starts();
+    }
 }
 
 /// The guest's own driver starts with new rings, after its firmware has read the kernel.
@@ -375,7 +452,7 @@ fn assert_new_driver_does_not_start(migration: &Migration, channel: ControlChann
 fn guest_that_migrated_between_two_drivers_is_refused_if_its_log_was_lost() {
     for reloads_destination in [false, true] {
         let mut migration = Migration::attach_gateways(FORMATS[1]);
-        let incoming = migration.read_beside_incoming_front_end();
+        let (_qemu, incoming) = migration.read_beside_incoming_front_end();
         migration.cluster.kill(&["gateway-0"]);
         if reloads_destination {
             migration.cluster.control_processes("restart", &["gateway-1"]).unwrap();
@@ -384,15 +461,62 @@ fn guest_that_migrated_between_two_drivers_is_refused_if_its_log_was_lost() {
     }
 }
 
-/// Known issue: the destination sees what it does in
-/// `guest_boots_at_the_destination_after_the_death_of_its_source`.
+/// Saves the guest while its gateway dies, and returns the URI of a new attachment on the other gateway.
+fn lose_log_and_move_attachment(migration: &mut Migration) -> NbdUri {
+    migration.detach_destination();
+    migration.read_under_logging();
+    migration.cluster.kill(&["gateway-0"]);
+    migration.cluster.run(&["volume", "detach", "vm"]);
+    attach_guest(&migration.cluster, "vm", "gateway-1", &[])
+}
+
 #[test]
-#[should_panic(expected = "the guest runs with stale memory")]
 fn guest_that_was_saved_between_two_drivers_is_refused_if_its_log_was_lost() {
     let mut migration = Migration::attach_gateways(FORMATS[1]);
+    // The saved guest's process must exit before another one writes through its socket.
+    migration.source.stop_queues();
+    Disk::block_on(migration.source.channel.disconnect()).unwrap();
+    let saved_qemu;
+    (saved_qemu, migration.source.channel) = IncomingQemu::start(&migration.source_uri);
+    migration.source.start_queues();
     migration.read_under_logging();
     migration.crash_source_gateway();
-    let channel = connect_channel(&migration.source_uri);
-    Disk::block_on(channel.read_config()).unwrap();
+    drop(saved_qemu);
+    let (_qemu, channel) = IncomingQemu::start(&migration.source_uri);
     assert_new_driver_does_not_start(&migration, channel);
+}
+
+/// Known issue: without the volume's entry, this looks like a complete save.
+#[test]
+#[should_panic(expected = "the guest runs with stale memory")]
+fn guest_that_was_saved_between_two_drivers_is_refused_before_format_7() {
+    let mut migration = Migration::attach_gateways(FORMATS[0]);
+    let (_qemu, channel) = IncomingQemu::start(&lose_log_and_move_attachment(&mut migration));
+    assert_new_driver_does_not_start(&migration, channel);
+}
+
+#[test]
+fn guest_whose_driver_started_after_the_loss_of_its_log_is_refused_at_a_later_attachment() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    let (_qemu, channel) = IncomingQemu::start(&lose_log_and_move_attachment(&mut migration));
+    let mut guest = ScriptedGuest { driver: GuestDriver::new(MEMORY_BYTES).unwrap(), channel };
+    guest.start_write(0, 0, 2);
+    assert_stale_guest_does_not_start(&migration, &guest);
+}
+
+#[test]
+fn guest_that_was_saved_between_two_drivers_starts_after_a_boot_and_a_complete_save() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    let uri = lose_log_and_move_attachment(&mut migration);
+    migration.source = ScriptedGuest::start(&uri);
+    migration.wait_for_attachments(|it| !it.has_unread_log(|_| true));
+    migration.read_under_logging();
+    migration.source.stop_queues();
+    migration.read_log();
+    Disk::block_on(migration.source.channel.disconnect()).unwrap();
+
+    let (_qemu, channel) = IncomingQemu::start(&uri);
+    let mut guest = ScriptedGuest { driver: GuestDriver::new(MEMORY_BYTES).unwrap(), channel };
+    guest.start_queues();
+    guest.verify_block(0, 1);
 }

@@ -1,6 +1,7 @@
 //! vhost-user-blk attachments, through the load generator's driver and through a scripted one.
 
 mod dirty_logs;
+mod incoming_qemu;
 mod outages;
 mod recovery;
 mod repetition;

@@ -77,10 +77,10 @@ impl FrontEnd {
                     _ => None,
                 };
                 decisions.send_replace(MigrationDecisions {
-                    removable_period: None,
                     permit,
                     is_memory_current: Some(true),
-                    is_overdue: false,
+                    accepts_markers: true,
+                    ..MigrationDecisions::default()
                 });
             }
         });
