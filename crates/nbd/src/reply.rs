@@ -58,17 +58,18 @@ impl RequestPart {
 
 /// The progress of a command that consists of several requests.
 pub struct SegmentGroup {
-    request_count: usize,
     remaining_count: usize,
     /// Of the submitted requests that are not answered, in order.
     tags: VecDeque<usize>,
     error: Option<CommandError>,
+    /// Its contexts do not fit in the window together, so each is sent as soon as it can be.
+    is_released: bool,
 }
 
 impl SegmentGroup {
     pub fn new(request_count: usize) -> Arc<Mutex<Self>> {
         let (remaining_count, tags) = (request_count, VecDeque::new());
-        Arc::new(Mutex::new(Self { request_count, remaining_count, tags, error: None }))
+        Arc::new(Mutex::new(Self { remaining_count, tags, error: None, is_released: false }))
     }
 
     pub fn has_unanswered_requests(&self) -> bool {
@@ -168,6 +169,13 @@ impl ReplyQueue {
         tag as u64
     }
 
+    pub(crate) fn release_contexts(&self, group: &Mutex<SegmentGroup>) {
+        self.update_state(|state| {
+            group.lock().is_released = true;
+            state.push_group_results(group);
+        });
+    }
+
     /// Precedes `Export::withdraw_requests`.
     pub(crate) fn start_withdrawal(&self) {
         self.state.lock().is_withdrawing = true;
@@ -183,10 +191,7 @@ impl ReplyQueue {
             state.is_withdrawing = false;
             let must_fail = |entry: &Entry| match &entry.request.part {
                 RequestPart::Segment(group) => group.lock().error.is_some(),
-                RequestPart::Context(group, _) => {
-                    let group = group.lock();
-                    group.remaining_count < group.request_count
-                }
+                RequestPart::Context(group, _) => group.lock().is_released,
                 _ => false,
             };
             let failed =
@@ -216,6 +221,11 @@ impl ReplyQueue {
             }
         }
         commands
+    }
+
+    /// Like `take_withdrawn_commands`, during a streamed read. Returns the memory to release.
+    pub(crate) fn discard_withdrawn_segment(&self) -> usize {
+        self.state.lock().requests.drain().map(|entry| entry.request.charged_bytes).sum()
     }
 
     /// Answers a command that needs no request. It is charged `REQUEST_OVERHEAD_BYTES`.
@@ -282,6 +292,18 @@ impl QueueState {
             return self.push_result(request, result);
         };
         self.requests[tag].result = Some(result);
+        // No shorter command has only the remaining contexts, so a withdrawal needs all of them.
+        if let RequestPart::Context(..) = self.requests[tag].request.part {
+            let group = group.lock();
+            let results = group.tags.iter().filter(|&&tag| self.requests[tag].result.is_some());
+            if !group.is_released && results.count() < group.remaining_count {
+                return;
+            }
+        }
+        self.push_group_results(&group);
+    }
+
+    fn push_group_results(&mut self, group: &Mutex<SegmentGroup>) {
         loop {
             let next_tag =
                 group.lock().tags.pop_front_if(|tag| self.requests[*tag].result.is_some());

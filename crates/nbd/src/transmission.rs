@@ -162,14 +162,19 @@ impl<E: Export> CommandReader<'_, E> {
         Ok(Some(self.buffer.freeze()))
     }
 
-    /// Empties the window. The commands that have not finished in time return to the buffer.
-    async fn withdraw_commands(&mut self) {
+    /// Returns once no request is at the export.
+    async fn withdraw_stalled_requests(&mut self) {
         if self.wait_for(timeout(SUSPENSION_TIMEOUT, self.window.wait_until_empty())).await.is_err()
         {
             self.replies.start_withdrawal();
             self.export.withdraw_requests();
             self.replies.finish_withdrawal().await;
         }
+    }
+
+    /// Empties the window. The commands that have not finished in time return to the buffer.
+    async fn withdraw_commands(&mut self) {
+        self.withdraw_stalled_requests().await;
         if let Some(group) = self.interrupted_group.take() {
             let mut group = group.lock();
             let (error, is_withdrawn) = (group.take_error(), group.has_unanswered_requests());
@@ -289,6 +294,7 @@ impl<E: Export> CommandReader<'_, E> {
                     }
                     // No shorter command has only the remaining contexts.
                     while !self.window.try_reserve(compute_charge(command, &range)) {
+                        self.replies.release_contexts(&group);
                         self.wait_for(self.window.wait_for_release()).await;
                     }
                     self.push_request(header, command, range.clone(), part).await?;
@@ -298,8 +304,7 @@ impl<E: Export> CommandReader<'_, E> {
             Command::Read { .. } if is_long => {
                 while !self.window.try_reserve(compute_charge(command, &range)) {
                     if self.window.is_empty() {
-                        self.start_stream(header, range).await;
-                        return Ok(());
+                        return self.start_stream(header, range).await;
                     }
                     let result = self.wait_unless_suspended(self.window.wait_for_release()).await;
                     result.inspect_err(|_| self.unread_command(header, 0))?;
@@ -312,13 +317,14 @@ impl<E: Export> CommandReader<'_, E> {
 
     /// Begins a contiguous reply for which the pool has no room. It is sent one segment at a time. The
     /// window is empty before each, so no other reply comes between them.
-    async fn start_stream(&mut self, header: &RequestHeader, range: Range<u64>) {
+    async fn start_stream(&mut self, header: &RequestHeader, range: Range<u64>) -> io::Result<()> {
         self.backlog.streamed_range = range;
         let total_bytes = header.length.get() as usize;
-        self.stream_segment(header, RequestPart::StreamStart { total_bytes }).await;
-        if !self.replies.is_stream_started() {
+        let result = self.stream_segment(header, RequestPart::StreamStart { total_bytes }).await;
+        if result.is_err() || !self.replies.is_stream_started() {
             self.backlog.streamed_range = Range::default();
         }
+        result.inspect_err(|_| self.unread_command(header, 0))
     }
 
     async fn continue_stream(&mut self) -> io::Result<()> {
@@ -326,21 +332,38 @@ impl<E: Export> CommandReader<'_, E> {
             if self.suspension_request.is_cancelled() {
                 return Err(SUSPENDED.into());
             }
-            // These segments have no reply header, and are never withdrawn.
+            // These segments have no reply header.
             self.stream_segment(&RequestHeader::new_zeroed(), RequestPart::StreamContinuation)
-                .await;
+                .await?;
         }
         Ok(())
     }
 
-    async fn stream_segment(&mut self, header: &RequestHeader, part: RequestPart) {
+    /// Fails if a suspension has withdrawn the segment, which is then the next one again.
+    async fn stream_segment(
+        &mut self,
+        header: &RequestHeader,
+        part: RequestPart,
+    ) -> io::Result<()> {
         let segment =
             split_range(self.backlog.streamed_range.clone()).next().expect("it is not empty");
         let command = Command::Read { is_contiguous: true };
         self.backlog.streamed_range.start = segment.end;
         assert!(self.window.try_reserve(compute_charge(command, &segment)), "the window is empty");
-        self.push_request(header, command, segment, part).await.expect("a read has no payload");
+        self.push_request(header, command, segment.clone(), part)
+            .await
+            .expect("a read has no payload");
+        if self.wait_unless_suspended(self.window.wait_until_empty()).await.is_err() {
+            self.withdraw_stalled_requests().await;
+            let charged_bytes = self.replies.discard_withdrawn_segment();
+            if charged_bytes > 0 {
+                self.window.release_bytes(charged_bytes);
+                self.backlog.streamed_range.start = segment.start;
+                return Err(SUSPENDED.into());
+            }
+        }
         self.wait_for(self.window.wait_until_empty()).await;
+        Ok(())
     }
 
     async fn start_request(

@@ -158,7 +158,8 @@ impl RawClient {
                     reply.chunks.push((u64::from_be_bytes(*offset), content.to_vec()));
                 }
                 REPLY_TYPE_BLOCK_STATUS => {
-                    assert_eq!(get_field(0), BASE_ALLOCATION_ID);
+                    // The extents of the dirty bitmaps follow those of the allocation.
+                    assert_eq!(get_field(0) == BASE_ALLOCATION_ID, reply.extents.is_empty());
                     let indexes = (1..length / 4).step_by(2);
                     reply.extents.extend(indexes.map(|i| (get_field(i), get_field(i + 1))));
                 }

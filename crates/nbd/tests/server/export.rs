@@ -34,6 +34,8 @@ pub struct State {
     pub stalled_offsets: Vec<u64>,
     /// The largest input and output of a suspension.
     pub max_suspended_bytes: usize,
+    pub is_bitmap_stalled: bool,
+    pub withdrawn_count: usize,
     pub held: Vec<(Arc<ReplyQueue>, Submission)>,
     pub is_client_disconnected: bool,
 }
@@ -109,7 +111,7 @@ impl ExportProvider for Fixture {
     }
 
     async fn list_dirty_bitmaps(&self, name: &str) -> Result<Vec<String>, Refusal> {
-        Ok(Vec::from_iter((name == WITH_BITMAP).then(|| "old".to_owned())))
+        Ok(Vec::from_iter(name.ends_with("-bitmap").then(|| "old".to_owned())))
     }
 
     async fn open_export(
@@ -134,6 +136,7 @@ impl Export for MemoryExport {
         for submission in batch.drain(..) {
             let range = submission.request.get_bytes();
             if self.name.starts_with(STALLED)
+                || (state.is_bitmap_stalled && submission.bitmap_index.is_some())
                 || state.stalled_offsets.iter().any(|it| range.contains(it))
             {
                 state.held.push((self.replies.clone(), submission));
@@ -145,8 +148,9 @@ impl Export for MemoryExport {
     }
 
     fn withdraw_requests(&mut self) {
-        let held = &mut self.state.lock().held;
+        let State { held, withdrawn_count, .. } = &mut *self.state.lock();
         for (_, submission) in held.extract_if(.., |it| Arc::ptr_eq(&it.0, &self.replies)) {
+            *withdrawn_count += 1;
             self.replies.complete_request(submission.tag, Err(IoError::Timeout));
         }
     }

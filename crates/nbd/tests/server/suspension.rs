@@ -11,7 +11,7 @@ use mirrorvol_session::MemoryPool;
 use tokio::{
     io::{DuplexStream, duplex},
     sync::SetOnce,
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -225,18 +225,56 @@ async fn replies_for_a_paused_client_do_not_grow_with_each_suspension() {
     assert!(fixture.state.lock().max_suspended_bytes <= 16 * MIB);
 }
 
+/// Lets several successive servers withdraw the stalled request, and then calls `end_stall`.
+async fn outlast_withdrawals(fixture: &Fixture, end_stall: impl FnOnce(&mut State)) {
+    let expected_count = fixture.state.lock().withdrawn_count + 3;
+    let withdrawals = async {
+        while fixture.state.lock().withdrawn_count < expected_count {
+            sleep(SERVER_LIFETIME).await;
+        }
+    };
+    timeout(Duration::from_secs(60), withdrawals).await.expect("the request is not withdrawn");
+    end_stall(&mut fixture.state.lock());
+}
+
 #[tokio::test(start_paused = true)]
-async fn streamed_read_is_suspended_between_its_segments() {
+async fn block_status_with_a_stalled_context_passes_to_the_successor() {
+    const EXPORT: &str = "disk-bitmap";
+    let fixture = Arc::<Fixture>::default();
+    let mut client = connect_client(&fixture, 50_000);
+    client.read_bytes(18).await;
+    client.send_bytes(&3u32.to_be_bytes()).await;
+    client.expect_ack(OPT_STRUCTURED_REPLY, &[]).await;
+    let contexts = encode_context_request(EXPORT, &[BASE_ALLOCATION, "qemu:dirty-bitmap:old"]);
+    client.expect_ack(OPT_SET_META_CONTEXT, &contexts).await;
+    client.expect_ack(OPT_GO, &encode_info_request(EXPORT)).await;
+    fixture.state.lock().is_bitmap_stalled = true;
+
+    client.send_bytes(&encode_request(CMD_BLOCK_STATUS, 0, 1, 0, 4096)).await;
+    outlast_withdrawals(&fixture, |state| state.is_bitmap_stalled = false).await;
+    let Reply { error, extents, .. } = client.read_reply(0).await;
+    assert_eq!((error, extents.len()), (0, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn streamed_read_is_suspended_between_and_within_its_segments() {
     let memory = Arc::<MemoryPool>::default();
     let fixture = Arc::new(Fixture { server: Server::new(memory.clone()), ..Fixture::default() });
     let mut client = open_disk(&fixture).await;
     let data = generate_data(SIZE_BYTES as usize);
     fixture.state.lock().content = data.clone();
+    fixture.state.lock().stalled_offsets = vec![3 * MIB as u64, 512];
     let windows = Vec::from_iter((0..40).map(|index| memory.open_window(&index.to_string())));
     windows.iter().for_each(|window| while window.try_reserve(MIB) {});
 
     client.send_bytes(&encode_request(CMD_READ, 0, 1, 512, 8 * MIB as u32)).await;
-    assert!(client.receive_chunks(16 + 8 * MIB, MIB).await[16..] == data[512..][..8 * MIB]);
+    let end_stalls = async {
+        for _ in 0..2 {
+            outlast_withdrawals(&fixture, |state| _ = state.stalled_offsets.pop()).await;
+        }
+    };
+    let (reply, ()) = tokio::join!(client.receive_chunks(16 + 8 * MIB, MIB), end_stalls);
+    assert!(reply[16..] == data[512..][..8 * MIB]);
     assert!(fixture.state.lock().max_suspended_bytes < MIB);
     client.expect_working_io().await;
 }
