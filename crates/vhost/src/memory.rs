@@ -8,6 +8,7 @@ use std::{
     },
 };
 
+use tokio::sync::{Semaphore, SemaphorePermit};
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{AtomicAccess, Bytes, VolatileMemory, VolatileSlice};
 
@@ -19,13 +20,19 @@ use crate::{
 const LOG_PAGE_BYTES: u64 = 4096;
 /// Covers 64 TiB of guest addresses.
 const MAX_LOG_BYTES: u64 = 2 << 30;
-/// A guest may have this many times the host's memory and swap space. Sparse files could otherwise
+/// Each guest may have this many times the host's memory and swap space. Sparse files could otherwise
 /// use up the gateway's address space.
-const MAX_OVERCOMMIT_FACTOR: u64 = 4;
+const OVERCOMMIT_FACTOR: u64 = 4;
+/// A guest may have this much more, for the unplugged part of a virtio-mem region.
+const MAX_SPARSE_BYTES: u64 = 8 << 40;
+const SPARSE_UNIT_BYTES: u64 = 1 << 30;
+/// What all guests together may map beyond their own allowances: a quarter of the address space.
+static SPARSE_UNITS: Semaphore = Semaphore::const_new(((32 << 40) / SPARSE_UNIT_BYTES) as usize);
 
 struct Region {
     description: VhostUserMemoryRegion,
     mapping: SharedMapping,
+    _sparse_units: SemaphorePermit<'static>,
 }
 
 #[derive(Default)]
@@ -37,9 +44,9 @@ pub struct GuestMemory {
     pub is_logging: bool,
 }
 
-fn compute_max_memory_bytes() -> u64 {
+fn compute_allowance_bytes() -> u64 {
     let host = rustix::system::sysinfo();
-    (host.totalram + host.totalswap) * u64::from(host.mem_unit) * MAX_OVERCOMMIT_FACTOR
+    (host.totalram + host.totalswap) * u64::from(host.mem_unit) * OVERCOMMIT_FACTOR
 }
 
 impl GuestMemory {
@@ -59,11 +66,18 @@ impl GuestMemory {
         let mapped_bytes: u64 = self.regions.iter().map(|it| it.mapping.get_length()).sum();
         if self.regions.get(index).is_some_and(|next| next.get_start() < start + memory_size) {
             return refuse("overlaps another");
-        } else if mapped_bytes.saturating_add(memory_size) > compute_max_memory_bytes() {
+        }
+        let excess_bytes =
+            mapped_bytes.saturating_add(memory_size).saturating_sub(compute_allowance_bytes());
+        if excess_bytes > MAX_SPARSE_BYTES {
             return refuse("makes the guest much larger than this host");
         }
+        let unit_count = excess_bytes.min(memory_size).div_ceil(SPARSE_UNIT_BYTES);
+        let Ok(_sparse_units) = SPARSE_UNITS.try_acquire_many(unit_count as u32) else {
+            return refuse("does not fit beside the sparse regions of the other guests");
+        };
         let mapping = SharedMapping::map_file(file, mmap_offset, memory_size)?;
-        self.regions.insert(index, Region { description, mapping });
+        self.regions.insert(index, Region { description, mapping, _sparse_units });
         Ok(())
     }
 
@@ -242,19 +256,26 @@ mod tests {
 
     use super::*;
 
-    fn add_sparse_region(size_bytes: u64) -> Result<(), DeviceError> {
+    fn map_sparse_region(size_bytes: u64) -> Result<GuestMemory, DeviceError> {
         let file = File::from(memfd_create("sparse", MemfdFlags::CLOEXEC).unwrap());
         file.set_len(size_bytes).unwrap();
-        let description = VhostUserMemoryRegion::new(0, size_bytes, 0, 0);
-        GuestMemory::default().add_region(description, file.into())
+        let (mut memory, description) =
+            (GuestMemory::default(), VhostUserMemoryRegion::new(0, size_bytes, 0, 0));
+        memory.add_region(description, file.into()).map(|()| memory)
     }
 
-    /// Known issue: the limit counts the unplugged part of a virtio-mem region, which uses no memory.
     #[test]
-    #[should_panic(expected = "the sparse region is refused")]
     fn sparse_region_may_be_much_larger_than_the_host() {
-        let host_bytes = compute_max_memory_bytes() / MAX_OVERCOMMIT_FACTOR;
-        add_sparse_region(1 << 30).unwrap();
-        add_sparse_region(8 * host_bytes).expect("the sparse region is refused");
+        let allowance_bytes = compute_allowance_bytes();
+        map_sparse_region(2 * allowance_bytes).expect("the sparse region is refused");
+        let max_bytes = allowance_bytes + MAX_SPARSE_BYTES;
+        assert!(map_sparse_region(max_bytes + 4096).is_err());
+
+        // Guests that have used up the shared part take nothing from an ordinary one.
+        let guests = Vec::from_iter((0..8).map_while(|_| map_sparse_region(max_bytes).ok()));
+        assert!((1..=4).contains(&guests.len()), "{} guests fit", guests.len());
+        map_sparse_region(allowance_bytes).unwrap();
+        drop(guests);
+        map_sparse_region(max_bytes).unwrap();
     }
 }
