@@ -13,7 +13,7 @@ use mirrorvol_core::{
     attachment::{self, Access, Attachment},
     record::VolumeRecord,
 };
-use mirrorvol_nbd::protocol::CMD_WRITE_ZEROES;
+use mirrorvol_nbd::protocol::{CMD_DISC, CMD_WRITE_ZEROES};
 
 use crate::{
     attachments::{assert_write_is_fenced, start_with_etcd_proxy},
@@ -574,6 +574,46 @@ fn attached_forwarder_writes_after_a_client_that_has_only_read() {
     }
     let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
     Disk::block_on(client.write(0, vec![2; 4096].into())).unwrap();
+}
+
+#[test]
+fn writer_of_a_plain_name_returns_after_clients_that_have_only_read_until_a_detach() {
+    let cluster = TestCluster::start_for_guests();
+    let uri = cluster.get_uri("gateway-0", "vm");
+    let run_tool = || {
+        run_program("qemu-img", &["info", &uri.to_string()]);
+        cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    };
+    probe_volume(&cluster, &uri);
+    (0..2).for_each(|_| run_tool());
+    let client = Disk::block_on(Client::connect(&uri, Duration::ZERO)).unwrap();
+    wait_until("the reload succeeds", || cluster.control_processes("restart", &["gateway-0"]));
+    Disk::block_on(client.write(0, vec![2; 4096].into())).unwrap();
+    client.abort_connection();
+    Disk::block_on(client.read(0, 512)).unwrap_err();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+
+    run_tool();
+    cluster.run(&["volume", "detach", "vm"]);
+    let error = cluster.try_attach("gateway-0", "vm").err().expect("the process was admitted");
+    assert!(error.to_string().contains("this client is fenced"), "{error}");
+}
+
+/// Known issue: the gateway cannot know that the close follows `NBD_CMD_DISC` until it has read that.
+#[test]
+#[should_panic(expected = "the write is dropped")]
+fn write_before_a_disconnect_command_takes_effect_although_the_socket_is_closed() {
+    let cluster = TestCluster::start_for_guests();
+    let other = cluster.attach("vm");
+    other.fill_range(0..4096, 1);
+    let mut client = RawClient::open_export(&cluster, "vm");
+    cluster.pause_all_threads("gateway-0");
+    client.send_request(CMD_WRITE_ZEROES, 0, 0, 4096);
+    client.send_request(CMD_DISC, 0, 0, 0);
+    drop(client);
+    cluster.resume(&["gateway-0"]);
+    cluster.detach("vm", other);
+    assert_eq!(read_first_byte(&cluster.attach("vm")), Some(0), "the write is dropped");
 }
 
 #[test]

@@ -173,6 +173,15 @@ pub struct Connections {
     /// The disconnected socket writers that are demoted for a process which may not write at all, such
     /// as `qemu-img info`. The demotion is stored first, so that it outlasts a crash.
     replaced_bindings: Vec<Binding>,
+    succession: Option<Succession>,
+}
+
+/// A new writer of the plain name, which has replaced a disconnected one and may not write at all. If
+/// it ends so, its attachment passes to that process. So the list does not change, and a detach fences both.
+struct Succession {
+    former_id: AttachmentId,
+    id: AttachmentId,
+    list_epoch: Epoch,
 }
 
 impl Connections {
@@ -294,6 +303,36 @@ impl Connections {
         })
     }
 
+    /// Precedes a takeover whose first swap changes `stored` to `changed`.
+    pub fn note_succession(&mut self, stored: &Attachments, changed: &Attachments) {
+        let find_only_in = |own: &Attachments, other: &Attachments| {
+            let mut writers = own.iter_writers();
+            let writer = writers.next().filter(|_| writers.next().is_none() && !own.is_shared())?;
+            (!writer.is_explicit() && other.find_by_id(writer.id).is_none()).then(|| writer.clone())
+        };
+        if let Some(writer) = find_only_in(changed, stored) {
+            let former = find_only_in(stored, changed)
+                .filter(|former| former.is_disconnected() && former.gateway == writer.gateway);
+            let (id, list_epoch) = (writer.id, changed.get_epoch());
+            self.succession = former.map(|it| Succession { former_id: it.id, id, list_epoch });
+        }
+    }
+
+    /// Any other change of the list may have let another client write.
+    pub fn check_succession(&mut self, attachments: &Attachments) {
+        self.succession.take_if(|it| {
+            attachments.find_by_id(it.id).is_some() && attachments.get_epoch() != it.list_epoch
+        });
+    }
+
+    /// Returns the binding under which the predecessor of the finished writer `ended` can return.
+    fn pass_attachment(&mut self, ended: &Binding) -> Option<Binding> {
+        let Succession { former_id, id, .. } = self.succession.take_if(|it| it.id == ended.id)?;
+        let former = self.bindings.iter().find(|it| it.id == former_id)?;
+        self.disconnected_ids.insert(id);
+        Some(Binding { id, ..former.clone() })
+    }
+
     /// Returns the changed bindings. Requires that the volume is not shared.
     pub fn demote_socket_writers(&mut self) -> Vec<Binding> {
         let writers = self.accepted.values().filter(|it| it.attachment.access == Access::ReadWrite);
@@ -394,6 +433,7 @@ impl Connections {
                 || (is_finished && cause != CloseCause::Client && closed.follows_hangup));
         if cause != CloseCause::ClientWithoutWrites {
             self.replaced_bindings.retain(|replaced| replaced.id != binding.id);
+            self.succession.take_if(|it| it.id == binding.id);
         }
         let mut siblings =
             self.accepted.values_mut().filter(|it| it.has_binding(&binding)).peekable();
@@ -425,6 +465,7 @@ impl Connections {
             self.replaced_bindings.extract_if(.., |replaced| replaced.id == binding.id),
         );
         changed.retain(|it| self.bindings.contains(&build_demoted_binding(it)));
+        changed.extend(self.pass_attachment(&binding));
         let (binding, mut actions) = (stored.unwrap_or(binding), Vec::new());
         match is_replaceable {
             _ if binding.kind == BindingKind::FormerSocketWriter => changed.push(binding),
@@ -449,7 +490,11 @@ impl Connections {
         let find_refusal = |AcceptedConnection { request, attachment, .. }: &AcceptedConnection| {
             // `volume takeover` may have moved the id, or `volume attach --id` given it to another user.
             let entry = attachments.find_by_id(attachment.id).filter(|entry| {
-                (&entry.gateway, &entry.principal) == (&attachment.gateway, &attachment.principal)
+                // An implicit attachment can pass to another process.
+                let is_implicit =
+                    !entry.is_explicit() && matches!(request.client, Client::ByName(_));
+                entry.gateway == attachment.gateway
+                    && (is_implicit || entry.principal == attachment.principal)
                     && (entry.is_writer() || attachment.access == Access::ReadOnly)
                     && request.expected_volume.is_none_or(|id| Some(id) == volume_id)
             });

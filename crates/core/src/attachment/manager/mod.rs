@@ -169,6 +169,7 @@ impl AttachmentManager {
     fn sort_bindings(&mut self) {
         if let Some(record) = &self.record {
             self.connections.sort_bindings(&record.attachments);
+            self.connections.check_succession(&record.attachments);
         }
     }
 

@@ -294,6 +294,7 @@ impl AttachmentManager {
 
         if plan == Plan::Acquire && is_needed {
             self.ownership = Ownership::Acquiring;
+            self.connections.note_succession(&stored.record.attachments, &record.attachments);
             self.actions.push_back(Action::Acquire { stored, record: record.into() });
         } else if record.attachments.get_epoch() != stored.record.attachments.get_epoch() {
             // Only the next ownership can change the list.
