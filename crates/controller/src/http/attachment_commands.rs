@@ -461,6 +461,9 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
         CommandError::WriterExists(other) => {
             suggest_detach(other, ", or see `mirrorvol volume share --help`")
         }
+        CommandError::WritersOnTwoGateways => {
+            format!("end those of one with `mirrorvol volume detach {name} --attachment ID`")
+        }
         CommandError::MigrationInProgress(_) => {
             format!("end it with `mirrorvol volume detach {name} --attachment ID`")
         }
@@ -474,6 +477,7 @@ fn explain_error(name: &Name, error: &CommandError) -> Failure {
         CommandError::TooManyAttachments => ErrorCode::LimitExceeded,
         CommandError::AttachedElsewhere(_)
         | CommandError::MigrationInProgress(_)
+        | CommandError::WritersOnTwoGateways
         | CommandError::WriterExists(_) => ErrorCode::Attached,
     };
     Failure::new(code, format!("cannot change the clients of volume {name}: {error}; {next_step}"))

@@ -40,6 +40,8 @@ pub enum CommandError {
     AttachedElsewhere(Box<Attachment>),
     #[error("a live migration between two other gateways has not ended; it has {0}")]
     MigrationInProgress(Box<Attachment>),
+    #[error("two gateways have writers, which may be different guests")]
+    WritersOnTwoGateways,
     #[error("{0} already writes to it")]
     WriterExists(Box<Attachment>),
     #[error("it has {MAX_ATTACHMENT_COUNT} attachments, which is the limit")]
@@ -69,7 +71,7 @@ impl VolumeRecord {
             Command::Detach(Some(id)) => record.remove_attachment(*id)?,
             Command::Detach(None) => record.attachments.entries.clear(),
             Command::Evacuate(name) => record.attachments.remove_entries(|it| it.gateway == *name),
-            Command::Share(is_shared) => record.set_shared(*is_shared),
+            Command::Share(is_shared) => record.set_shared(*is_shared)?,
             Command::TakeOver(name) => record.reserve_for_gateway(name),
         }
         // A restored record may have sharing that was revoked since.
@@ -208,7 +210,7 @@ impl VolumeRecord {
         Ok(())
     }
 
-    fn set_shared(&mut self, is_shared: bool) {
+    fn set_shared(&mut self, is_shared: bool) -> Result<(), CommandError> {
         let attachments = &mut self.attachments;
         let was_shared = std::mem::replace(&mut attachments.is_shared, is_shared);
         if is_shared && !was_shared {
@@ -223,7 +225,11 @@ impl VolumeRecord {
                     || (entry.state == AttachmentState::Active
                         && gateways.insert(entry.gateway.clone()))
             });
+            if gateways.len() > 1 {
+                return Err(CommandError::WritersOnTwoGateways);
+            }
         }
+        Ok(())
     }
 
     /// No other client has written since an implicit attachment that moves to an unused `gateway`.

@@ -115,6 +115,18 @@ fn attach_adds_a_second_writer_only_for_a_migration_between_two_gateways() {
 }
 
 #[test]
+fn sharing_is_not_revoked_while_two_gateways_have_writers() {
+    let mut fixture = Fixture::start();
+    fixture.run_command(Command::Share(true)).unwrap();
+    fixture.attach_writer(0, SOCKET, false).unwrap();
+    fixture.attach_writer(1, SOCKET, true).unwrap();
+    let result = fixture.run_command(Command::Share(false));
+    assert_eq!(result, Err(CommandError::WritersOnTwoGateways));
+    fixture.run_command(Command::Evacuate(get_gateway_name(0))).unwrap();
+    fixture.run_command(Command::Share(false)).unwrap();
+}
+
+#[test]
 fn migration_keeps_both_writers_until_a_command_selects_one() {
     for kept_index in [0, 1] {
         for is_takeover in [false, true] {
