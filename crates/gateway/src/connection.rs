@@ -15,7 +15,7 @@ use mirrorvol_core::{
     attachment::{ClientConnection, CloseCause, ConnectionId},
     coordinator::{IoError, IoReply},
 };
-use mirrorvol_session::ReplySink;
+use mirrorvol_session::{ReplySink, is_error_temporary};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
@@ -167,6 +167,14 @@ impl Connection {
 impl ClientConnection for Connection {
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
         self.replies.complete_request(tag, result);
+    }
+
+    fn return_request(&self, tag: u64) {
+        self.replies.return_request(tag);
+    }
+
+    fn repeats_request(&self, error: &IoError) -> bool {
+        self.transport == Transport::VhostUser && is_error_temporary(error)
     }
 
     fn is_disconnected(&self) -> bool {

@@ -323,17 +323,20 @@ impl DirtyLogs {
             (has_used_queues || may_be_new_driver) && !is_log_complete && needs_entries
         };
         let format = self.gateway.metadata.get_active_format().clone();
+        let is_incoming = is_incoming(self.front_end_pid).await;
         let needs_query = record.is_some_and(|record| {
             let has_source =
                 !record.attachments.list_destinations(&self.attached.attachment).is_empty();
-            record.attachments.has_unread_log(|_| true)
-                || (has_source && format.is_enabled(Feature::UnreadLogs))
+            let may_have_migrated = has_used_queues || !is_new_device || is_incoming;
+            // A guest that boots only discards its attachment's entries.
+            record.attachments.iter_unread_logs(id).next().is_some()
+                || (may_have_migrated
+                    && needs_entries
+                    && (record.attachments.has_unread_log(|_| true)
+                        || (has_source && format.is_enabled(Feature::UnreadLogs))))
         });
         // A reset of the device discards the marker. Only a guest that boots needs none.
-        let may_lack_marker = needs_query
-            && !has_answered_queues
-            && !is_log_complete
-            && is_incoming(self.front_end_pid).await;
+        let may_lack_marker = is_incoming && !has_answered_queues && !is_log_complete;
         let verdict = !needs_query || self.wait_for_sources(&may_be_source, may_lack_marker).await;
         self.decisions.send_modify(|it| {
             (it.is_memory_current, it.accepts_markers) = (Some(verdict), accepts_markers);

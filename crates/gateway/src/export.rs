@@ -138,9 +138,10 @@ impl VolumeExport {
         };
         if batch[..count].iter().any(|it| it.first_attempt == Some(FirstAttempt::Unconfirmed)) {
             let record = self.record.borrow().clone();
-            let is_migrating = record.is_none_or(|it| it.attachments.is_migrating());
             // Until the finalization, the last process of this gateway may have been version 0.2.0.
             let trusts_own_writes = !self.active_format.is_enabled(Feature::UnreadLogs);
+            let is_migrating =
+                record.is_none_or(|it| it.attachments.may_have_guest_copy(trusts_own_writes));
             volume.clients.set_migration_state(is_migrating, trusts_own_writes);
         }
         let requests =

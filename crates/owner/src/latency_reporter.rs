@@ -115,6 +115,7 @@ mod tests {
         /// the next write to the first volume reports.
         fn run_requests(&mut self, has_resync: bool, now: Duration) -> Option<u32> {
             let samples = [Operation::Read, Operation::Write].map(|operation| RequestSample {
+                is_repeated: false,
                 operation,
                 length_bytes: self.length_bytes,
                 latency: Duration::from_millis(2),

@@ -31,6 +31,7 @@ pub use events::describe_availability;
 pub use parent_reader::ParentReader;
 pub use pool::OwnerPool;
 pub use process::{OwnerIdentity, OwnerProcess};
+pub use record_lookup::find_record;
 pub use saved_acked_positions::SavedAckedPositions;
 pub use snapshot_reader::{SnapshotReader, build_runs};
 pub use volume::{OwnedVolumeHandle, VolumeStatus};

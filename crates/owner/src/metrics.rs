@@ -55,6 +55,8 @@ pub struct RequestSample {
     /// The part of a write's `latency` after it was sent to the replicas.
     pub replication_time: Option<Duration>,
     pub error: Option<IoError>,
+    /// The frontend repeats the request, so its client sees no `error`.
+    pub is_repeated: bool,
 }
 
 impl RequestSample {
@@ -66,6 +68,7 @@ impl RequestSample {
             latency: now - finished.start_time,
             replication_time: issue_time.map(|time| now.saturating_sub(time)),
             error: finished.error,
+            is_repeated: finished.is_repeated,
         }
     }
 }
@@ -111,8 +114,14 @@ impl RequestMeter {
             return;
         }
         let state = &mut *self.0.lock();
-        for RequestSample { operation, length_bytes, latency, replication_time, error } in
-            samples.drain(..)
+        for RequestSample {
+            operation,
+            length_bytes,
+            latency,
+            replication_time,
+            error,
+            is_repeated,
+        } in samples.drain(..)
         {
             if let Some(replication_time) = replication_time {
                 state
@@ -125,10 +134,10 @@ impl RequestMeter {
             totals.latency.record_latency(latency, 1);
             match error {
                 None => totals.covered_bytes = totals.covered_bytes.wrapping_add(length_bytes),
-                Some(_) => totals.error_count += 1,
+                Some(_) => totals.error_count += u64::from(!is_repeated),
             }
             if error.is_some() {
-                state.recent_error_count += 1;
+                state.recent_error_count += u64::from(!is_repeated);
             } else if operation == Operation::Write {
                 state.write_latency_micros.saturating_record(latency.as_micros() as u64);
             }

@@ -201,7 +201,14 @@ mod tests {
         latency_micros: u64,
     ) -> RequestSample {
         let latency = Duration::from_micros(latency_micros);
-        RequestSample { operation, length_bytes, latency, replication_time: None, error: None }
+        RequestSample {
+            operation,
+            length_bytes,
+            latency,
+            replication_time: None,
+            error: None,
+            is_repeated: false,
+        }
     }
 
     #[test]

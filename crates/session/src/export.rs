@@ -48,6 +48,11 @@ pub trait ReplySink: Send + Sync {
     /// Takes exactly one result for each `Submission`.
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>);
 
+    /// Replaces `complete_request` for a withdrawn write that has certainly had no effect.
+    fn return_request(&self, tag: u64) {
+        self.complete_request(tag, Err(IoError::Timeout));
+    }
+
     /// Ends the session without replies to its outstanding requests.
     fn close_session(&self, reason: String);
 }

@@ -72,6 +72,8 @@ pub struct Device {
     pub(crate) migration: Migration,
     /// Without protocol features, no message enables a queue.
     enables_all_queues: bool,
+    /// The front end has named a ring without a memory table.
+    has_unknown_rings: bool,
 }
 
 impl Device {
@@ -92,6 +94,7 @@ impl Device {
             has_inherited_requests: true,
             migration: Migration::default(),
             enables_all_queues: false,
+            has_unknown_rings: false,
         }
     }
 
@@ -152,12 +155,23 @@ impl Device {
                 let log: VhostUserLog = message.decode_value(0)?;
                 self.memory.set_log(message.get_file(0)?, log.mmap_offset, log.mmap_size)?;
             }
+            // QEMU before 9.1 can take this connection for its former one, and so sends no memory table.
+            // It aborts if this message fails at the start of a migration.
+            SET_VRING_ADDR if self.memory.iter_regions().next().is_none() => {
+                self.has_unknown_rings = true;
+                return Ok(());
+            }
+            // After a failure, QEMU reads the position from the ring itself.
+            GET_VRING_BASE if self.has_unknown_rings && !self.has_had_queues() => {
+                return Err(message.build_error("stops a queue of an earlier connection"));
+            }
             SET_VRING_NUM | SET_VRING_ADDR | SET_VRING_ENABLE | SET_VRING_KICK | SET_VRING_CALL
             | SET_VRING_ERR => queue_index = Some(self.change_queue(message)?),
             GET_VRING_BASE => {
                 let index = self.select_queue(message)?;
                 (self.queues[index].kick, self.queues[index].is_broken) = (None, false);
                 self.settings.remove(&(Some(index), SET_VRING_KICK));
+                self.queues[index].forget_finished_prefixes();
                 // Only a running guest makes the front end start them again.
                 self.may_be_paused &= self.queues.iter().any(|queue| queue.kick.is_some());
                 return Ok(());

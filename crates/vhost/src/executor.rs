@@ -23,7 +23,7 @@ use crate::{
     device::Device,
     error::GuestError,
     protocol::{VIRTIO_BLK_S_IOERR, VIRTIO_BLK_S_OK, VIRTIO_BLK_S_UNSUPP},
-    queue::Queue,
+    queue::{Progress, Queue},
     repetition::RepeatedWrites,
     replies::TaggedResult,
     request::{Command, DescriptorChain, DiskProperties, Operation},
@@ -41,10 +41,7 @@ struct RequestKey {
     head: u16,
     /// Numbers the requests of all queues in the order of their arrival.
     serial: u64,
-    /// The length of the prefix that earlier attempts have finished.
-    finished_bytes: u64,
-    /// `None` until the export may have had it. `Inherited` stands for `Unconfirmed` too.
-    first_attempt: Option<FirstAttempt>,
+    progress: Progress,
 }
 
 /// A request has the highest outcome of its segments.
@@ -153,26 +150,21 @@ impl<'a> Executor<'a> {
         for (queue_index, queue) in queues.iter_mut().enumerate() {
             let new_layout =
                 queue.get_active_layout().filter(|_| queue.ring.is_none() && !queue.is_broken);
-            let (mut inherited_count, mut first_attempts) = (0_u16, BTreeMap::new());
+            let (mut inherited_count, mut known_progress) = (0_u16, BTreeMap::new());
             if new_layout.is_some() {
-                first_attempts = std::mem::take(&mut queue.first_attempts);
+                known_progress = std::mem::take(&mut queue.progress);
                 if !std::mem::replace(&mut queue.has_had_ring, true) && *has_inherited_requests {
                     inherited_count = queue.count_initial_requests(memory);
                 }
             }
             let mut add_request = |head| {
-                let inherited_attempt = (inherited_count > 0).then_some(FirstAttempt::Inherited);
-                let first_attempt = first_attempts.remove(&head).or(inherited_attempt);
+                let first_attempt = (inherited_count > 0).then_some(FirstAttempt::Inherited);
+                let progress = (known_progress.remove(&head))
+                    .unwrap_or(Progress { first_attempt, ..Progress::default() });
                 inherited_count = inherited_count.saturating_sub(1);
                 let serial = self.next_serial;
                 self.next_serial += 1;
-                self.waiting.push_back(RequestKey {
-                    queue_index,
-                    head,
-                    serial,
-                    finished_bytes: 0,
-                    first_attempt,
-                });
+                self.waiting.push_back(RequestKey { queue_index, head, serial, progress });
             };
             if let Some(layout) = new_layout {
                 match SplitRing::recover_ring(memory, layout, *has_event_index, &mut add_request) {
@@ -227,7 +219,7 @@ impl<'a> Executor<'a> {
         };
         let (status, data_bytes) = match chain.decode_command(&device.memory, &self.disk) {
             Ok(Command::Transfer(operation, range)) => {
-                let is_repeated = key.first_attempt.is_some();
+                let is_repeated = key.progress.first_attempt.is_some();
                 let is_long = range.end - range.start > SEGMENT_BYTES;
                 if operation != Operation::Read
                     && (is_repeated || (is_long && operation == Operation::Write))
@@ -241,7 +233,7 @@ impl<'a> Executor<'a> {
                 }
                 // The guest may have changed the request since the last attempt.
                 let next_offset =
-                    Some(range.start + key.finished_bytes).filter(|it| range.contains(it));
+                    Some(range.start + key.progress.finished_bytes).filter(|it| range.contains(it));
                 let (next_offset, retry_offset) = (next_offset.unwrap_or(range.start), range.end);
                 let outcome = Outcome::Succeeded;
                 let request = ActiveRequest {
@@ -299,10 +291,11 @@ impl<'a> Executor<'a> {
                 Ok(IoRequest::WriteZeros { offset_bytes, length_bytes, keep_allocated })
             }
         };
-        let first_attempt = request.key.first_attempt.map(|attempt| match attempt {
-            FirstAttempt::Inherited => device.describe_inherited_request(),
-            other => other,
-        });
+        let first_attempt =
+            request.key.progress.get_repeated_attempt().map(|attempt| match attempt {
+                FirstAttempt::Inherited => device.describe_inherited_request(),
+                other => other,
+            });
         if first_attempt == Some(FirstAttempt::Unconfirmed)
             && request.operation != Operation::Read
             && !std::mem::replace(&mut self.has_reported_wait, true)
@@ -346,7 +339,12 @@ impl<'a> Executor<'a> {
         let Segment { request_index, data_offset, .. } = self.segments[tag as usize];
         let ActiveRequest { key, chain, operation, range, start_time, .. } =
             &mut self.requests[request_index];
-        key.first_attempt.get_or_insert(FirstAttempt::NotBefore(start_time.into_std()));
+        let Some(result) = result else {
+            return self.finish_segment(device, tag as usize, Outcome::Interrupted);
+        };
+        let progress = &mut key.progress;
+        progress.is_rest_new |= progress.first_attempt.is_none();
+        progress.first_attempt.get_or_insert(FirstAttempt::NotBefore(start_time.into_std()));
         let is_read = *operation == Operation::Read;
         let outcome = match result {
             _ if !device.can_store() => Outcome::Delayed,
@@ -368,6 +366,7 @@ impl<'a> Executor<'a> {
             }
             Err(_) => Outcome::Failed,
         };
+        progress.is_rest_new &= outcome == Outcome::Succeeded;
         self.finish_segment(device, tag as usize, outcome)
     }
 
@@ -406,7 +405,9 @@ impl<'a> Executor<'a> {
         }
         let ActiveRequest { mut key, chain, operation, range, retry_offset, outcome, .. } =
             self.requests.remove(index);
-        key.finished_bytes = retry_offset - range.start;
+        key.progress.finished_bytes = retry_offset - range.start;
+        // A request that has finished without an answer starts again.
+        key.progress.is_rest_new &= retry_offset < range.end;
         match if device.can_store() { outcome } else { Outcome::Delayed } {
             Outcome::Succeeded => {
                 let data_bytes =
@@ -458,8 +459,8 @@ impl<'a> Executor<'a> {
             .collect::<Vec<_>>()
         {
             self.repeated_writes.remove_write(key.serial);
-            let first_attempts = &mut device.queues[key.queue_index].first_attempts;
-            first_attempts.extend(key.first_attempt.map(|attempt| (key.head, attempt)));
+            let progress = key.progress.first_attempt.map(|_| (key.head, key.progress));
+            device.queues[key.queue_index].progress.extend(progress);
         }
         self.retry_time = (!self.delayed.is_empty()).then(|| Instant::now() + RETRY_DELAY);
     }

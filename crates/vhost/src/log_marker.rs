@@ -146,3 +146,28 @@ impl Device {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs::File, os::fd::OwnedFd, sync::Arc};
+
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    /// Known issue: no system call both passes a descriptor on one socket and replies on another.
+    #[tokio::test]
+    #[should_panic(expected = "QEMU waits for the reply")]
+    async fn death_before_the_last_reply_closes_the_connection() {
+        let [(socket, qemu_socket), (channel, _qemu_channel)] =
+            [(); 2].map(|()| UnixStream::pair().unwrap());
+        let mut device = Device::new(socket, 1, false);
+        let channel = OwnedFd::from(channel.into_std().unwrap());
+        device.backend_channel = Some(Arc::new(File::from(channel)));
+        device.memory.is_logging = true;
+        device.queues.push(Queue { marker_address: Some(0), ..Queue::default() });
+        device.finish_queue_stop().await.unwrap();
+        drop(device);
+        assert!(Device::new(qemu_socket, 1, false).has_hangup(), "QEMU waits for the reply");
+    }
+}

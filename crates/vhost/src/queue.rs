@@ -12,6 +12,24 @@ use crate::{
     ring::{RingMemory, SplitRing},
 };
 
+/// What the export has had of an unanswered request.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// `None` until the export may have had it. `Inherited` stands for `Unconfirmed` too.
+    pub first_attempt: Option<FirstAttempt>,
+    /// The length of the prefix that earlier attempts have finished.
+    pub finished_bytes: u64,
+    /// Nothing after that prefix has had an effect, so the rest is no repetition.
+    pub is_rest_new: bool,
+}
+
+impl Progress {
+    /// Returns what the export is told about the rest of the request.
+    pub fn get_repeated_attempt(&self) -> Option<FirstAttempt> {
+        self.first_attempt.filter(|_| !self.is_rest_new)
+    }
+}
+
 #[derive(Default)]
 pub struct Queue {
     pub size: Option<u16>,
@@ -39,7 +57,7 @@ pub struct Queue {
     /// This process has taken the requests that the queue had before this connection.
     pub has_had_ring: bool,
     /// By head, for the requests of the last ring that the export may have had.
-    pub first_attempts: BTreeMap<u16, FirstAttempt>,
+    pub progress: BTreeMap<u16, Progress>,
     /// Of the used ring that has a marker. See `log_marker`.
     pub marker_address: Option<u64>,
     /// Its used ring had `COMPLETION_FLAGS` at its start, and still has.
@@ -109,6 +127,13 @@ impl Queue {
         self.is_broken = true;
         self.error.as_ref().map(Notifier::send_notification);
         Ok(())
+    }
+
+    /// Follows a stop by the front end, after which a head may have another request.
+    pub fn forget_finished_prefixes(&mut self) {
+        for progress in self.progress.values_mut() {
+            *progress = Progress { first_attempt: progress.first_attempt, ..Progress::default() };
+        }
     }
 
     /// Requires that none of the ring's requests is at the export.

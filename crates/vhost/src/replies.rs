@@ -8,7 +8,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::error::DeviceError;
 
-pub(crate) type TaggedResult = (u64, Result<IoReply, IoError>);
+/// A request that was returned has no result.
+pub(crate) type TaggedResult = (u64, Option<Result<IoReply, IoError>>);
 
 #[derive(Default)]
 pub struct ReplyQueue {
@@ -58,7 +59,11 @@ impl ReplyQueue {
 
 impl ReplySink for ReplyQueue {
     fn complete_request(&self, tag: u64, result: Result<IoReply, IoError>) {
-        self.update_state(|state| state.results.push((tag, result)));
+        self.update_state(|state| state.results.push((tag, Some(result))));
+    }
+
+    fn return_request(&self, tag: u64) {
+        self.update_state(|state| state.results.push((tag, None)));
     }
 
     fn close_session(&self, reason: String) {

@@ -312,6 +312,7 @@ impl Service<'_> {
         };
         if self.device.queues.iter().any(is_outdated) {
             self.stop_rings(export, batch, STOP_TIMEOUT, is_outdated).await?;
+            self.device.queues.iter_mut().for_each(Queue::forget_finished_prefixes);
         }
         self.device.answer_message(message, Some(self.executor.disk.size_bytes)).await
     }

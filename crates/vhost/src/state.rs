@@ -6,6 +6,7 @@
 use std::{fs::File, os::fd::OwnedFd, sync::Arc};
 
 use bytes::Bytes;
+use mirrorvol_session::FirstAttempt;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use vhost::vhost_user::message::{FrontendReq, VhostUserMemory};
@@ -15,7 +16,7 @@ use crate::{
     channel::{Message, decode_request},
     device::Device,
     error::DeviceError,
-    queue::Queue,
+    queue::{Progress, Queue},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,18 @@ pub struct DeviceState {
     /// Whether the export may have had any of the unanswered requests.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     has_inherited_requests: Option<bool>,
+    /// All requests that the export may have had, if those are known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    started_requests: Option<Vec<StartedRequest>>,
+}
+
+/// See `Progress`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StartedRequest {
+    queue_index: usize,
+    head: u16,
+    finished_bytes: u64,
+    is_rest_new: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,9 +76,10 @@ impl Device {
             });
             files.extend(message.files);
         }
-        let has_attempts = |queue: &Queue| {
-            !queue.first_attempts.is_empty() || (self.has_inherited_requests && !queue.has_had_ring)
-        };
+        let is_unexamined = |queue: &Queue| self.has_inherited_requests && !queue.has_had_ring;
+        let has_attempts = |queue: &Queue| !queue.progress.is_empty() || is_unexamined(queue);
+        let mut used_queues = self.queues.iter().filter(|it| it.addresses.is_some());
+        let are_requests_known = self.has_had_queues() && !used_queues.clone().any(is_unexamined);
         let state = DeviceState {
             is_read_only: self.is_read_only,
             reported_size_bytes: self.reported_size_bytes,
@@ -73,11 +87,38 @@ impl Device {
             messages,
             may_be_paused: Some(self.may_be_paused),
             has_inherited_requests: Some(match self.has_had_queues() {
-                true => self.queues.iter().filter(|it| it.addresses.is_some()).any(has_attempts),
+                true => used_queues.any(has_attempts),
                 false => self.has_inherited_requests,
             }),
+            started_requests: are_requests_known.then(|| self.list_started_requests()),
         };
         (state, files)
+    }
+
+    pub(crate) fn list_started_requests(&self) -> Vec<StartedRequest> {
+        let requests = self.queues.iter().enumerate().flat_map(|(queue_index, queue)| {
+            queue.progress.iter().map(
+                move |(&head, &Progress { finished_bytes, is_rest_new, .. })| StartedRequest {
+                    queue_index,
+                    head,
+                    finished_bytes,
+                    is_rest_new,
+                },
+            )
+        });
+        requests.collect()
+    }
+
+    pub(crate) fn restore_started_requests(&mut self, requests: Vec<StartedRequest>) {
+        self.queues.iter_mut().for_each(|queue| queue.has_had_ring = queue.addresses.is_some());
+        for StartedRequest { queue_index, head, finished_bytes, is_rest_new } in requests {
+            let first_attempt = Some(FirstAttempt::Inherited);
+            if let Some(queue) = self.queues.get_mut(queue_index) {
+                queue
+                    .progress
+                    .insert(head, Progress { first_attempt, finished_bytes, is_rest_new });
+            }
+        }
     }
 
     fn describe_memory(&self) -> Option<Message> {
@@ -121,6 +162,9 @@ impl Device {
             device.may_be_paused = state.may_be_paused.unwrap_or(state.may_have_migrated);
             device.has_inherited_requests =
                 state.has_inherited_requests.unwrap_or(device.has_had_queues());
+        }
+        if let Some(requests) = state.started_requests {
+            device.restore_started_requests(requests);
         }
         Ok(device)
     }

@@ -9,11 +9,16 @@
 //! | `NotBefore`, `Inherited` | runs | runs | fails, if the attempt precedes that write |
 //! | `Unconfirmed` | runs, after the migration | waits | fails |
 //!
+//! A write also fails if `interrupted_writes` finds it replaced through this gateway.
 //! A failure is a valid result whether the write took effect or not.
 //! See `journal/repeated-writes.md`.
 
-use std::time::Duration;
+mod interrupted_writes;
 
+use std::{ops::Range, time::Duration};
+
+use self::interrupted_writes::InterruptedWrites;
+use super::{Attachments, Principal};
 use crate::{
     coordinator::IoError,
     counter::{Epoch, Sequence},
@@ -87,6 +92,18 @@ pub fn find_foreign_writes(
     foreign_epoch.map_or(ForeignWrites::None, |_| ForeignWrites::Only)
 }
 
+impl Attachments {
+    /// Returns whether only the guest's activity shows that a paused copy of it has no successor. The
+    /// lineage does not show the writes of another attachment of the same gateway, which may have ended.
+    /// See `RepetitionGuard::trusts_own_writes`.
+    pub fn may_have_guest_copy(&self, trusts_own_writes: bool) -> bool {
+        let mut guests =
+            self.iter_writers().filter(|it| matches!(it.principal, Principal::VhostUser(_)));
+        let has_list_changed = guests.next().is_some_and(|it| it.listed_epoch < self.epoch);
+        self.is_migrating() || guests.next().is_some() || (has_list_changed && !trusts_own_writes)
+    }
+}
+
 /// A write that an owner may have had before.
 #[derive(Clone, Copy)]
 pub(super) struct Repetition {
@@ -115,7 +132,8 @@ pub(super) struct RepetitionGuard {
     /// The epoch of the last foreign write, and when an owner last got a write before that.
     superseded_until: Option<(Epoch, Duration)>,
     foreign_writes: Option<ForeignWrites>,
-    /// Another gateway has an attachment.
+    pub interrupted_writes: InterruptedWrites,
+    /// See `Attachments::may_have_guest_copy`.
     pub is_migrating: bool,
     /// The guest may have run under a release that records no evidence of that. An own write after the
     /// foreign ones then counts as such, although a clone's copy or a snapshot may have made it.
@@ -170,11 +188,16 @@ impl RepetitionGuard {
     /// The write goes to the owner unless this fails. After a `Timeout` it may be repeated again.
     pub fn admit_write(
         &mut self,
+        client: u64,
+        bytes: Range<u64>,
         repetition: Option<Repetition>,
         now: Duration,
     ) -> Result<(), IoError> {
         if let Some(repetition) = repetition {
-            if self.superseded_until.is_some_and(|(_, time)| repetition.time <= time) {
+            if self.superseded_until.is_some_and(|(_, time)| repetition.time <= time)
+                || self.interrupted_writes.is_replaced(client, &bytes, repetition.time)
+            {
+                self.interrupted_writes.remove_write(client, &bytes);
                 return Err(IoError::Superseded);
             } else if self.is_unchecked(repetition)
                 || self.awaits_migration(repetition)
@@ -182,7 +205,9 @@ impl RepetitionGuard {
             {
                 return Err(IoError::Timeout);
             }
+            self.interrupted_writes.remove_write(client, &bytes);
         }
+        self.interrupted_writes.note_write(client, &bytes, now);
         self.last_forward_time = now;
         Ok(())
     }

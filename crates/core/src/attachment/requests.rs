@@ -32,6 +32,16 @@ pub trait ClientConnection {
 
     /// Ends the connection. Its outstanding requests get no result.
     fn close_connection(&self, reason: &str);
+
+    /// Replaces `complete_request` for a withdrawn write that no owner has had.
+    fn return_request(&self, tag: u64) {
+        self.complete_request(tag, Err(IoError::Timeout));
+    }
+
+    /// Returns whether the frontend repeats a request with this result, so that its client sees no error.
+    fn repeats_request(&self, _error: &IoError) -> bool {
+        false
+    }
 }
 
 /// Orders and executes requests, like the methods of `Coordinator` with the same names.
@@ -94,6 +104,8 @@ pub struct FinishedRequest {
     pub request: IoRequest,
     pub start_time: Duration,
     pub error: Option<IoError>,
+    /// See `ClientConnection::repeats_request`.
+    pub is_repeated: bool,
 }
 
 struct PendingRequest {
@@ -115,7 +127,7 @@ impl PendingRequest {
         now: Duration,
     ) -> Result<(), IoError> {
         if is_write(&self.request) {
-            guard.admit_write(self.repetition, now)?;
+            guard.admit_write(id.client, self.request.get_bytes(), self.repetition, now)?;
             self.repetition.get_or_insert(Repetition::new(FirstAttempt::NotBefore(now), now));
         }
         sink.submit_request(id, self.request.clone(), now);
@@ -177,6 +189,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     /// Withdraws the connection's unsequenced requests, and discards its later ones.
     pub fn remove_connection(&mut self, id: ConnectionId, sink: &mut dyn RequestSink) {
         self.connections.remove(&id);
+        self.repetition_guard.interrupted_writes.remove_client(id.0);
         sink.cancel_client(id.0);
     }
 
@@ -184,8 +197,35 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     pub fn withdraw_requests(&mut self, id: ConnectionId, sink: &mut dyn RequestSink) {
         let Some(state) = self.connections.get_mut(&id) else { return };
         sink.cancel_client(id.0);
-        for PendingRequest { tag, .. } in state.requests.drain() {
-            state.connection.complete_request(tag, Err(IoError::Timeout));
+        state.requests.retain(|_, pending| {
+            let is_unstarted = is_write(&pending.request) && pending.repetition.is_none();
+            if is_unstarted {
+                state.connection.return_request(pending.tag);
+            }
+            !is_unstarted
+        });
+        for key in Vec::from_iter(state.requests.iter().map(|(key, _)| key)) {
+            self.complete_request(
+                RequestId { client: id.0, tag: key as u64 },
+                Err(IoError::Timeout),
+            );
+        }
+    }
+
+    /// The write `serial` may precede those that other connections have sent meanwhile.
+    fn note_interruption(&mut self, client: u64, serial: u64, request: &IoRequest) {
+        let writes = &mut self.repetition_guard.interrupted_writes;
+        writes.add_write(client, request.get_bytes());
+        for (_, state) in self.connections.iter().filter(|(id, _)| id.0 != client) {
+            let requests = state.requests.iter().map(|(_, pending)| pending);
+            for later in requests.filter(|it| it.serial > serial && is_write(&it.request)) {
+                writes.note_later_write(
+                    client,
+                    request.get_bytes(),
+                    &later.request.get_bytes(),
+                    later.start_time,
+                );
+            }
         }
     }
 
@@ -257,11 +297,16 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     ) -> FinishedRequest {
         let state = self.connections.get_mut(&ConnectionId(id.client));
         let state = state.expect("the requests of a removed connection were cancelled");
-        let PendingRequest { tag, request, start_time, .. } =
+        let PendingRequest { serial, tag, request, start_time, repetition } =
             state.requests.remove(id.tag as usize);
         let error = result.as_ref().err().cloned();
+        let is_repeated = error.as_ref().is_some_and(|it| state.connection.repeats_request(it));
         state.connection.complete_request(tag, result);
-        FinishedRequest { request, start_time, error }
+        // Only a write that an owner may have had has a `repetition`.
+        if is_repeated && error == Some(IoError::Timeout) && repetition.is_some() {
+            self.note_interruption(id.client, serial, &request);
+        }
+        FinishedRequest { request, start_time, error, is_repeated }
     }
 
     /// Gives all unanswered requests to a new owner. `poll_proof` may have to finish that.
@@ -371,6 +416,7 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
         let selected = self.connections.extract_if(.., |&id, it| is_selected(id, &it.connection));
         for (id, state) in selected {
             sink.cancel_client(id.0);
+            self.repetition_guard.interrupted_writes.remove_client(id.0);
             state.connection.close_connection(DISCONNECTED);
         }
     }

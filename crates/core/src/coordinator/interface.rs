@@ -126,7 +126,7 @@ pub enum IoError {
     FormerDiskNeeded { block: u64, node: Name },
     /// Only a gateway's `RequestTable` reports it.
     #[error(
-        "the write was not repeated, because another gateway has written since its first attempt"
+        "the write was not repeated, because another gateway or client has written since its first attempt"
     )]
     Superseded,
     #[error(transparent)]

@@ -92,7 +92,7 @@ fn run_guest(random: &mut Rng) -> Result<usize, GuestError> {
                 }
                 _ => Ok(IoReply::Written),
             };
-            executor.handle_result(&mut device, (tag, result))?;
+            executor.handle_result(&mut device, (tag, Some(result)))?;
             request_count += 1;
         }
         assert!(windows.iter().all(|window| window.is_empty()));

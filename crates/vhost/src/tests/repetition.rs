@@ -58,7 +58,7 @@ async fn list_attempts(requests: &[(u32, u64, u64)], failed_index: usize) -> Vec
                 IoRequest::Read { .. } => Ok(IoReply::Data(Vec::new())),
                 _ => Ok(IoReply::Written),
             };
-            executor.handle_result(&mut device, (submission.tag, result)).unwrap();
+            executor.handle_result(&mut device, (submission.tag, Some(result))).unwrap();
         }
         attempts.push(batch.iter().map(|it| it.request.get_bytes().start).collect());
         tokio::time::advance(Duration::from_secs(1)).await;
@@ -93,7 +93,7 @@ async fn each_attempt_names_the_first_unless_it_is_the_first_of_its_attachment()
             executor.take_heads(&mut device).unwrap();
             executor.fill_batch(&mut device, &mut batch).unwrap();
             attempts.push(batch[0].first_attempt);
-            executor.handle_result(&mut device, (batch[0].tag, Err(error))).unwrap();
+            executor.handle_result(&mut device, (batch[0].tag, Some(Err(error)))).unwrap();
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         let expected =
@@ -111,6 +111,38 @@ async fn long_write_repeats_no_segment_before_the_failed_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn successor_of_a_reload_repeats_only_the_writes_that_may_have_had_an_effect() {
+    let (file, pool) = (create_memory_file(), MemoryPool::default());
+    let windows = [(); 2].map(|()| pool.open_window("test"));
+    let submit_requests = |device: &mut Device| {
+        let disk = DiskProperties { size_bytes: DISK_BYTES, is_read_only: false, serial: [0; _] };
+        let (mut executor, mut batch) = (Executor::new(disk, &windows), Vec::new());
+        executor.take_heads(device).unwrap();
+        executor.fill_batch(device, &mut batch).unwrap();
+        (executor, batch)
+    };
+    let mut device = create_device(&file, true);
+    device.has_inherited_requests = false;
+    let offsets = [0, 1, 2, 3].map(|index| index * SEGMENT_BYTES);
+    let requests = [(offsets[0], 512), (offsets[1], 2 * SEGMENT_BYTES), (offsets[3], 512)];
+    write_requests(&file, &requests.map(|(offset, length)| (VIRTIO_BLK_T_OUT, offset, length)));
+    let (mut executor, batch) = submit_requests(&mut device);
+    let results = [Some(Err(IoError::Timeout)), Some(Ok(IoReply::Written)), None, None];
+    for (submission, result) in batch.iter().zip(results) {
+        executor.handle_result(&mut device, (submission.tag, result)).unwrap();
+    }
+    executor.stop_rings(&mut device, |_| true);
+
+    let mut successor = create_device(&file, true);
+    successor.has_run = true;
+    successor.restore_started_requests(device.list_started_requests());
+    let (_, batch) = submit_requests(&mut successor);
+    let attempts = batch.iter().map(|it| (it.request.get_bytes().start, it.first_attempt));
+    let expected = [(0, Some(FirstAttempt::Inherited)), (offsets[2], None), (offsets[3], None)];
+    assert_eq!(Vec::from_iter(attempts), expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_is_not_answered_before_an_earlier_long_write_that_it_overlaps() {
     let (file, pool) = (create_memory_file(), MemoryPool::default());
     let (mut device, windows) =
@@ -122,7 +154,9 @@ async fn write_is_not_answered_before_an_earlier_long_write_that_it_overlaps() {
     executor.take_heads(&mut device).unwrap();
     executor.fill_batch(&mut device, &mut batch).unwrap();
     for index in [0, 2] {
-        executor.handle_result(&mut device, (batch[index].tag, Ok(IoReply::Written))).unwrap();
+        executor
+            .handle_result(&mut device, (batch[index].tag, Some(Ok(IoReply::Written))))
+            .unwrap();
     }
     // After a crash the long write would replace the answered one.
     assert_eq!(device.queues[0].read_base(&device.memory), 0);
@@ -142,7 +176,7 @@ async fn outage_of_a_clones_parent_delays_a_request_and_its_loss_fails_it() {
         let mut batch = Vec::new();
         executor.take_heads(&mut device).unwrap();
         executor.fill_batch(&mut device, &mut batch).unwrap();
-        executor.handle_result(&mut device, (batch[0].tag, Err(error.into()))).unwrap();
+        executor.handle_result(&mut device, (batch[0].tag, Some(Err(error.into())))).unwrap();
         assert_eq!(device.queues[0].read_base(&device.memory), expected_count);
         tokio::time::advance(Duration::from_secs(1)).await;
     }

@@ -75,6 +75,10 @@ impl ClientConnection for RecordingConnection {
     fn close_connection(&self, reason: &str) {
         panic!("the connection was closed: {reason}");
     }
+
+    fn repeats_request(&self, error: &IoError) -> bool {
+        *error == IoError::Timeout
+    }
 }
 
 struct RecordingSink {
@@ -185,6 +189,28 @@ fn frontend_repeats_only_the_writes_that_began_after_the_foreign_one() {
     // That owner has stored no write, so the next one finds the same foreign write.
     fixture.start_ownership(ForeignWrites::Until(Epoch(2)));
     assert_eq!(fixture.take_outcomes(), (vec![3], vec![]));
+}
+
+#[test]
+fn repeated_write_fails_only_if_another_connection_has_replaced_it() {
+    for is_replaced_before_withdrawal in [false, true] {
+        let mut fixture = Fixture::create_with_write();
+        fixture.submit_write(2, None);
+        fixture.table.add_connection(ConnectionId(1), Rc::default(), &mut fixture.sink);
+        for is_withdrawal in [!is_replaced_before_withdrawal, is_replaced_before_withdrawal] {
+            if is_withdrawal {
+                fixture.table.withdraw_requests(ConnectionId(0), &mut fixture.sink);
+            } else {
+                let request = IoRequest::Write { offset_bytes: 1, data: vec![2].into() };
+                let batch = [(1, request)].into_iter();
+                fixture.table.submit_batch(ConnectionId(1), batch, &mut fixture.sink, fixture.now);
+            }
+        }
+        fixture.take_outcomes();
+        fixture.submit_write(1, Some(1));
+        fixture.submit_write(2, Some(2));
+        assert_eq!(fixture.take_outcomes(), (vec![2], vec![(1, IoError::Superseded)]));
+    }
 }
 
 #[test]

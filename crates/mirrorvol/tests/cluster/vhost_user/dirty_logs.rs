@@ -6,6 +6,7 @@ use std::{
     os::{fd::AsRawFd, unix::fs::FileExt},
     sync::atomic::Ordering,
     thread,
+    time::Duration,
 };
 
 use futures_util::poll;
@@ -15,7 +16,7 @@ use mirrorvol_bench::client::{
 };
 use mirrorvol_core::attachment::Attachments;
 use vhost::{
-    VhostBackend, VhostUserDirtyLogRegion,
+    VhostBackend, VhostUserDirtyLogRegion, VringConfigData,
     vhost_user::{VhostUserVirtioFeatures, message::VhostUserHeaderFlag},
 };
 
@@ -226,6 +227,35 @@ fn paused_guest_migrates_after_a_restart_of_its_gateway() {
         start_logging(&migration.source, &migration.log);
         migration.assert_destination_starts();
     }
+}
+
+/// Known issue: such a guest looks like a paused one, whose log QEMU can read for the last time at once.
+#[test]
+#[should_panic(expected = "the guest is frozen")]
+fn only_request_of_a_migrating_guest_is_answered_after_a_restart_of_its_gateway() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_under_logging();
+    migration.cluster.kill(&["gateway-0"]);
+    migration.source.start_write(1, 0, 2);
+    migration.cluster.start_processes(&["gateway-0"]);
+    reconnect_with_log(&mut migration.source, &migration.source_uri, &migration.log);
+    // Nothing shows that the gateway has decided to wait.
+    thread::sleep(Duration::from_secs(3));
+    migration.source.driver.take_answer(0).expect("the guest is frozen");
+}
+
+/// QEMU before 9.1 does this after a second crash under a guest that was paused during the first.
+#[test]
+fn migration_starts_on_a_connection_without_a_memory_table() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.crash_source_gateway();
+    migration.source.channel = connect_channel(&migration.source_uri);
+    start_logging(&migration.source, &migration.log);
+    let (queue_max_size, queue_size) = (16, 16);
+    let ring = VringConfigData { queue_max_size, queue_size, ..VringConfigData::default() };
+    migration.source.call_backend(move |frontend| frontend.set_vring_addr(0, &ring));
+    // A position of 0 would break the destination's queue. QEMU reads the right one after a failure.
+    Disk::block_on(migration.source.channel.stop_queues()).unwrap_err();
 }
 
 #[test]

@@ -53,9 +53,19 @@ fn new_guest_waits_for_an_unavailable_volume() {
     assert_eq!(Disk::block_on(reading).unwrap().capacity.get(), MIB / SECTOR_BYTES);
 }
 
-/// Known issue: the count precedes the device's repetition, and raises a critical alert.
 #[test]
-#[should_panic(expected = "the waiting write counts as an error")]
+fn guest_starts_beside_another_one_without_etcd() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    cluster.run(&["volume", "share", "vm"]);
+    let uris = [(); 2].map(|()| attach_guest(&cluster, "vm", "gateway-0", &[]));
+    let mut first = ScriptedGuest::start(&uris[0]);
+    first.write_block(0, 1);
+    cluster.kill(&["etcd"]);
+    ScriptedGuest::start(&uris[1]).verify_block(0, 1);
+}
+
+#[test]
 fn write_that_outlasts_the_io_timeout_is_not_counted_as_an_error() {
     const IO_TIMEOUT: Duration = Duration::from_secs(2);
     let option = format!("--set=gateway.io_timeout={IO_TIMEOUT:?}");

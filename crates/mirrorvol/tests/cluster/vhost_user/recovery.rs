@@ -52,7 +52,9 @@ fn blocked_write_outlasts_its_timeout_and_moves_with_the_guest_from_a_dead_gatew
     guest.start_write(1, 4096, 2);
     // These pass it, and overwrite its entry in the available ring.
     (0..=QUEUE_SIZE).for_each(|_| guest.verify_block(0, 1));
-    cluster.wait_for_metric("gateway-0", "mirrorvol_request_errors_total", 2);
+    // The first write has succeeded, and this one has timed out twice.
+    let series = "mirrorvol_request_duration_seconds_count{operation=\"write\"}";
+    cluster.wait_for_metric("gateway-0", series, 3);
     // The guest can be paused meanwhile.
     Disk::block_on(guest.channel.stop_queues()).unwrap();
     guest.start_queues();

@@ -1,10 +1,13 @@
 //! Which of a migration's two copies of a guest has its unanswered writes executed.
 
 use mirrorvol_bench::client::NbdUri;
-use mirrorvol_vhost::protocol::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_IN};
+use mirrorvol_vhost::protocol::{VIRTIO_BLK_S_IOERR, VIRTIO_BLK_S_OK, VIRTIO_BLK_T_IN};
 
-use super::{attach_guest, scripted_guest::ScriptedGuest};
-use crate::harness::{MIB, TestCluster, Topology, wait_until};
+use super::{
+    attach_guest,
+    scripted_guest::{ScriptedGuest, locate_status},
+};
+use crate::harness::{MIB, NODES, TestCluster, Topology, wait_until};
 
 /// Returns a paused source whose head 1 writes the byte 2, and its copy at the destination's URI.
 fn copy_guest_with_write() -> (TestCluster, ScriptedGuest, ScriptedGuest, NbdUri) {
@@ -19,6 +22,24 @@ fn copy_guest_with_write() -> (TestCluster, ScriptedGuest, ScriptedGuest, NbdUri
     (cluster, source, destination, uri)
 }
 
+/// The copy has a read as its `head`. That is answered, so the device has examined the write before it.
+fn reconnect_paused_copy(
+    cluster: &TestCluster,
+    gateway: &str,
+    copy: &mut ScriptedGuest,
+    uri: &NbdUri,
+    head: u16,
+) {
+    cluster.kill(&[gateway]);
+    copy.send_buffers(head, &copy.prepare_request(head, VIRTIO_BLK_T_IN, 4096));
+    cluster.start_processes(&[gateway]);
+    copy.reconnect(uri);
+    wait_until("the read is answered", || {
+        let status = copy.driver.read_bytes(locate_status(head), 1)[0];
+        (u32::from(status) == VIRTIO_BLK_S_OK).then_some(()).ok_or(status)
+    });
+}
+
 #[test]
 fn abandoned_destination_repeats_no_write_even_after_the_detach_of_the_source() {
     let (cluster, mut source, mut destination, uri) = copy_guest_with_write();
@@ -26,18 +47,8 @@ fn abandoned_destination_repeats_no_write_even_after_the_detach_of_the_source() 
     assert_eq!(source.wait_for_answer(), (1, VIRTIO_BLK_S_OK));
     source.write_block(0, 3);
 
-    // The read is answered, so the device has examined the write before it.
-    let mut reconnect_destination = |head| {
-        cluster.kill(&["gateway-1"]);
-        destination.send_buffers(head, &destination.prepare_request(head, VIRTIO_BLK_T_IN, 4096));
-        cluster.start_processes(&["gateway-1"]);
-        destination.reconnect(&uri);
-        let layout = destination.driver.get_layout(0);
-        wait_until("the read is answered", || {
-            let index = destination.driver.read_bytes(layout.locate_used_index(), 1)[0];
-            (u16::from(index) >= head).then_some(()).ok_or(index)
-        });
-    };
+    let mut reconnect_destination =
+        |head| reconnect_paused_copy(&cluster, "gateway-1", &mut destination, &uri, head);
     reconnect_destination(2);
     source.verify_block(0, 3);
     let source_id = &cluster.get_status("vm").attachments[0].id;
@@ -45,6 +56,67 @@ fn abandoned_destination_repeats_no_write_even_after_the_detach_of_the_source() 
     reconnect_destination(3);
     cluster.run(&["volume", "detach", "vm"]);
     ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[])).verify_block(0, 3);
+}
+
+#[test]
+fn abandoned_destination_on_the_gateway_of_its_source_repeats_no_write() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    cluster.run(&["volume", "share", "vm"]);
+    let mut source = ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[]));
+    let uri = attach_guest(&cluster, "vm", "gateway-0", &["--migrate"]);
+    source.stop_queues();
+    source.start_write(1, 0, 2);
+    let mut destination = source.copy_guest(&uri);
+    source.start_queues();
+    assert_eq!(source.wait_for_answer(), (1, VIRTIO_BLK_S_OK));
+    source.write_block(0, 3);
+
+    reconnect_paused_copy(&cluster, "gateway-0", &mut destination, &uri, 2);
+    let source_id = &cluster.get_status("vm").attachments[0].id;
+    cluster.run(&["volume", "detach", "vm", "--attachment", source_id]);
+    reconnect_paused_copy(&cluster, "gateway-0", &mut destination, &uri, 3);
+    cluster.run(&["volume", "detach", "vm"]);
+    ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[])).verify_block(0, 3);
+}
+
+/// Resumes a guest whose write of 2 has taken effect during its pause, and was then replaced by 3.
+fn resume_guest_with_replaced_write(gateway_command: Option<&str>) {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.create_volume("vm", MIB);
+    cluster.run(&["volume", "share", "vm"]);
+    let [mut paused, mut other] =
+        [(); 2].map(|()| ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[])));
+    paused.write_block(0, 1);
+    cluster.pause(&NODES);
+    paused.start_write(1, 0, 2);
+    let record_address = paused.driver.get_layout(0).locate_available_event();
+    wait_until("the device has taken the write", || {
+        let event = paused.driver.read_bytes(record_address, 1)[0];
+        (event == 2).then_some(()).ok_or(event)
+    });
+    paused.stop_queues();
+    cluster.resume(&NODES);
+    other.write_block(0, 3);
+    if let Some(command) = gateway_command {
+        wait_until("the gateway restarts", || cluster.control_processes(command, &["gateway-0"]));
+    }
+    paused.start_queues();
+    let answer = paused.wait_for_answer();
+    assert_eq!(answer, (1, VIRTIO_BLK_S_IOERR), "the replaced write is repeated");
+    other.verify_block(0, 3);
+}
+
+#[test]
+fn resumed_guest_repeats_no_write_that_another_client_has_replaced() {
+    resume_guest_with_replaced_write(None);
+}
+
+/// Known issue: only the process that has withdrawn a write knows what has replaced it.
+#[test]
+#[should_panic(expected = "the replaced write is repeated")]
+fn resumed_guest_repeats_no_replaced_write_after_a_reload() {
+    resume_guest_with_replaced_write(Some("restart"));
 }
 
 #[test]

@@ -32,6 +32,10 @@ impl ClientConnection for Connection {
         self.0.complete_request(tag, result);
     }
 
+    fn return_request(&self, tag: u64) {
+        self.0.return_request(tag);
+    }
+
     fn is_disconnected(&self) -> bool {
         false
     }
