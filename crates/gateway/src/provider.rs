@@ -16,6 +16,7 @@ use mirrorvol_core::{
     snapshot::SnapshotName,
 };
 use mirrorvol_nbd::{ExportProvider, ReplyQueue};
+use mirrorvol_owner::find_record;
 use mirrorvol_session::{Export, ExportInfo, Refusal, ReplySink};
 use mirrorvol_wire::{
     ConnectionSource, Identity, Role,
@@ -283,13 +284,19 @@ impl VolumeProvider {
     ) -> Result<GatewayExport, Refusal> {
         let connection = Connection::new(self.socket.clone(), self.transport, replies);
         let attached = self.get_scope().get_attached_export().cloned();
-        let selection = Selection {
+        let mut selection = Selection {
             volume: state.volume.clone(),
             snapshot: Some(state.name.clone()),
             attached: attached.clone(),
             expected_id: None,
         };
         let found = loop {
+            let metadata = &self.gateway.metadata;
+            // The volume may have been renamed.
+            let record = find_record(metadata, &state.volume, state.volume_id, |_| true).await;
+            if let Ok(Some(record)) = record {
+                selection.volume = record.name;
+            }
             match self.find_snapshot(&selection).await {
                 Err(Refusal::Denied(_) | Refusal::Unavailable(_))
                     if !connection.is_disconnected() => {}
@@ -317,8 +324,7 @@ impl VolumeProvider {
         was_interrupted: Option<bool>,
     ) -> Result<GatewayExport, Refusal> {
         let (gateway, name) = (&self.gateway, state.get_full_name());
-        let mut export =
-            SnapshotExport::new(gateway, found, &state.base_ids, connection, attached)?;
+        let mut export = SnapshotExport::new(gateway, found, &state.base_ids, connection, attached);
         let charge = self.quota.charge_volume(export.get_volume_name(), self.socket.as_fd())?;
         for process in parent.into_iter().chain(state.process.clone().map(ProcessIdentity::from)) {
             export.bindings.push(BoundConnection::bind_process(

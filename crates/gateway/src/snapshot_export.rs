@@ -21,9 +21,9 @@ use mirrorvol_core::{
     record::{Availability, VolumeRecord},
     snapshot::{Snapshot, SnapshotError, SnapshotName, SnapshotReadError},
 };
-use mirrorvol_metadata::{Client, Error};
+use mirrorvol_metadata::Client;
 use mirrorvol_nbd::{Export, Refusal, Submission};
-use mirrorvol_owner::{OwnerPool, SnapshotReader, build_runs};
+use mirrorvol_owner::{OwnerPool, SnapshotReader, build_runs, find_record};
 use mirrorvol_wire::Shard;
 use tokio::{
     runtime::Handle,
@@ -80,7 +80,9 @@ impl FoundSnapshot {
 
 /// The metadata context that reports the changes since `base`.
 struct DirtyBitmap {
-    base: Snapshot,
+    base_id: SnapshotId,
+    /// `None` if it was deleted before a reload. The client can still read.
+    base: Option<Snapshot>,
     /// The blocks that the last scan covered, and those that it found.
     last_scan: Mutex<(Range<u64>, BlockSet)>,
 }
@@ -117,15 +119,13 @@ impl SnapshotExport {
         base_ids: &[SnapshotId],
         connection: Connection,
         attached: Option<Arc<AttachedExport>>,
-    ) -> Result<Self, Refusal> {
+    ) -> Self {
         let earlier_snapshots = found.list_earlier_snapshots();
-        let select_bitmap = |id: &SnapshotId| {
-            let base = earlier_snapshots.iter().find(|base| base.id == *id);
-            let base =
-                base.ok_or_else(|| Refusal::NotFound(format!("snapshot {id} was deleted")))?;
-            Ok(DirtyBitmap { base: base.clone(), last_scan: Mutex::default() }.into())
+        let select_bitmap = |&base_id: &SnapshotId| {
+            let base = earlier_snapshots.iter().find(|base| base.id == base_id).cloned();
+            DirtyBitmap { base_id, base, last_scan: Mutex::default() }.into()
         };
-        let dirty_bitmaps = base_ids.iter().map(select_bitmap).collect::<Result<_, _>>()?;
+        let dirty_bitmaps = base_ids.iter().map(select_bitmap).collect();
         let shard = gateway.shards.assign_shard();
         let FoundSnapshot { record, snapshot } = found;
         let group_name = format!("{}@", record.name);
@@ -148,12 +148,12 @@ impl SnapshotExport {
         let metadata = gateway.metadata.clone();
         requests.spawn(async move {
             let follow_head = OptionFuture::from(watched.lease.as_ref().map(|it| it.follow_head()));
-            let follow = join(watched.follow_record(&metadata, &name, id), follow_head);
+            let follow = join(watched.follow_record(&metadata, name, id), follow_head);
             watched.removal.run_until_cancelled(follow).await;
             watched.connection.close_connection(DETACHED);
         });
         let withdrawal = CancellationToken::new();
-        Ok(Self {
+        Self {
             group_name,
             source,
             dirty_bitmaps,
@@ -161,7 +161,7 @@ impl SnapshotExport {
             requests,
             withdrawal,
             bindings: Vec::new(),
-        })
+        }
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -203,8 +203,8 @@ impl Export for SnapshotExport {
 
 impl Source {
     /// Passes each record to `reader`, and sets `is_deleted` while a trusted one shows the deletion.
-    /// It never returns.
-    async fn follow_record(&self, metadata: &Client, name: &Name, id: VolumeId) {
+    /// It follows a rename of the volume, and never returns.
+    async fn follow_record(&self, metadata: &Client, mut name: Name, id: VolumeId) {
         let may_exist = |record: Option<&VolumeRecord>| {
             record.is_some_and(|VolumeRecord { volume, snapshots, status, .. }| {
                 let is_listed = snapshots.published.iter().any(|it| it.id == self.snapshot.id);
@@ -212,12 +212,7 @@ impl Source {
                     || (volume.id == id && (is_listed || snapshots.is_unconfirmed))
             })
         };
-        let confirm_deletion = async || {
-            let stored = metadata.read_record(name).await?;
-            metadata.check_cluster().await?;
-            Ok::<_, Error>(!may_exist(stored.as_ref().map(|stored| &stored.record)))
-        };
-        let mut watch = metadata.watch_entry::<VolumeRecord>(name);
+        let mut watch = metadata.watch_entry::<VolumeRecord>(&name);
         loop {
             // The watch ends only when the runtime stops.
             let Some(stored) = watch.recv().await else { return std::future::pending().await };
@@ -226,8 +221,12 @@ impl Source {
                 self.reader.store_watched_record(stored.value);
             }
             while is_deleted {
-                if let Ok(is_confirmed) = confirm_deletion().await {
-                    is_deleted = is_confirmed;
+                if let Ok(record) = find_record(metadata, &name, id, |_| false).await {
+                    is_deleted = !may_exist(record.as_ref());
+                    if let Some(record) = record.filter(|it| it.name != name) {
+                        name = record.name;
+                        watch = metadata.watch_entry(&name);
+                    }
                     break;
                 }
                 sleep(DELETION_CHECK_RETRY_DELAY).await;
@@ -269,7 +268,9 @@ impl Source {
                 }
             }
         };
-        self.reader.record_error(&request);
+        if !self.connection.repeats_request(&error) {
+            self.reader.record_error(&request);
+        }
         self.connection.complete_request(tag, Err(error));
     }
 
@@ -286,9 +287,13 @@ impl Source {
 
     async fn read_changes(
         &self,
-        DirtyBitmap { base, last_scan }: &DirtyBitmap,
+        DirtyBitmap { base_id, base, last_scan }: &DirtyBitmap,
         bytes: Range<u64>,
     ) -> Result<Vec<AllocationRun>, SnapshotReadError> {
+        let Some(base) = base else {
+            let name = base_id.to_string().parse().expect("an id is a valid name");
+            return Err(SnapshotError::NotFound(name).into());
+        };
         let first_block = bytes.start / BLOCK_LENGTH;
         let mut last_scan = last_scan.lock().await;
         if !last_scan.0.contains(&first_block) {

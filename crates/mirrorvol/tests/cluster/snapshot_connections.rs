@@ -39,9 +39,7 @@ fn open_with_dirty_bitmap(cluster: &TestCluster) -> Result<RawClient, String> {
     }
 }
 
-/// Known issue: the new process opens the export again, which needs the base of its bitmap.
 #[test]
-#[should_panic(expected = "the reload has closed the connection")]
 fn reload_keeps_a_connection_whose_dirty_bitmap_has_lost_its_base() {
     let cluster = start_with_snapshots(&[]);
     let mut client = wait_until("the snapshot is open", || open_with_dirty_bitmap(&cluster));
@@ -50,17 +48,20 @@ fn reload_keeps_a_connection_whose_dirty_bitmap_has_lost_its_base() {
     assert!(client.is_read_answered(), "the reload has closed the connection");
 }
 
-/// Known issue: the reader finds its volume by name, and reports its absence as a timeout.
 #[test]
-#[should_panic(expected = "the rename has ended the reads")]
 fn connection_to_a_snapshot_outlasts_a_rename_of_its_volume() {
     let cluster = start_with_snapshots(&["--set=gateway.io_timeout=3s"]);
     let disk = cluster.attach(SNAPSHOT);
     cluster.run(&["volume", "rename", VOLUME, "renamed"]);
     cluster.attach("renamed@tuesday");
     // Nothing shows when the first reader has noticed the rename.
-    for _ in 0..100 {
-        let data = Disk::block_on(disk.volume.client.read(0, 4096));
+    for index in 0..100 {
+        if index == 90 {
+            wait_until("the reload succeeds", || {
+                cluster.control_processes("restart", &["gateway-0"])
+            });
+        }
+        let data = Disk::block_on(disk.volume.client.read(0, 10096));
         assert_eq!(data.expect("the rename has ended the reads"), [1; 4096][..]);
         thread::sleep(Duration::from_millis(100));
     }
