@@ -7,7 +7,7 @@ use std::{
 };
 
 use mirrorvol_core::{
-    attachment::{ClientConnection, ClientRequest},
+    attachment::{ClientConnection, ClientRequest, GuestCopies},
     format::{ActiveFormat, Feature},
     id::Name,
     record::{IoLimits, VolumeRecord},
@@ -140,9 +140,9 @@ impl VolumeExport {
             let record = self.record.borrow().clone();
             // Until the finalization, the last process of this gateway may have been version 0.2.0.
             let trusts_own_writes = !self.active_format.is_enabled(Feature::UnreadLogs);
-            let is_migrating =
-                record.is_none_or(|it| it.attachments.may_have_guest_copy(trusts_own_writes));
-            volume.clients.set_migration_state(is_migrating, trusts_own_writes);
+            let unknown = GuestCopies { may_exist: true, may_have_left: true };
+            let copies = record.map_or(unknown, |it| it.attachments.find_guest_copies());
+            volume.clients.set_migration_state(copies, trusts_own_writes);
         }
         let requests =
             batch.drain(..count).map(|Submission { tag, request, first_attempt, .. }| {

@@ -79,10 +79,11 @@ fn list_unaccepted_sockets(process: &Process) -> ProcResult<HashSet<u64>> {
 fn has_accepted_socket(
     process: &Process,
     mut inodes: Vec<u64>,
-    forwarder: &Stat,
+    forwarder: Option<&Stat>,
 ) -> ProcResult<bool> {
-    let forwarder = Process::new(forwarder.pid)?;
-    let streams = (0..=2).filter_map(|fd| get_socket_inode(forwarder.fd_from_fd(fd).ok()?.target));
+    let forwarder = forwarder.and_then(|it| Process::new(it.pid).ok());
+    let get_stream = |fd| get_socket_inode(forwarder.as_ref()?.fd_from_fd(fd).ok()?.target);
+    let streams = (0..=2).filter_map(get_stream);
     let mut other_inodes = list_unaccepted_sockets(process)?;
     other_inodes.extend(streams);
     inodes.retain(|inode| !other_inodes.contains(inode));
@@ -99,7 +100,7 @@ fn list_socket_inodes(process: &Process) -> ProcResult<Vec<u64>> {
 fn find_forking_forwarder(worker: &Stat) -> Option<Forwarder> {
     let ancestors = successors(find_forking_parent(worker), find_forking_parent);
     let root = ancestors.take(MAX_FORK_DEPTH).last()?;
-    let check_sockets = |it| has_accepted_socket(&it, list_socket_inodes(&it)?, &root);
+    let check_sockets = |it| has_accepted_socket(&it, list_socket_inodes(&it)?, Some(&root));
     let is_proven = match Process::new(worker.pid).and_then(check_sockets) {
         _ if has_forwarder_name(worker) => true,
         Ok(has_socket) => has_socket.then_some(true)?,
@@ -122,10 +123,31 @@ fn find_forwarder(process: &Process, client: &Stat) -> Option<Forwarder> {
         let forking_forwarder =
             find_proven(&parent).or_else(|| find_proven(&find_session_parent(&parent)?));
         forking_forwarder.or_else(|| {
-            let has_socket = has_accepted_socket(process, vec![input.ok()??], &parent).ok()?;
+            let has_socket =
+                has_accepted_socket(process, vec![input.ok()??], Some(&parent)).ok()?;
             has_socket.then_some(Forwarder { root: parent, is_proven: true })
         })
     })
+}
+
+/// Returns whether `client` is a worker whose forwarder has just exited. With `-daemonize`, QEMU is an
+/// orphan too, and its monitor is an accepted connection.
+fn is_orphaned_worker(process: &Process, client: &Stat) -> ProcResult<bool> {
+    if find_session_parent(client).is_some_and(|parent| parent.pid != INIT_PROCESS.0)
+        || client.comm.starts_with("qemu")
+    {
+        return Ok(false);
+    }
+    let inodes = match client.flags & StatFlags::PF_FORKNOEXEC.bits() {
+        0 => Vec::from_iter(get_socket_inode(process.fd_from_fd(0)?.target)),
+        _ => list_socket_inodes(process)?,
+    };
+    // A supervisor may have passed a socket as the standard output.
+    let outputs = Vec::from_iter(
+        (1..=2).filter_map(|fd| get_socket_inode(process.fd_from_fd(fd).ok()?.target)),
+    );
+    let inodes = Vec::from_iter(inodes.into_iter().filter(|it| !outputs.contains(it)));
+    Ok(!inodes.is_empty() && has_accepted_socket(process, inodes, None)?)
 }
 
 /// Returns the `ProcessIdentity::parent` under which the workers of one forwarder are siblings.
@@ -139,7 +161,9 @@ pub fn find_shared_parent(process: &Process, client: &Stat) -> Option<(i32, u64)
     match find_forwarder(process, client) {
         Some(Forwarder { root, is_proven: false }) => Some((root.pid, root.starttime)),
         Some(_) => Some(INIT_PROCESS),
-        None => has_forwarder_name(client).then_some(INIT_PROCESS),
+        None => (has_forwarder_name(client)
+            || is_orphaned_worker(process, client).unwrap_or(false))
+        .then_some(INIT_PROCESS),
     }
 }
 

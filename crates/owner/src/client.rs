@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Instant};
 
 use mirrorvol_core::{
-    attachment::{ClientConnection, ClientRequest, ConnectionId, RequestSink, RequestTable},
+    attachment::{
+        ClientConnection, ClientRequest, ConnectionId, GuestCopies, RequestSink, RequestTable,
+    },
     coordinator::IoRequest,
 };
 use mirrorvol_wire::{is_offload_thread, record_written_bytes};
@@ -45,8 +47,8 @@ impl VolumeClients {
         self.edit_requests(|requests, sink, _| requests.withdraw_requests(id, sink));
     }
 
-    pub fn set_migration_state(&self, is_migrating: bool, trusts_own_writes: bool) {
-        self.edit_requests(|it, _, _| it.set_migration_state(is_migrating, trusts_own_writes));
+    pub fn set_migration_state(&self, guest_copies: GuestCopies, trusts_own_writes: bool) {
+        self.edit_requests(|it, _, _| it.set_migration_state(guest_copies, trusts_own_writes));
     }
 
     /// Submits tagged requests in order. Returns false if they wait for an ownership.

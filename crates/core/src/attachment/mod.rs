@@ -33,7 +33,7 @@ pub use manager::{
     MetadataFailure, Observation, OpenRequest, ProcessIdentity, RetainedConnection, WriterScope,
 };
 pub use rebuild::UNKNOWN_SERIAL;
-pub use repetition::{FirstAttempt, ForeignWrites, find_foreign_writes};
+pub use repetition::{FirstAttempt, ForeignWrites, GuestCopies, find_foreign_writes};
 pub use requests::{ClientConnection, ClientRequest, FinishedRequest, RequestSink, RequestTable};
 pub use table::{Access, Attachment, AttachmentState, Attachments, Principal, SocketState};
 pub use unlisted_readers::UnlistedState;

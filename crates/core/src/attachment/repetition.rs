@@ -54,6 +54,8 @@ pub enum ForeignWrites {
     /// The owner has not proven a replica current.
     Unknown,
     None,
+    /// There are none, and this gateway has written, perhaps for a guest that has left it.
+    Own,
     /// There are some, and this gateway has made none.
     Only,
     /// They precede this gateway's last write.
@@ -89,18 +91,28 @@ pub fn find_foreign_writes(
             _ => {}
         }
     }
-    foreign_epoch.map_or(ForeignWrites::None, |_| ForeignWrites::Only)
+    match foreign_epoch {
+        Some(_) => ForeignWrites::Only,
+        None if has_later_own_write => ForeignWrites::Own,
+        None => ForeignWrites::None,
+    }
+}
+
+/// What the attachments show of other guests that may have the memory of a paused one.
+#[derive(Clone, Copy, Default)]
+pub struct GuestCopies {
+    /// Another gateway has an attachment, or this one has a second guest.
+    pub may_exist: bool,
+    /// The list has changed since the guest's attachment, so a second one may have written and left.
+    pub may_have_left: bool,
 }
 
 impl Attachments {
-    /// Returns whether only the guest's activity shows that a paused copy of it has no successor. The
-    /// lineage does not show the writes of another attachment of the same gateway, which may have ended.
-    /// See `RepetitionGuard::trusts_own_writes`.
-    pub fn may_have_guest_copy(&self, trusts_own_writes: bool) -> bool {
+    pub fn find_guest_copies(&self) -> GuestCopies {
         let mut guests =
             self.iter_writers().filter(|it| matches!(it.principal, Principal::VhostUser(_)));
-        let has_list_changed = guests.next().is_some_and(|it| it.listed_epoch < self.epoch);
-        self.is_migrating() || guests.next().is_some() || (has_list_changed && !trusts_own_writes)
+        let may_have_left = guests.next().is_some_and(|it| it.listed_epoch < self.epoch);
+        GuestCopies { may_exist: self.is_migrating() || guests.next().is_some(), may_have_left }
     }
 }
 
@@ -133,8 +145,7 @@ pub(super) struct RepetitionGuard {
     superseded_until: Option<(Epoch, Duration)>,
     foreign_writes: Option<ForeignWrites>,
     pub interrupted_writes: InterruptedWrites,
-    /// See `Attachments::may_have_guest_copy`.
-    pub is_migrating: bool,
+    pub guest_copies: GuestCopies,
     /// The guest may have run under a release that records no evidence of that. An own write after the
     /// foreign ones then counts as such, although a clone's copy or a snapshot may have made it.
     pub trusts_own_writes: bool,
@@ -169,7 +180,7 @@ impl RepetitionGuard {
 
     /// Returns whether the write waits whatever the lineage shows, and so must cause no handover.
     pub fn awaits_migration(&self, repetition: Repetition) -> bool {
-        repetition.is_unconfirmed && self.is_migrating
+        repetition.is_unconfirmed && self.guest_copies.may_exist
     }
 
     /// Returns whether only `note_foreign_writes` can decide about the write.
@@ -180,6 +191,7 @@ impl RepetitionGuard {
     fn may_have_other_guest(&self) -> bool {
         match self.foreign_writes {
             Some(ForeignWrites::None) => false,
+            Some(ForeignWrites::Own) => self.guest_copies.may_have_left && !self.trusts_own_writes,
             Some(ForeignWrites::Earlier) => !self.trusts_own_writes,
             _ => true,
         }

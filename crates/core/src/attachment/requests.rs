@@ -17,7 +17,7 @@ use slab::Slab;
 
 use super::{
     ConnectionId,
-    repetition::{FirstAttempt, ForeignWrites, Repetition, RepetitionGuard},
+    repetition::{FirstAttempt, ForeignWrites, GuestCopies, Repetition, RepetitionGuard},
 };
 use crate::coordinator::{Coordinator, IoError, IoReply, IoRequest, RequestId};
 
@@ -230,8 +230,8 @@ impl<C: Deref<Target: ClientConnection>> RequestTable<C> {
     }
 
     /// Sets the fields of `RepetitionGuard` with these names. It precedes each `FirstAttempt::Unconfirmed`.
-    pub fn set_migration_state(&mut self, is_migrating: bool, trusts_own_writes: bool) {
-        self.repetition_guard.is_migrating = is_migrating;
+    pub fn set_migration_state(&mut self, guest_copies: GuestCopies, trusts_own_writes: bool) {
+        self.repetition_guard.guest_copies = guest_copies;
         self.repetition_guard.trusts_own_writes = trusts_own_writes;
     }
 

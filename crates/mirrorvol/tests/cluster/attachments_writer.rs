@@ -228,6 +228,8 @@ enum Worker {
     Program,
     /// A copy starts that program, as with the `EXEC` address of `socat`.
     ProgramOfForkedCopy,
+    /// A copy that kills its forwarder before it connects.
+    Orphan,
     /// The forwarder itself serves one connection at a time.
     Parent,
     /// The same, and the process has the name `sshd`.
@@ -255,6 +257,9 @@ PROGRAM = [sys.executable, '-c', f'import socket; guest, path = socket.socket(fi
 
 class Handler(socketserver.BaseRequestHandler):
     def handle(self):
+        while sys.argv[3] == 'Orphan' and os.getppid() == parent_pid:
+            os.kill(parent_pid, 9)
+            time.sleep(0.01)
         if sys.argv[3] == 'Program':
             print(flush=True)
             os.dup2(self.request.fileno(), 0)
@@ -447,6 +452,22 @@ fn guest_behind_a_restarted_unrecognized_forwarder_is_fenced_on_a_plain_name() {
     let _forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, Worker::Parent);
     let is_written = wait_until("the write has a result", || former.poll_request().ok_or(()));
     assert!(!is_written, "the former guest has written");
+}
+
+#[test]
+fn guest_whose_worker_outlasts_its_forwarder_is_fenced_on_a_plain_name() {
+    let cluster = TestCluster::start_for_guests();
+    let (former, forwarder) = start_forwarded_guest(&cluster, Worker::Copy);
+    replace_interrupted_guest(&cluster, &former);
+    drop(former);
+    drop(forwarder);
+    let listen_path = cluster.get_scratch_path("other.sock");
+    let target = cluster.get_uri("gateway-0", "vm");
+    let _forwarder = ForkingForwarder::start_with_worker(&listen_path, &target, Worker::Orphan);
+    let uri = NbdUri::from_socket(listen_path, "vm");
+    let result = Disk::block_on(Client::connect(&uri, Duration::ZERO));
+    let error = result.err().expect("the guest was admitted");
+    assert!(error.to_string().contains("this client is fenced"), "{error}");
 }
 
 #[test]

@@ -61,7 +61,7 @@ fn connection_to_a_snapshot_outlasts_a_rename_of_its_volume() {
                 cluster.control_processes("restart", &["gateway-0"])
             });
         }
-        let data = Disk::block_on(disk.volume.client.read(0, 10096));
+        let data = Disk::block_on(disk.volume.client.read(0, 4096));
         assert_eq!(data.expect("the rename has ended the reads"), [1; 4096][..]);
         thread::sleep(Duration::from_millis(100));
     }

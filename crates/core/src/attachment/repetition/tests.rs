@@ -39,7 +39,7 @@ fn search_history(
 
 #[test]
 fn only_writes_of_another_gateway_after_those_of_the_present_writer_count() {
-    let (none, until) = (ForeignWrites::None, |epoch| ForeignWrites::Until(Epoch(epoch)));
+    let (own, until) = (ForeignWrites::Own, |epoch| ForeignWrites::Until(Epoch(epoch)));
     let (earlier, only) = (ForeignWrites::Earlier, ForeignWrites::Only);
     for (generations, listed_epoch, owner_epoch, expected) in [
         (&[("local", 1), ("other", 1)][..], 1, 3, until(2)),
@@ -48,12 +48,13 @@ fn only_writes_of_another_gateway_after_those_of_the_present_writer_count() {
         (&[("local", 1), ("other", 1), ("local", 1)], 1, 3, until(2)),
         (&[("local", 1), ("other", 1), ("local", 1)], 1, 4, earlier),
         // The destination has taken the volume from a failed source, and has no guest.
-        (&[("local", 1), ("other", 0)], 1, 3, none),
-        (&[("local", 1), ("", 1)], 1, 3, none),
+        (&[("local", 1), ("other", 0)], 1, 3, own),
+        (&[("local", 1), ("", 1)], 1, 3, own),
         // This is the destination, also if it has been the owner, or the guest has been here before.
         (&[("other", 1), ("local", 0), ("other", 1)], 1, 4, only),
         (&[("local", 1), ("other", 1), ("other", 1)], 3, 4, only),
-        (&[("local", 1), ("other", 1), ("local", 1)], 3, 4, none),
+        (&[("local", 1), ("other", 1), ("local", 1)], 3, 4, own),
+        (&[("local", 1), ("local", 0)], 2, 3, ForeignWrites::None),
     ] {
         let actual = search_history(generations, listed_epoch, owner_epoch);
         assert_eq!(actual, expected, "{generations:?} {listed_epoch} {owner_epoch}");
@@ -220,11 +221,14 @@ fn unconfirmed_write_waits_during_a_migration_and_after_any_foreign_write() {
         (false, false, ForeignWrites::None, runs.clone()),
         (true, true, ForeignWrites::None, waits.clone()),
         (false, true, ForeignWrites::Only, waits.clone()),
+        (false, false, ForeignWrites::Own, waits.clone()),
+        (false, true, ForeignWrites::Own, runs.clone()),
         (false, false, ForeignWrites::Earlier, waits),
         (false, true, ForeignWrites::Earlier, runs),
     ] {
         let mut fixture = Fixture::create_with_write();
-        fixture.table.set_migration_state(is_migrating, trusts_own_writes);
+        let copies = GuestCopies { may_exist: is_migrating, may_have_left: true };
+        fixture.table.set_migration_state(copies, trusts_own_writes);
         fixture.start_ownership(foreign_writes);
         fixture.submit_attempt(2, Some(FirstAttempt::Unconfirmed));
         fixture.submit_attempt(3, Some(FirstAttempt::Inherited));

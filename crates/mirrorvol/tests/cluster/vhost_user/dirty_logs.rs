@@ -101,7 +101,9 @@ impl Migration {
         let etcd = self.cluster.connect_etcd();
         wait_until("the record has the expected logs", || {
             let stored = Disk::block_on(etcd.read_record(&"vm".parse().unwrap())).unwrap().unwrap();
-            is_expected(&stored.record.attachments).then_some(()).ok_or(stored.record.attachments)
+            is_expected(&stored.record.attachments)
+                .then_some(())
+                .ok_or(format!("{:?}", stored.record.attachments))
         })
     }
 

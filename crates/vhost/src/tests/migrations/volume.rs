@@ -202,7 +202,7 @@ impl Export for VolumeExport {
             let first_attempt = first_attempt.map(|attempt| attempt.map_time(convert_time));
             ClientRequest { tag, request, first_attempt }
         });
-        table.set_migration_state(record.attachments.is_migrating(), false);
+        table.set_migration_state(record.attachments.find_guest_copies(), false);
         table.submit_batch(CONNECTION, requests, owner, start_time.elapsed());
     }
 
