@@ -173,7 +173,7 @@ pub fn explain_copy_error(status: &mut VolumeStatus) {
         "See `mirrorvol volume status {volume}` and `mirrorvol node list`. The copy resumes once the \
          snapshot is readable and this volume's nodes have space. It ends once all replicas are \
          in sync. Reads of blocks that neither volume can supply fail until they are \
-         overwritten. While this volume has snapshots, that needs all its replicas and its map."
+         overwritten, which in turn fails while this volume has snapshots."
     ));
 }
 
@@ -194,8 +194,8 @@ pub fn explain_inherited_losses(view: &View, record: &VolumeRecord, status: &mut
     let snapshot_steps = match record.snapshots.published.is_empty() {
         true => String::new(),
         false => format!(
-            " The snapshots of {volume} then lose them for good. `mirrorvol volume export \
-             {volume}@SNAPSHOT --output FILE --skip-corrupt-blocks` saves the rest of one."
+            " First save each snapshot of {volume} with `mirrorvol volume export {volume}@SNAPSHOT \
+             --output FILE --skip-corrupt-blocks`, and delete it; treat any clone of it like this one."
         ),
     };
     status.options.push(format!(

@@ -4,13 +4,14 @@
 //! that it zeroes filled first, and only the write itself changes their content. One that the parent
 //! has lost gets a conflict mark instead, and so stays unreadable until the write.
 //!
-//! A block that a snapshot needs, and that the parent or the clone has lost, gets that mark too. The
-//! snapshot then saves it as lost, and never as the zeros of an unset block.
+//! A block that a snapshot needs, and that the clone itself has lost, gets that mark too. The snapshot
+//! then saves it as lost, and never as the zeros of an unset block. A parent's failure may be a read
+//! error, so it makes no snapshot lose a block.
 
 use std::ops::Range;
 
 use super::{
-    Handle, ParentError, ParentPriority, WritePolicy,
+    Handle, ParentPriority, WritePolicy,
     layer_io::{LayerIo, Poll},
     loss_check::LossCheck,
     range_fill::{FillEvent, RangeFill},
@@ -36,6 +37,8 @@ pub struct ClientWrite {
     /// The blocks that need a conflict mark instead of a fill. They were lost while
     /// `ClientWrites::failure_count` was `failure_count`.
     lost_blocks: BlockSet,
+    /// Some of them are unreadable only in the parent.
+    has_parent_losses: bool,
     /// Those that have got it.
     marked_blocks: BlockSet,
     loss_check: LossCheck,
@@ -74,6 +77,7 @@ impl ClientWrite {
             preserved_blocks: if can_tear { zeroed_blocks.clone() } else { BlockSet::default() },
             zeroed_blocks,
             lost_blocks: BlockSet::default(),
+            has_parent_losses: false,
             marked_blocks: BlockSet::default(),
             loss_check: LossCheck::default(),
             failure_count: 0,
@@ -120,7 +124,6 @@ impl ClientWrite {
         let is_lost = match (self.required_by, &error) {
             (None, _) => matches!(error, IoError::Parent(_)) && self.zeroed_blocks.contains(block),
             _ if !self.covers_block(block) => return Err(error),
-            (_, IoError::Parent(ParentError::Corrupt)) => true,
             _ if error == IoError::Corrupt { block } => {
                 if !self.is_given_up(block) {
                     self.loss_check.queue_block(block);
@@ -130,6 +133,7 @@ impl ClientWrite {
             _ => return Err(error),
         };
         if is_lost {
+            self.has_parent_losses = true;
             self.lost_blocks.insert_range(block..block + 1);
         }
         Ok(())
@@ -187,6 +191,7 @@ impl ClientWrite {
             // A failed write may have set one of them.
             if std::mem::replace(&mut self.failure_count, io.writes.failure_count)
                 != self.failure_count
+                || (policy == WritePolicy::Save && std::mem::take(&mut self.has_parent_losses))
             {
                 self.preserved_blocks.insert_all(&std::mem::take(&mut self.lost_blocks));
             }

@@ -199,10 +199,16 @@ impl<S: Store> Node<S> {
             }
             OwnerRequest::ListChanges { id, extent, sequence } => {
                 let mut blocks = replica.bitmap.list_changes(extent, sequence);
-                if let Some(pool) = replica.volume.snapshot_area.map(|area| area.get_pool()) {
+                if let Some(area) = replica.volume.snapshot_area {
                     let (verified, now) =
                         (&mut self.reads.verified_blocks, self.context.get_time());
-                    verified.filter_changes(volume, sequence, pool, &mut blocks, now);
+                    verified.filter_changes(
+                        (volume, owner.session),
+                        sequence,
+                        area,
+                        &mut blocks,
+                        now,
+                    );
                 }
                 self.context.reply_to_owner(owner, OwnerReply::Changes { id, blocks });
             }
@@ -333,6 +339,7 @@ impl<S: Store> Node<S> {
             "the blocks must match their checksums",
         )?;
         self.space.admit_write(&mut self.context, volume, &write)?;
+        self.reads.verified_blocks.note_write(volume, write.extent);
         self.context.statistics.write_count += 1;
         self.context.statistics.written_bytes += write.get_data_bytes() as u64;
         let (extent, record) = (write.extent, ReplicaRecord::Write { write, acked_sequence });

@@ -223,6 +223,7 @@ fn snapshot_that_needs_a_lost_block_of_its_parent_is_incomplete_and_the_advice_e
     expected[lost_bytes.start as usize..lost_bytes.end as usize].fill(0);
     cluster.run(&["volume", "export", "vm@image", "--output", &path, "--skip-corrupt-blocks"]);
     assert_same_content(&fs::read(path).unwrap(), &expected);
+    cluster.run(&["snapshot", "delete", "vm@image", "--yes"]);
     let disk = cluster.attach("vm");
     disk.fill_range(lost_bytes, 1);
     cluster.run(&["volume", "flatten", "vm", "--wait"]);
