@@ -25,6 +25,7 @@ use tokio::sync::mpsc;
 
 use super::{
     Context, POLL_INTERVAL,
+    client::InterruptedRequest,
     format::{format_bytes, start_transfer_bar},
     image_format::{ImageFormat, PROBE_BYTES},
     interruption::SignalHandlers,
@@ -148,7 +149,14 @@ impl Download {
                     Some(error) => error,
                     None => return Ok(()),
                 },
-                Err(error) if query.position.is_none() => return Err(error),
+                // A controller sends nothing before it has scanned the snapshot.
+                Err(error)
+                    if query.position.is_none()
+                        && self.failure_time.is_none()
+                        && !error.is::<InterruptedRequest>() =>
+                {
+                    return Err(error);
+                }
                 Err(error) => error,
             };
             let is_retryable = error.downcast_ref::<ApiError>().is_none_or(|it| it.is_retryable);

@@ -62,6 +62,10 @@ struct VersionMismatch {
     controller: String,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the connection ended before the controller's response")]
+pub struct InterruptedRequest;
+
 /// What one attempt shows about a change.
 enum Outcome<T> {
     Answered(Result<T>),
@@ -298,7 +302,11 @@ impl ApiClient {
         let (url, _) = self.select_controller().await?;
         let request = self.build_request(url, &route, names, request);
         let response = self.send_request(request, route.find_volume(names)).await;
-        check_status(response.map_err(|error| describe_outage(&[(url, error.into())]))?).await
+        let describe_error = |error: reqwest::Error| match error.is_connect() {
+            true => describe_outage(&[(url, error.into())]),
+            false => describe_outage(&[(url, error.into())]).context(InterruptedRequest),
+        };
+        check_status(response.map_err(describe_error)?).await
     }
 
     /// Also returns the prefix for a new `Idempotency-Key`, if the controller supports those.

@@ -371,6 +371,27 @@ fn export_continues_after_a_restart_of_its_controller_but_not_on_another_snapsho
 }
 
 #[test]
+fn export_continues_after_a_restart_of_its_controller_during_the_scan() {
+    let cluster = TestCluster::start(Topology::default());
+    let shell = Shell(&cluster);
+    shell.run_script("mirrorvol volume create vm --size 1M; write vm 'write -P 1 0 4k'; mirrorvol snapshot create vm@monday");
+    let script = "exec mirrorvol backup export vm@monday --output -";
+    let expected = shell.run_script(script);
+    cluster.pause(&["node"]);
+    let export = shell.build_command(script).stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("the controller has accepted the request", || {
+        let events = cluster.run_command(&["cluster", "events"]).unwrap_or_default();
+        events.contains("/backup has started").then_some(()).ok_or(events)
+    });
+    cluster.kill(&["controller"]);
+    cluster.resume(&["node"]);
+    cluster.start_processes(&["controller"]);
+    let output = export.wait_with_output().unwrap();
+    assert!(output.status.success(), "the export did not resume");
+    assert_same_content(&output.stdout, &expected);
+}
+
+#[test]
 fn export_continues_after_a_controller_has_hung_for_longer_than_the_resume_timeout() {
     let cluster = TestCluster::start(Topology::default());
     let shell = Shell(&cluster);
