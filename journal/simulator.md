@@ -91,8 +91,8 @@ with the kernel's behaviour.
 
 - A rebuild can miss the head if its intact members are down or one was rolled back, and no replica
   that answers has heard of them: 6 seeds in 200,000. Nothing records those nodes, so this is a limit.
-- A replica that is promoted within two checkpoints of the recovery that found it damaged, and then
-  crashes, is damaged again and needs another promotion.
+- A replica that is promoted on a full disk, before two checkpoints have replaced its damaged files, is
+  [damaged again](bugs/promoted-replica-was-damaged-again.md) after a crash.
 - The seeds never reach the limit of 4,096 retained generations. Only unit tests cover it.
 
 ## Wrong guesses

@@ -104,6 +104,12 @@ pub trait Store {
     /// `delete_replica`, which is the only way to free space then.
     fn has_log_space(&self) -> bool;
 
+    /// Returns whether checkpoints are replacing the files that the last recovery found damaged. Until
+    /// they end, the next recovery marks those replicas again. A `Full` store may never end them.
+    fn is_replacing_damaged_files(&self) -> bool {
+        false
+    }
+
     /// Returns whether owners must reserve space before they sequence writes.
     fn is_space_low(&self) -> bool;
 

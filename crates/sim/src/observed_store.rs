@@ -85,6 +85,10 @@ impl<S: Store> Store for ObservedStore<S> {
         self.inner.has_exact_digests(volume)
     }
 
+    fn is_replacing_damaged_files(&self) -> bool {
+        self.inner.is_replacing_damaged_files()
+    }
+
     fn has_log_space(&self) -> bool {
         self.inner.has_log_space()
     }

@@ -1,8 +1,10 @@
-//! Allocating zero writes that arrive without a reservation, and the requests behind them.
+//! Requests that wait for the store, and the requests behind them.
 //!
-//! An owner reserves such a write before it sequences it. A replica that begins a resync, rejoins or
-//! gets a new owner later receives it from the window, and its size may exceed the reserve file. So
-//! the node reserves the space itself, while the session's requests wait in their order.
+//! An owner reserves an allocating zero write before it sequences it. A replica that begins a resync,
+//! rejoins or gets a new owner later receives it from the window, and its size may exceed the reserve
+//! file. So the node reserves the space itself, while the session's requests wait in their order.
+//!
+//! The promotion of a damaged replica waits too, so that a crash does not bring its damage mark back.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -27,6 +29,12 @@ pub struct SessionRequest {
 }
 
 impl SessionRequest {
+    fn is_premature_promotion(&self, context: &Context<impl Store>) -> bool {
+        matches!(&self.request, OwnerRequest::Prepare(entry) if entry.is_forced())
+            && context.store.is_replacing_damaged_files()
+            && context.store.get_replica(self.owner.volume).is_some_and(|it| it.summary.is_damaged)
+    }
+
     /// Returns the extent of an allocating zero write for which the store holds no space.
     fn find_unreserved_extent(&self, context: &Context<impl Store>) -> Option<Extent> {
         let OwnerRequest::Write { write, .. } = &self.request else { return None };
@@ -51,7 +59,10 @@ impl DeferredRequests {
         request: SessionRequest,
     ) -> Result<Option<SessionRequest>, NodeError> {
         let volume = request.owner.volume;
-        if !self.queues.contains_key(&volume) && request.find_unreserved_extent(context).is_none() {
+        if !self.queues.contains_key(&volume)
+            && request.find_unreserved_extent(context).is_none()
+            && !request.is_premature_promotion(context)
+        {
             return Ok(Some(request));
         }
         let queue = self.queues.entry(volume).or_default();
@@ -65,13 +76,14 @@ impl DeferredRequests {
     /// Returns a request that need not wait any longer. A write's reservation may have been refused.
     pub fn poll_request(&mut self, context: &mut Context<impl Store>) -> Option<SessionRequest> {
         let (&volume, queue) = self.queues.iter_mut().find(|(volume, queue)| {
-            queue[0].find_unreserved_extent(context).is_none_or(|extent| {
-                let purpose = ReservationPurpose::Resend;
-                context
-                    .store
-                    .poll_reservation(**volume, purpose, &[extent], &BlockSet::default())
-                    .is_some()
-            })
+            !queue[0].is_premature_promotion(context)
+                && queue[0].find_unreserved_extent(context).is_none_or(|extent| {
+                    let purpose = ReservationPurpose::Resend;
+                    context
+                        .store
+                        .poll_reservation(**volume, purpose, &[extent], &BlockSet::default())
+                        .is_some()
+                })
         })?;
         let request = queue.pop_front();
         if queue.is_empty() {

@@ -26,7 +26,7 @@ impl Script {
         self.simulation.cluster.get_node(node).expect("the node is running").get_store()
     }
 
-    fn is_log_durable(&self, node: NodeIndex) -> bool {
+    pub fn is_log_durable(&self, node: NodeIndex) -> bool {
         self.get_store(node).get_durable_index() == self.get_store(node).get_appended_index()
     }
 }

@@ -11,7 +11,7 @@ use mirrorvol_sim::{
     cluster::Message,
     content::Stamp,
     naming::get_node_name,
-    simulation::{Fault, switch_quorum},
+    simulation::{Fault, NodeDelay, switch_quorum},
 };
 use mirrorvol_storage::FileId;
 
@@ -50,6 +50,30 @@ fn activation_of_a_promotion_keeps_the_damage_that_followed_its_prepare() {
 
     script.force_promote(C);
     script.wait_until_in_sync(&[C]);
+}
+
+#[test]
+fn crash_after_a_promotion_does_not_bring_the_damage_mark_back() {
+    let mut script = Script::start_with(1, 1, 3);
+    script.write_block(BLOCKS[0]);
+    script.release_writer();
+    script.inject_fault(Fault::ShutDownNode(C));
+    script.cut_power(&[A, B]);
+    script.inject_fault(Fault::RemoveFile(C, FileId::Table(VolumeId(0))));
+    // The two checkpoints then take longer than the promotion's own commits.
+    let delay = NodeDelay { disk: SECOND / 100, ..NodeDelay::default() };
+    script.inject_fault(Fault::SetNodeDelay(C, delay));
+    script.start_nodes(&[C]);
+    assert!(script.get_summary(C).is_damaged);
+    script.force_promote(C);
+    script.wait_until("the durable activation", |script| {
+        let head = script.get_record().membership.head.as_ref().unwrap();
+        script.get_summary(C).lineage.contains(head) && script.is_log_durable(C)
+    });
+    script.abandon_writer();
+    script.cut_power(&[C]);
+    script.start_nodes(&[C]);
+    assert!(!script.get_summary(C).is_damaged, "the promoted replica is damaged again");
 }
 
 /// The promotion may never be committed. Its epoch would then attribute the unfinished copy to another

@@ -451,6 +451,10 @@ impl Store for Engine {
         self.log.open_batch.staged = staged;
     }
 
+    fn is_replacing_damaged_files(&self) -> bool {
+        self.restamp_checkpoint_count > 0 && self.health == StoreHealth::Ready
+    }
+
     fn has_background_capacity(&self) -> bool {
         self.can_admit_install()
     }
