@@ -53,11 +53,13 @@ fn idle_majority_keeps_its_generation_while_all_or_none_of_its_members_answer() 
     let mut script = start_with_majority();
     let (head_id, nodes) = (script.get_record().get_head_id(), [A, B, C].map(Process::Node));
     script.run_for(20 * SECOND);
+    let version = script.get_record().version;
     script.cut_off_host(script.host, &nodes);
     script.run_for(12 * SECOND);
     script.reconnect_host(script.host, &nodes);
     script.run_for(20 * SECOND);
-    assert_eq!(script.get_record().get_head_id(), head_id);
+    let record = script.get_record();
+    assert_eq!((record.get_head_id(), record.version), (head_id, version));
 }
 
 #[test]
