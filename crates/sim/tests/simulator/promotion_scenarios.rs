@@ -6,6 +6,7 @@ use mirrorvol_core::{
     message::{OwnerRequest, Request},
     rebuild::RebuildRefusal,
     replica::ReplicaRecord,
+    store::{Store, StoreHealth},
 };
 use mirrorvol_sim::{
     cluster::Message,
@@ -61,9 +62,16 @@ fn crash_after_a_promotion_does_not_bring_the_damage_mark_back() {
     script.cut_power(&[A, B]);
     script.inject_fault(Fault::RemoveFile(C, FileId::Table(VolumeId(0))));
     // The two checkpoints then take longer than the promotion's own commits.
-    let delay = NodeDelay { disk: SECOND / 100, ..NodeDelay::default() };
+    let delay = NodeDelay::from_disk(SECOND / 100);
     script.inject_fault(Fault::SetNodeDelay(C, delay));
+    // A simulated start would finish them, unless the disk is full.
+    script.inject_fault(Fault::SetDiskFull(C, true));
     script.start_nodes(&[C]);
+    script.inject_fault(Fault::SetDiskFull(C, false));
+    script.wait_until("the first checkpoint", |script| {
+        *script.simulation.cluster.get_node(C).unwrap().get_store().get_health()
+            == StoreHealth::Ready
+    });
     assert!(script.get_summary(C).is_damaged);
     script.force_promote(C);
     script.wait_until("the durable activation", |script| {
