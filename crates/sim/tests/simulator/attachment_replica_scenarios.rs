@@ -332,20 +332,30 @@ fn erased_list_on_a_member_does_not_end_an_uncommitted_attachment() {
     script.assert_rebuilt_record_is_accepted();
 }
 
-#[test]
-fn rebuild_takes_only_one_writer_from_divergent_lists() {
+/// The writer 1 is attached while `absent_nodes` are down. They get an erased list with the writer 2.
+fn rebuild_divergent_writers(absent_nodes: &[NodeIndex]) -> Vec<u64> {
     let mut script = Script::start(1);
     let mut erased = script.simulation.cluster.read_record(0);
     erased.record.membership.epoch += 5;
     let command = build_attach_command(2, Access::ReadWrite);
     erased.record = erased.record.apply_command(&command, true).unwrap();
-    script.cut_power(&[B, C]);
+    script.cut_power(absent_nodes);
     script.run_command(build_attach_command(1, Access::ReadWrite));
     script.crash_writer();
-    script.start_nodes(&[B, C]);
+    script.start_nodes(absent_nodes);
     script.start_erased_owner(erased);
-    assert_eq!(script.list_rebuilt_ids().len(), 1);
     script.assert_rebuilt_record_is_accepted();
+    script.list_rebuilt_ids()
+}
+
+#[test]
+fn rebuild_takes_only_one_writer_from_divergent_lists() {
+    assert_eq!(rebuild_divergent_writers(&[B, C]).len(), 1);
+}
+
+#[test]
+fn erased_writer_does_not_replace_the_writer_of_the_members() {
+    assert_eq!(rebuild_divergent_writers(&[B]), [1]);
 }
 
 /// Known issue, from seed 530072720: to a replica, the attach equals a late one from before the rebuild.
