@@ -63,6 +63,8 @@ Two runs leave the same record and the same entry after P. In one, an earlier ow
 | **Order the entries by their epochs, and wait if that does not decide** | Chosen. The head's owner never made a position final before a commit, and an entry at P with a higher epoch shows that a later owner has served |
 
 My first version stored both bounds and waited for a promotion as soon as the member that had served was waived. In seed 1000956000287 of `power-cut` that member returned, and the volume stayed unavailable. So the confirmation now waits for it.
+A tester (a model) then found two runs with all members and without that entry. The record had the position although its member had died before the entry, or the serving owner confirmed the record from the summary that preceded its own entry.
+The record now follows the entry, which adds one log commit to the first read, and the owner updates that summary.
 
 ## One replica
 

@@ -169,7 +169,11 @@ impl Takeover {
         match self.state {
             _ if volume.owns_head() => stored_sequence,
             State::Raising { sequence } => Some(sequence),
-            State::Adopted if self.final_position.is_final => Some(issued_sequence),
+            State::Adopted
+                if self.final_position.is_final && self.final_position.is_prepared(volume) =>
+            {
+                Some(issued_sequence)
+            }
             State::Adopted => stored_sequence.filter(|&sequence| sequence >= issued_sequence),
             _ => stored_sequence,
         }
@@ -186,6 +190,7 @@ impl Takeover {
         self.final_position.record_inherited_writes(volume, record);
         if let Some(nodes) = &self.answered_nodes
             && self.final_position.is_final
+            && record.get_max_takeover_sequence().is_some()
             && !volume.owns_head()
         {
             remove_unproven_forks(&mut record.membership, ancestry, nodes);

@@ -504,7 +504,11 @@ impl Oracle {
             let Some(durable) = &self.nodes[node].replica.durable else {
                 fail!(LostWrite, "member {node} has no durable replica");
             };
-            if durable.replica.summary.sequence < min_sequence {
+            // The resync of a member with later writes replays the writes before the final position.
+            let summary = &durable.replica.summary;
+            let is_replayed = summary.resync_epoch.is_some()
+                && self.record.get_max_takeover_sequence().is_some_and(|it| it < summary.sequence);
+            if summary.sequence < min_sequence || is_replayed {
                 continue;
             }
             let reason = self.explain_stale(&durable.image, indexes.clone());

@@ -222,9 +222,9 @@ fn read_is_served_after_an_abandoned_proposal_has_replaced_an_unconfirmed_entry(
     assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp), "the read waits for ever");
 }
 
-/// B and C have prepared a generation after the late write, which their owner could not commit. Returns
-/// the stamp that the next owner has served from A, before a restart of etcd and of every node.
-fn start_with_abandoned_entry(is_of_takeover: bool) -> (Script, Stamp) {
+/// B and C have prepared a generation after the late write, which their owner could not commit. The
+/// next owner reaches only A, whose stamp is returned.
+fn crash_with_abandoned_entry(is_of_takeover: bool) -> (Script, Stamp) {
     let mut script = Script::start(1);
     let served_stamp = script.write_block(BLOCKS[0]);
     script.run_for(3 * SECOND);
@@ -248,6 +248,12 @@ fn start_with_abandoned_entry(is_of_takeover: bool) -> (Script, Stamp) {
     script.crash_writer();
     script.cut_power(&[B, C]);
     script.attach_writer();
+    (script, served_stamp)
+}
+
+/// Like `crash_with_abandoned_entry`, after a read from A, and a restart of etcd and of every node.
+fn start_with_abandoned_entry(is_of_takeover: bool) -> (Script, Stamp) {
+    let (mut script, served_stamp) = crash_with_abandoned_entry(is_of_takeover);
     assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp));
     script.crash_writer();
     script.release_messages();
@@ -278,6 +284,35 @@ fn abandoned_entry_does_not_replace_a_block_that_was_read_from_a_waived_member()
         script.start_nodes(&[A]);
         script.assert_converged(&[(BLOCKS[0], served_stamp)]);
     }
+}
+
+#[test]
+fn abandoned_entry_needs_no_promotion_after_a_read_that_no_member_has_served() {
+    let (mut script, _) = crash_with_abandoned_entry(true);
+    script.run_for(SECOND);
+    script.cut_power(&[A]);
+    assert_eq!(script.read_block(BLOCKS[0]), None);
+    script.crash_writer();
+    script.release_messages();
+    script.simulation.cluster.restart_metadata();
+    script.start_nodes(&[A, B, C]);
+    script.attach_writer();
+    script.assert_converged(&[]);
+}
+
+#[test]
+fn abandoned_entry_needs_no_promotion_after_the_confirmation_of_the_owner_that_served() {
+    let (mut script, served_stamp) = crash_with_abandoned_entry(true);
+    assert_eq!(script.read_block(BLOCKS[0]), Some(served_stamp));
+    script.hold_messages(|_, message| is_copy_report(message));
+    script.simulation.cluster.restart_metadata();
+    script.start_nodes(&[B, C]);
+    script.wait_until("the confirmation", |script| {
+        script.simulation.cluster.continuity.covers_record(script.get_record())
+    });
+    script.abandon_writer();
+    script.attach_writer();
+    script.assert_converged(&[(BLOCKS[0], served_stamp)]);
 }
 
 /// Without the entry of A, the takeover looks like an owner that has raised its final position.

@@ -3,11 +3,12 @@
 //! Invariant: no later owner changes what such a read has returned, unless an operator promotes a replica.
 //! The record bounds the position of every takeover. A rebuild has no record, so each member that serves
 //! also prepares a generation at that position. It is never committed, and a rebuild takes it for the head.
+//! The record follows that entry, without which a confirmation could not tell its owner from earlier ones.
 
 use crate::{
     coordinator::{session::ReplicaSession, volume::OwnedVolume},
     counter::Sequence,
-    lineage::{ChangeReason, GenerationId, Position},
+    lineage::{ChangeReason, Generation, Position},
     message::{OwnerRequest, SessionId},
     record::VolumeRecord,
 };
@@ -27,8 +28,7 @@ pub struct FinalPosition {
 #[derive(Clone, Hash)]
 struct Entry {
     session: SessionId,
-    id: GenerationId,
-    start_sequence: Sequence,
+    generation: Generation,
     is_prepared: bool,
 }
 
@@ -52,11 +52,15 @@ impl FinalPosition {
         let start_sequence = volume.window.get_issued_sequence();
         self.entries.retain_mut(|entry| {
             let index = volume.find_session(entry.session);
-            let Some(open) = index.and_then(|it| volume.sessions[it].get_open()) else {
+            let Some(open) = index.and_then(|it| volume.sessions[it].get_open_mut()) else {
                 return false;
             };
-            entry.is_prepared = open.prepared_id == Some(entry.id);
-            entry.start_sequence == start_sequence
+            entry.is_prepared = open.prepared_id == Some(entry.generation.id);
+            if entry.is_prepared {
+                // This owner's confirmation of the record must see it, as that of a successor would.
+                open.summary.prepared = Some(entry.generation.clone());
+            }
+            entry.generation.start_sequence == start_sequence
         });
         if self.entries.iter().any(|entry| entry.is_prepared) {
             self.prepared_sequence = Some(start_sequence);
@@ -74,22 +78,15 @@ impl FinalPosition {
                 let head = volume.record.get_stored().membership.head.clone();
                 let reason = ChangeReason::MemberRemoved;
                 let entry = volume.build_entry(head.as_ref(), start_sequence, &[index], reason);
-                self.entries.push(Entry {
-                    session,
-                    id: entry.id,
-                    start_sequence,
-                    is_prepared: false,
-                });
+                self.entries.push(Entry { session, generation: entry.clone(), is_prepared: false });
                 let request = OwnerRequest::Prepare(Box::new(entry));
                 volume.context.send_request(&volume.sessions[index], request);
             }
         }
     }
 
-    /// Without a holder no read is served, and the other requests need not wait.
     pub fn is_prepared(&self, volume: &OwnedVolume) -> bool {
         self.prepared_sequence == Some(volume.window.get_issued_sequence())
-            || iterate_holders(volume).next().is_none()
     }
 
     /// Makes every takeover adopt the inherited writes, once a read waits for one of them. They must be in
@@ -98,7 +95,9 @@ impl FinalPosition {
         let (generation, sequence) = (record.get_head_id(), volume.window.get_issued_sequence());
         let is_holder = |session: &ReplicaSession| {
             (self.entries.iter()).any(|it| {
-                it.session == session.id && it.is_prepared && it.start_sequence == sequence
+                it.session == session.id
+                    && it.is_prepared
+                    && it.generation.start_sequence == sequence
             })
         };
         if volume.needs_inherited_writes
