@@ -158,39 +158,41 @@ fn wait_for_member_connections(cluster: &TestCluster, count: usize) {
     });
 }
 
-/// Asserts that `request_count` requests since `start_time` are at most those of two concurrent calls:
-/// the keep-alive, and the witness's or a space report.
+/// Asserts that `node-0-0` repeats only its keep-alive and its reconnections, once a call has failed.
 #[track_caller]
-fn assert_request_rate(request_count: u64, start_time: Instant) {
+fn assert_request_rate(cluster: &TestCluster) {
+    const REQUEST_METRIC: &str = "mirrorvol_etcd_requests_total";
+    const FAILURE_METRIC: &str = "mirrorvol_etcd_failed_calls_total";
+    const REQUEST_COUNT: u64 = 25;
+    cluster.wait_for_metric("node-0-0", FAILURE_METRIC, 1);
+    // Each task that etcd's failure has interrupted makes one more call.
+    let first_count = cluster.read_metric("node-0-0", REQUEST_METRIC);
+    cluster.wait_for_metric("node-0-0", REQUEST_METRIC, first_count + REQUEST_COUNT / 2);
+    let start_time = Instant::now();
+    let [start_count, start_failure_count] =
+        [REQUEST_METRIC, FAILURE_METRIC].map(|metric| cluster.read_metric("node-0-0", metric));
+    cluster.wait_for_metric("node-0-0", REQUEST_METRIC, start_count + REQUEST_COUNT);
+    let failure_count = cluster.read_metric("node-0-0", FAILURE_METRIC) - start_failure_count;
     let limit = 2 + (start_time.elapsed().as_secs_f64() * 1.7) as u64;
-    assert!(request_count <= limit, "{request_count} requests, limit {limit}");
+    assert!(REQUEST_COUNT <= limit, "{REQUEST_COUNT} requests, limit {limit}");
+    // Only the keep-alive is repeated, and each call lasts 5 s. A space report can add one call.
+    let limit = 2 + start_time.elapsed().as_secs() / 5;
+    assert!(failure_count <= limit, "{failure_count} failed calls, limit {limit}");
 }
 
 /// A slow machine can only lower the rate.
 #[test]
 fn node_does_not_flood_a_member_that_has_no_quorum() {
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
-    let read_metric = |name| cluster.get_process("node-0-0").read_metric(name).unwrap();
-    let wait_for_failed_calls = |count| {
-        wait_until("calls to etcd fail", || {
-            (read_metric("mirrorvol_etcd_failed_calls_total") >= count).then_some(()).ok_or(())
-        });
-    };
     wait_for_member_connections(&cluster, 3);
     cluster.pause(&["etcd-0", "etcd-1"]);
-    wait_for_failed_calls(1);
-    let (start_time, start_count) = (Instant::now(), read_metric("mirrorvol_etcd_requests_total"));
-    wait_for_failed_calls(3);
-    assert_request_rate(read_metric("mirrorvol_etcd_requests_total") - start_count, start_time);
+    assert_request_rate(&cluster);
     cluster.resume(&["etcd-0", "etcd-1"]);
     cluster.wait_for_cluster("has all nodes", |it| it.racks.iter().all(|it| it.up_node_count == 1));
 }
 
 #[test]
 fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
-    const REQUEST_METRIC: &str = "mirrorvol_etcd_requests_total";
-    const FAILURE_METRIC: &str = "mirrorvol_etcd_failed_calls_total";
-    const REQUEST_COUNT: u64 = 25;
     let cluster = TestCluster::start(Topology { etcd_members: 3, ..Topology::default() });
     wait_for_member_connections(&cluster, 3);
     cluster.stop(&["node-0-0"]);
@@ -208,19 +210,7 @@ fn node_does_not_flood_a_member_that_had_no_leader_when_it_connected() {
         }
     });
     cluster.resume(&["node-0-0"]);
-    cluster.wait_for_metric("node-0-0", FAILURE_METRIC, 1);
-    // Each task that etcd's failure has interrupted makes one more call.
-    let first_count = cluster.read_metric("node-0-0", REQUEST_METRIC);
-    cluster.wait_for_metric("node-0-0", REQUEST_METRIC, first_count + REQUEST_COUNT / 2);
-    let start_time = Instant::now();
-    let [start_count, start_failure_count] =
-        [REQUEST_METRIC, FAILURE_METRIC].map(|metric| cluster.read_metric("node-0-0", metric));
-    cluster.wait_for_metric("node-0-0", REQUEST_METRIC, start_count + REQUEST_COUNT);
-    let failure_count = cluster.read_metric("node-0-0", FAILURE_METRIC) - start_failure_count;
-    assert_request_rate(REQUEST_COUNT, start_time);
-    // Only the keep-alive is repeated, and each call lasts 5 s. A space report can add one call.
-    let limit = 2 + start_time.elapsed().as_secs() / 5;
-    assert!(failure_count <= limit, "{failure_count} failed calls, limit {limit}");
+    assert_request_rate(&cluster);
     cluster.resume(&["etcd-0", "etcd-1"]);
     wait_for_member_connections(&cluster, 6);
 }
