@@ -7,7 +7,6 @@ use std::{
 };
 
 use mirrorvol_api::ByteRange;
-use mirrorvol_core::snapshot::SnapshotArea;
 
 use crate::{
     harness::{
@@ -17,10 +16,9 @@ use crate::{
             build_content,
         },
     },
-    snapshot_losses::{REGIONS, SNAPSHOT, lose_blocks, start_with_snapshot},
+    snapshot_losses::{AREA, REGIONS, SNAPSHOT, lose_blocks, start_with_snapshot},
 };
 
-const AREA: SnapshotArea = SnapshotArea::DEFAULT;
 const SCRUB: [&str; 4] = ["volume", "scrub", VOLUME, "--wait"];
 
 /// Returns the arguments of the first command in `text` that starts with `prefix`.

@@ -1,10 +1,13 @@
 //! Damaged snapshots, lost blocks of the snapshot area, and the guest's independence of both.
 
-use std::{fs::File, ops::Range, os::unix::fs::FileExt};
+use std::{fs::File, ops::Range, os::unix::fs::FileExt, sync::LazyLock};
 
 use mirrorvol_api::SnapshotStatus;
 use mirrorvol_bench::client::ClientError;
-use mirrorvol_core::snapshot::SnapshotArea;
+use mirrorvol_core::{
+    format::{ActiveFormat, Format},
+    snapshot::SnapshotArea,
+};
 
 use crate::{
     harness::{
@@ -19,7 +22,9 @@ use crate::{
     metadata_loss::{REBUILD, find_offered_generation, replace_etcd, wait_for_nodes},
 };
 
-const AREA: SnapshotArea = SnapshotArea::DEFAULT;
+/// That of a new cluster's volumes.
+pub static AREA: LazyLock<SnapshotArea> =
+    LazyLock::new(|| SnapshotArea::for_format(&ActiveFormat::new(Format::NEWEST)));
 pub const SNAPSHOT: &str = "vm@first";
 /// The snapshot's content. Region 4 begins the second page of its map.
 pub const REGIONS: [(u64, u8); 3] = [(0, 1), (1, 2), (4, 3)];

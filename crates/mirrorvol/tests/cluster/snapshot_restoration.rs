@@ -2,18 +2,14 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
-use mirrorvol_core::snapshot::SnapshotArea;
-
 use crate::{
     harness::{
         BLOCK_BYTES, VolumeState,
         data_directory::corrupt_block,
         scenario::{NODE_A, NODE_B, NODE_C, VOLUME},
     },
-    snapshot_losses::{REGIONS, SNAPSHOT, assert_intact, start_with_snapshot},
+    snapshot_losses::{AREA, REGIONS, SNAPSHOT, assert_intact, start_with_snapshot},
 };
-
-const AREA: SnapshotArea = SnapshotArea::DEFAULT;
 
 /// A misses an overwrite and a second snapshot. B is wiped, and C loses the block of `find_block`.
 fn assert_snapshot_survives(find_block: impl Fn(&Path) -> u64) {
