@@ -290,6 +290,7 @@ impl VolumeProvider {
             attached: attached.clone(),
             expected_id: None,
         };
+        let removal = attached.as_ref().map(|it| it.removal.clone()).unwrap_or_default();
         let found = loop {
             let metadata = &self.gateway.metadata;
             // The volume may have been renamed.
@@ -299,7 +300,7 @@ impl VolumeProvider {
             }
             match self.find_snapshot(&selection).await {
                 Err(Refusal::Denied(_) | Refusal::Unavailable(_))
-                    if !connection.is_disconnected() => {}
+                    if !connection.is_disconnected() && !removal.is_cancelled() => {}
                 result => break result?.expect("the selection is a snapshot"),
             }
             sleep(RESTORATION_RETRY_DELAY).await;

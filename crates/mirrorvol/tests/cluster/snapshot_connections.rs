@@ -2,11 +2,12 @@
 
 use std::{thread, time::Duration};
 
+use mirrorvol_core::{attachment::AttachmentState, record::VolumeRecord};
 use mirrorvol_nbd::protocol::*;
 
 use crate::{
     harness::{Disk, TestCluster, VolumeState, scenario::VOLUME, wait_until},
-    metadata_loss::rebuild_metadata,
+    metadata_loss::{read_first_byte, rebuild_metadata},
     raw_nbd::RawClient,
 };
 
@@ -46,6 +47,28 @@ fn reload_keeps_a_connection_whose_dirty_bitmap_has_lost_its_base() {
     cluster.run(&["snapshot", "delete", "vm@monday", "--yes"]);
     wait_until("the reload succeeds", || cluster.control_processes("restart", &["gateway-0"]));
     assert!(client.is_read_answered(), "the reload has closed the connection");
+}
+
+#[test]
+fn detach_closes_a_connection_that_a_reload_has_not_restored_yet() {
+    let cluster = start_with_snapshots(&[]);
+    let (_, uri) = cluster.create_attachment(SNAPSHOT, "gateway-0", &[]);
+    let disk = wait_until("the socket serves", || cluster.try_attach_uri(&uri, SNAPSHOT));
+    // The successor waits for a record that it can trust.
+    cluster.kill(&["controller"]);
+    let etcd = cluster.connect_etcd();
+    let mark_record = |record: &mut VolumeRecord| {
+        record.snapshots.is_unconfirmed = true;
+        Ok::<_, anyhow::Error>(())
+    };
+    Disk::block_on(etcd.update_record(&VOLUME.parse().unwrap(), mark_record)).unwrap();
+    wait_until("the reload succeeds", || cluster.control_processes("restart", &["gateway-0"]));
+
+    let mut socket = Disk::block_on(etcd.list_snapshot_sockets(None)).unwrap().remove(0);
+    socket.value.target.attachment.state = AttachmentState::Ended;
+    Disk::block_on(etcd.swap_entry(socket.revision, &socket.value)).unwrap();
+    assert_eq!(read_first_byte(&disk), None);
+    wait_until("the reload succeeds", || cluster.control_processes("restart", &["gateway-0"]));
 }
 
 #[test]
