@@ -77,7 +77,12 @@ pub fn find_foreign_writes(
     let (mut end_sequence, mut foreign_epoch, mut has_later_own_write) =
         (last_sequence, None, false);
     for generation in ancestry.iter().rev().take_while(|it| it.epoch >= first_epoch) {
-        let has_writes = generation.start_sequence < end_sequence;
+        let has_only_readers = |other: &Name| {
+            other != gateway && record.attachments.had_only_readers(other, generation.epoch)
+        };
+        // A gateway without a writer writes only for snapshots, which changes no client's data.
+        let has_writes = generation.start_sequence < end_sequence
+            && !generation.gateway.as_ref().is_some_and(has_only_readers);
         end_sequence = generation.start_sequence;
         match generation.gateway.as_ref().filter(|_| has_writes) {
             Some(other) if other != gateway && has_later_own_write => {
@@ -108,6 +113,13 @@ pub struct GuestCopies {
 }
 
 impl Attachments {
+    /// Returns false unless the owner of `epoch` had the present list. An ended writer counts.
+    fn had_only_readers(&self, gateway: &Name, epoch: Epoch) -> bool {
+        epoch >= self.epoch
+            && self.has_gateway(gateway)
+            && !self.entries.iter().any(|it| it.gateway == *gateway && it.is_writer())
+    }
+
     pub fn find_guest_copies(&self) -> GuestCopies {
         let mut guests =
             self.iter_writers().filter(|it| matches!(it.principal, Principal::VhostUser(_)));

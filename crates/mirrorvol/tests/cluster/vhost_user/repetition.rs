@@ -120,6 +120,24 @@ fn resumed_guest_repeats_no_replaced_write_after_a_reload() {
 }
 
 #[test]
+fn snapshot_through_the_gateway_of_a_reader_fails_no_write() {
+    let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
+    cluster.create_volume("vm", MIB);
+    let mut reader =
+        ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &["--read-only"]));
+    let uri = attach_guest(&cluster, "vm", "gateway-1", &["--migrate"]);
+    let mut guest = ScriptedGuest::start(&uri);
+    guest.write_block(0, 1);
+    cluster.kill(&["gateway-1"]);
+    guest.start_write(1, 0, 2);
+    reader.verify_block(0, 1);
+    wait_until("the snapshot exists", || cluster.run_command(&["snapshot", "create", "vm@daily"]));
+    cluster.start_processes(&["gateway-1"]);
+    guest.reconnect(&uri);
+    assert_eq!(guest.wait_for_answer(), (1, VIRTIO_BLK_S_OK));
+}
+
+#[test]
 fn destination_that_has_run_repeats_its_only_write_after_a_crash() {
     let (cluster, mut source, mut destination, uri) = copy_guest_with_write();
     source.start_queues();
