@@ -79,7 +79,7 @@ A tester (a model) then found three faults of the first version:
   - The source adds an entry to the volume itself. It outlasts the attachment, and blocks an incoming QEMU whose rings have no answer yet.
   - A source stores its entries again after a rebuild, and removes them when its QEMU exits. A guest that is not the sole writer needs only its marker.
 - **Test:** `memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_a_later_destination`, `guest_that_was_saved_between_two_drivers_is_refused_if_its_log_was_lost`, `guest_whose_driver_started_after_the_loss_of_its_log_is_refused_at_a_later_attachment`, `lost_log_is_refused_although_a_rebuild_has_erased_its_entries`, `migration_is_not_refused_for_the_log_of_another_guest`.
-- **Cost:** A save writes to etcd, and a migration's start has a third write. A QEMU with preallocated memory shows no reception: its guest's requests wait 0.3 s, its migration has the step that can hang, and it cannot migrate twice from one dead gateway.
+- **Cost:** A save writes to etcd, and a migration's start has a third write. A QEMU with preallocated memory shows no reception: its guest's requests wait 1 s, its migration has the step that can hang, and it cannot migrate twice from one dead gateway.
   A disk that is added to a migrated QEMU is refused if its volume has such an entry.
 
 | option | problem |

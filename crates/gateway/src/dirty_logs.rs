@@ -25,7 +25,7 @@ use crate::{
 /// A guest's requests wait this long for etcd when a migration starts. The marker then has to suffice.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// They then wait this long for the destination, whose answer lets a later one accept their marker.
-const DESTINATION_TIMEOUT: Duration = Duration::from_millis(300);
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a source gets to answer while its gateway is registered. It exceeds a gateway's lease.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this long, a waiting guest is reported.
