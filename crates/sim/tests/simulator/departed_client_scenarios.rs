@@ -1,8 +1,12 @@
 //! A client leaves, unnoticed by its gateway, while its write waits to be sequenced.
 
-use mirrorvol_core::coordinator::{IoReply, RequestId};
+use mirrorvol_core::{
+    coordinator::{IoReply, RequestId},
+    message::{OwnerReply, Reply},
+};
 use mirrorvol_sim::{
-    content::Stamp,
+    cluster::Message,
+    content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
 };
 
@@ -23,15 +27,38 @@ fn start_with_abandoned_write() -> (Script, RequestId) {
 
 #[test]
 fn abandoned_write_does_not_replace_a_block_that_another_connection_has_read() {
-    for kind in [OperationKind::Read, OperationKind::ReadAllocation] {
-        let (mut script, write) = start_with_abandoned_write();
-        let read = script.submit_operation(script.host, Operation::from_block(kind, BLOCKS[0]));
-        assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
-        script.run_for(SECOND / 10);
-        script.start_nodes(&[B, C]);
-        assert!(matches!(expect_no_violation(script.simulation.wait_for_reply(read)), Some(Ok(_))));
-        script.assert_converged(&[(BLOCKS[0], Stamp::from_request(write))]);
-    }
+    let (mut script, write) = start_with_abandoned_write();
+    let operation = Operation::from_block(OperationKind::Read, BLOCKS[0]);
+    let read = script.submit_operation(script.host, operation);
+    assert_eq!(script.read_block(BLOCKS[1]), Some(Stamp::ZERO));
+    script.run_for(SECOND / 10);
+    script.start_nodes(&[B, C]);
+    assert!(matches!(expect_no_violation(script.simulation.wait_for_reply(read)), Some(Ok(_))));
+    script.assert_converged(&[(BLOCKS[0], Stamp::from_request(write))]);
+}
+
+fn assert_reported_as_data(script: &mut Script) {
+    let operation = Operation::from_block(OperationKind::ReadAllocation, BLOCKS[0]);
+    let id = script.submit_operation(script.host, operation);
+    let reply = expect_no_violation(script.simulation.wait_for_reply(id));
+    assert!(matches!(&reply, Some(Ok(IoReply::Allocation(runs))) if !runs[0].is_zero), "{reply:?}");
+}
+
+#[test]
+fn block_status_of_a_read_only_volume_waits_for_no_write() {
+    assert_reported_as_data(&mut start_with_abandoned_write().0);
+}
+
+#[test]
+fn block_status_reports_the_block_of_a_write_that_waits_for_its_fetch_as_data() {
+    let mut script = Script::start(1);
+    script.hold_messages(|_, message| {
+        matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Read { .. }, .. }))
+    });
+    let sector = BLOCKS[0] * BLOCK_SECTORS;
+    let write = Operation { kind: OperationKind::Write, sectors: sector..sector + 1 };
+    expect_no_violation(script.simulation.submit_operation(script.host, DEPARTED_CLIENT, write));
+    assert_reported_as_data(&mut script);
 }
 
 #[test]

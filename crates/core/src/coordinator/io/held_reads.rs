@@ -3,7 +3,8 @@
 //! That connection may have ended unnoticed, so that its client counts the write as failed. A write can
 //! wait for a fetch, a snapshot, a parent, space or a writable generation, and a read that passed it
 //! there would return data which the failed write then replaces. A connection's own reads may pass its
-//! writes, since it receives no reply after its end.
+//! writes, since it receives no reply after its end. Block status never waits, and reports such a
+//! write's blocks as data.
 
 use super::requests::Requests;
 use crate::coordinator::{
@@ -37,8 +38,8 @@ impl HeldReads {
         request: IoRequest,
     ) -> Option<IoRequest> {
         let writes = match request {
-            IoRequest::Write { .. } | IoRequest::WriteZeros { .. } => Vec::new(),
-            _ => requests.list_foreign_writes(id.client, request.get_bytes()),
+            IoRequest::Read { .. } => requests.list_foreign_writes(id.client, request.get_bytes()),
+            _ => Vec::new(),
         };
         if writes.is_empty() {
             return Some(request);

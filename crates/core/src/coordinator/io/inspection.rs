@@ -268,6 +268,8 @@ impl Inspections {
         {
             let extent = self.choose_query_extent(&query.1);
             let inspection = self.start_inspection(io, extent, Some(query));
+            // The client of a waiting write may have given up unnoticed.
+            io.requests.iterate_written_extents().for_each(|it| inspection.note_write(it));
             if io.state.is_changing() {
                 // Either generation may be the head, so the whole range is reported as allocated.
                 inspection.is_incomplete = true;

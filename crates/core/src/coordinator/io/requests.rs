@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use crate::block::Extent;
 pub use crate::block::{BLOCK_LENGTH, cover_bytes, split_bytes};
 use crate::coordinator::{
     context::Context,
@@ -100,6 +101,10 @@ impl Requests {
             *writer != client && written.start.max(bytes.start) < written.end.min(bytes.end)
         });
         writes.map(|(&serial, _)| serial).collect()
+    }
+
+    pub fn iterate_written_extents(&self) -> impl Iterator<Item = Extent> {
+        self.client_writes.values().map(|(_, bytes)| cover_bytes(bytes))
     }
 
     pub fn get_next_serial(&self) -> Serial {
