@@ -98,6 +98,36 @@ fn check_power_cut(cluster: &TestCluster, dead_processes: &[&str]) {
     affected.into_iter().for_each(|volume| attach(volume).verify_writes());
 }
 
+/// Without the other nodes' counters, a restore of etcd could hide that generation.
+#[test]
+fn every_running_node_advances_its_counter_for_a_generation_with_one_member() {
+    let cluster = start_cluster(4, 1);
+    cluster.run(&["volume", "create", VOLUME, "--size=4M", "--min-write-replicas=1"]);
+    let disk = cluster.attach(VOLUME);
+    disk.write(0..MIB);
+    cluster.wait_for_state(VOLUME, VolumeState::Healthy);
+    let assigned_nodes = list_assigned_nodes(&cluster, VOLUME);
+    let killed_nodes = &convert_names(&assigned_nodes)[1..];
+    let mut nodes = cluster.select_processes("node");
+    nodes.retain(|node| !killed_nodes.contains(&node.name.as_str()));
+    let read_counters = || {
+        let paths = nodes.iter().map(|node| node.get_data_dir().join("etcd-witness.json"));
+        Vec::from_iter(paths.map(|path| fs::read(path).unwrap()))
+    };
+    let count_requests = || cluster.read_logs().matches("asked for a witness advance").count();
+    let (earlier_counters, earlier_request_count) = (read_counters(), count_requests());
+
+    cluster.kill(killed_nodes);
+    disk.write(MIB..2 * MIB);
+    wait_until("every running node has advanced its counter on request", || {
+        let request_count = count_requests() - earlier_request_count;
+        let pairs = read_counters().into_iter().zip(&earlier_counters);
+        let advanced_count = pairs.filter(|(new, old)| new != *old).count();
+        let is_advanced = request_count.min(advanced_count) == nodes.len();
+        is_advanced.then_some(()).ok_or((request_count, advanced_count))
+    });
+}
+
 #[test]
 fn dead_node_and_gateway_stop_only_the_nodes_volumes_after_a_power_cut() {
     check_power_cut(&start_cluster(5, 1), &["node-4-0", "gateway-1"]);
