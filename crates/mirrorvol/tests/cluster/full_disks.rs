@@ -235,21 +235,22 @@ fn volume_that_fits_on_no_node_fills_no_other_node() {
     let topology = Topology { nodes_per_rack: 3, ..Topology::default() };
     let settings = ["controller.policy.node_replacement_delay=1s"];
     // A node's log, reserve and checkpoints take 11 to 28 MiB, which must not decide whether a move fits.
+    // Beside 3 tenants, a fourth leaves a node below 85%, and a fifth would fill it beyond 90%.
     let cluster = SmallCluster::start(topology, FileSystem::Tmpfs, 200 * MIB, &settings);
-    let names: Vec<_> = (0..12).map(|index| format!("tenant-{index}")).collect();
+    let names: Vec<_> = (0..9).map(|index| format!("tenant-{index}")).collect();
     names.iter().for_each(|name| cluster.create_volume(name, 48 * MIB));
     // It precedes the writes, which can make a node slow, and so start moves that take its room.
     cluster.create_volume(VOLUME, 200 * MIB);
     let disks: Vec<_> = names.iter().map(|name| cluster.attach(name)).collect();
-    disks.iter().for_each(|disk| disk.write(0..24 * MIB));
+    disks.iter().for_each(|disk| disk.write(0..34 * MIB));
 
     // The volume takes the space that the moves of other volumes free on its nodes.
-    // Without them it has at most 83 MiB, and each of the two other nodes of a rack can take 24.
+    // Without them it has at most 77 MiB, and each of the two other nodes of a rack can take 34.
     let greedy = cluster.attach(VOLUME);
     let mut end_bytes = fill_volume(&greedy, 0);
     wait_until("the volume exceeds the space that was free", || {
         end_bytes = fill_volume(&greedy, end_bytes);
-        (end_bytes > 88 * MIB).then_some(()).ok_or(end_bytes)
+        (end_bytes > 82 * MIB).then_some(()).ok_or(end_bytes)
     });
     cluster.wait_for_cluster("no volume moves", |status| status.volumes.moving == 0);
     let greedy_nodes = list_nodes(&cluster.get_status(VOLUME));
