@@ -34,6 +34,8 @@ pub enum Fault {
     SetMemberFault(HostIndex, Option<MemberFault>),
     SetNodeDelay(NodeIndex, NodeDelay),
     SetDiskHung(NodeIndex, bool),
+    /// The disk completes only reads, so the node answers them although no new write is durable.
+    SetWritesHung(NodeIndex, bool),
     /// Another program takes all free space, and every byte that the node frees.
     SetDiskFull(NodeIndex, bool),
     /// Another program takes or returns space once, so that at most this much is left.
@@ -101,6 +103,7 @@ impl Simulation {
             Fault::SetMemberFault(host, fault) => self.cluster.set_member_fault(host, fault),
             Fault::SetNodeDelay(node, delay) => self.machines[node].delay = delay,
             Fault::SetDiskHung(node, is_hung) => self.machines[node].is_disk_hung = is_hung,
+            Fault::SetWritesHung(node, is_hung) => self.machines[node].are_writes_hung = is_hung,
             Fault::SetDiskFull(node, is_full) => {
                 self.machines[node].disk.faults.is_full = is_full;
                 self.machines[node].has_lost_reserve |= is_full;
@@ -192,7 +195,7 @@ impl Simulation {
             let machine = &mut self.machines[node];
             (machine.is_disk_hung, machine.delay, machine.disk.faults) = Default::default();
             machine.disk.set_available_bytes(u64::MAX);
-            machine.has_foreign_data = false;
+            (machine.are_writes_hung, machine.has_foreign_data) = (false, false);
             self.measure_space(node)?;
             self.inject_fault(Fault::StartNode(node))?;
             if self.cluster.get_node(node).is_none() {

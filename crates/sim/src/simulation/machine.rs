@@ -61,6 +61,7 @@ pub(super) struct Machine {
     /// An earlier copy of the disk.
     pub backup: Option<SimulatedDisk>,
     pub is_disk_hung: bool,
+    pub are_writes_hung: bool,
     /// A fault may have taken the space of the reserve file, or prevented its allocation.
     pub has_lost_reserve: bool,
     /// No node has started on this disk yet, so formatting it may need space.
@@ -89,6 +90,7 @@ impl Machine {
             disk: create_disk(seed, DISK_BYTES),
             backup: None,
             is_disk_hung: false,
+            are_writes_hung: false,
             has_lost_reserve: false,
             is_disk_new: true,
             delay: NodeDelay::default(),
@@ -145,9 +147,21 @@ impl Machine {
             && matches!(error, OpenError::Disk { error: DiskError::NoSpace, .. })
     }
 
+    fn find_pending_read(&self) -> Option<usize> {
+        let mut operations = self.disk.list_pending_operations();
+        operations.position(|it| matches!(it, Operation::Read { .. }))
+    }
+
+    pub fn is_completion_blocked(&self) -> bool {
+        self.is_disk_hung || (self.are_writes_hung && self.find_pending_read().is_none())
+    }
+
     pub fn complete_operation(&mut self) {
         self.scheduled_operation_count -= 1;
-        self.disk.complete_random_operation();
+        match self.are_writes_hung.then(|| self.find_pending_read()).flatten() {
+            Some(index) => self.disk.complete_operation(index),
+            None => _ = self.disk.complete_random_operation(),
+        }
     }
 }
 

@@ -251,7 +251,7 @@ impl Simulation {
                     || self.cluster.is_backpressured(channel)
                     || self.held_messages.as_ref().is_some_and(is_held)
             }
-            Step::CompleteDiskOperation(node) => self.machines[node].is_disk_hung,
+            Step::CompleteDiskOperation(node) => self.machines[node].is_completion_blocked(),
             Step::Flush(process) => self.is_paused(process),
             Step::AnswerParentCall(host, _) => self.is_paused(Process::Host(host)),
             Step::TimeOutCall(call) => self.is_paused(Process::Host(call.host)),

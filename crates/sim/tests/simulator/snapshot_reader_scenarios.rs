@@ -257,6 +257,33 @@ fn queries_combine_the_directory_the_map_and_the_pool_of_different_replicas() {
     assert_eq!(script.run_query(Query::FindChanges(first, second), None), Ok(()));
 }
 
+/// Unlike a read, a scan keeps nothing from a failed attempt, so it needs the copies of other replicas.
+#[test]
+fn scan_combines_map_pages_that_no_replica_has_together() {
+    let mut script = Script::start_with_snapshot();
+    for (block, name) in [(0, "second"), (1, "third")] {
+        script.write_block(block);
+        script.request_snapshot(name);
+        script.wait_for_snapshot_count(block as usize + 2);
+    }
+    let pages = [0, 1].map(|slot| script.get_area().get_map_block(slot, 0));
+    script.corrupt_copies(&[(A, pages[0]), (B, pages[1]), (C, pages[0])], Corruption::DataBit);
+    let [first, third] = [0, 2].map(|index| script.get_snapshot(index));
+    let list_queries =
+        || [Query::FindData(first.clone()), Query::FindChanges(first.clone(), third.clone())];
+    for (node, block) in [(A, pages[0]), (B, pages[1]), (C, pages[0])] {
+        for query in list_queries() {
+            assert_eq!(
+                script.run_query(query, Some(node)),
+                Err(SnapshotReadError::Corrupt { block })
+            );
+        }
+    }
+    for query in list_queries() {
+        assert_eq!(script.run_query(query, None), Ok(()));
+    }
+}
+
 /// C's map page is zero, and its blocks 0 to 2 are the snapshot's. On A and B they are in the pool.
 #[test]
 fn read_combines_replicas_at_different_positions_only_by_blocks_of_the_snapshot() {

@@ -8,7 +8,7 @@ use std::{
 
 use mirrorvol_core::{
     block::Extent,
-    message::{MIN_BATCH_REQUEST_ID, OwnerRequest, Priority, Request},
+    message::{MIN_BATCH_REQUEST_ID, OwnerReply, OwnerRequest, Priority, Reply, Request},
 };
 use mirrorvol_sim::{
     cluster::{Message, Process},
@@ -812,32 +812,38 @@ fn resync_waits_for_the_last_write_of_a_restoration_on_slow_disks() {
 #[test]
 fn restored_entry_is_durable_before_the_resync() {
     let mut script = Script::start_with_lost_entry();
-    // The members then read the directory and both pages from memory.
     script.request_snapshot("second");
     script.wait_for_snapshot_count(2);
     script.write_block(2);
-    let has_write = Rc::new(Cell::new(false));
-    let flag = has_write.clone();
-    let pool = script.get_area().get_pool();
+    let (has_write, has_later_read) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(false)));
+    let (flag, read_flag) = (has_write.clone(), has_later_read.clone());
+    // The restoration's last write is its map page, which follows the durable block in the pool.
+    let area = script.get_area();
     script.hold_messages(move |channel, message| {
         if let Some(OwnerRequest::Write { write, .. }) =
             get_owner_request(channel, message, &[A, B])
         {
-            flag.set(flag.get() || pool.contains(&write.extent.first_block));
+            flag.set(flag.get() || area.find_page_index(write.extent.first_block).is_some());
+        }
+        if let Message::Reply(Reply::Owner { body: OwnerReply::Read { id, .. }, .. }) = message {
+            let is_from_source = channel.get_ends().0 != Process::Node(C);
+            let is_later_read = flag.get() && is_from_source && *id >= MIN_BATCH_REQUEST_ID;
+            read_flag.set(read_flag.get() || is_later_read);
         }
         false
     });
     script.start_nodes(&[C]);
     script.wait_until("the restoration", |_| has_write.get());
     for node in [A, B] {
-        script.inject_fault(Fault::SetDiskHung(node, true));
+        script.inject_fault(Fault::SetWritesHung(node, true));
     }
     script.run_for(2 * SECOND);
-    assert!(script.get_summary(C).is_intact());
+    assert!(has_later_read.get(), "no source has answered a read after the restoration's write");
+    assert!(script.get_summary(C).is_intact(), "the resync precedes the durable restoration");
     script.crash_writer();
     script.cut_power(&[A, B]);
     for node in [A, B] {
-        script.inject_fault(Fault::SetDiskHung(node, false));
+        script.inject_fault(Fault::SetWritesHung(node, false));
     }
     script.start_nodes(&[A, B]);
     script.attach_writer();
