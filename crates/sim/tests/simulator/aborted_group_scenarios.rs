@@ -9,9 +9,9 @@ use mirrorvol_sim::simulation::Fault;
 use crate::script::{A, B, C, SECOND, Script};
 
 /// Runs a group of this one volume until its owner has taken the snapshot.
-fn take_group_snapshot(script: &mut Script, area: SnapshotArea) {
+pub fn take_group_snapshot(script: &mut Script, name: &str, area: SnapshotArea) {
     let group_id = ActiveFormat::new(Format::NEWEST).gate_value(Feature::GroupSnapshots, 1);
-    let members = vec![(script.get_record().volume.id, "first".parse().unwrap())];
+    let members = vec![(script.get_record().volume.id, name.parse().unwrap())];
     let mut creation = GroupCreation::new(group_id.unwrap(), 1, members);
     let is_taken = |script: &Script| {
         let group = script.get_record().snapshots.find_active_group();
@@ -46,7 +46,7 @@ fn is_replica_resynced(is_group: bool) -> bool {
     let first_block = script.get_record().volume.get_block_count();
     let area = SnapshotArea { first_block, end_block: 4 * first_block, slot_count: 3 };
     if is_group {
-        take_group_snapshot(&mut script, area);
+        take_group_snapshot(&mut script, "first", area);
     } else {
         script.request_snapshot("first");
         script.wait_for_snapshot_count(1);

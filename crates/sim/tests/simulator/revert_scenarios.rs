@@ -10,7 +10,7 @@ use mirrorvol_core::{
     id::SnapshotId,
     message::{OwnerRequest, Request},
     snapshot::{
-        ImportedSnapshot, MAP_PAGE_ENTRIES, RevertGoal, RevertObstacle, RevertOutcome,
+        GroupPhase, ImportedSnapshot, MAP_PAGE_ENTRIES, RevertGoal, RevertObstacle, RevertOutcome,
         RevertProgress, RevertStage, SnapshotArea, SnapshotError, SnapshotRequest,
         request_creation, request_deletion,
     },
@@ -24,7 +24,10 @@ use mirrorvol_sim::{
 };
 use rayon::prelude::*;
 
-use crate::script::{A, B, C, SECOND, Script, expect_no_violation, get_owner_request};
+use crate::{
+    aborted_group_scenarios::take_group_snapshot,
+    script::{A, B, C, SECOND, Script, expect_no_violation, get_owner_request},
+};
 
 /// Two map pages of the volume, and one that only a larger import has.
 const BLOCKS: [u64; 5] = [0, 1, 2, 1500, 2500];
@@ -129,6 +132,29 @@ fn start_with_size(size_bytes: u64) -> (Script, [Content; 2]) {
     let second = script.take_snapshot("second", AREA);
     script.release_writer();
     (script, [first, second])
+}
+
+/// Seed 741063591. The snapshot has the writes that the revert has restored, although later ones had
+/// replaced them before the group's request.
+#[test]
+fn oracle_lets_a_group_follow_a_revert_that_its_rebuilt_record_did_not_show() {
+    let (mut script, [first, _]) = start_with_two_snapshots();
+    script.hold_messages(|channel, message| {
+        matches!(get_owner_request(channel, message, &[A, B, C]),
+            Some(OwnerRequest::Write { write, .. }) if write.extent.first_block < AREA.first_block)
+    });
+    script.request_first_snapshot(false);
+    script
+        .wait_until("the intent", |it| matches!(it.find_stage(), Some(RevertStage::Reverting(_))));
+    script.abandon_writer();
+    script.rebuild_lost_record();
+    script.release_messages();
+    take_group_snapshot(&mut script, "third", AREA);
+    assert_eq!(script.find_stage(), Some(RevertStage::Ended(RevertOutcome::Completed)));
+    assert_eq!(script.get_stored_content(), first);
+    let group = script.get_record().snapshots.group.clone().unwrap();
+    let GroupPhase::Taken(snapshot) = group.phase.clone() else { panic!("{group:?}") };
+    assert_eq!(script.run_query(Query::Read(snapshot, Extent::from_block(0)), None), Ok(()));
 }
 
 #[test]

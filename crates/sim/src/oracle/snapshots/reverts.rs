@@ -15,7 +15,8 @@ use mirrorvol_core::{
     record::VolumeRecord,
     replica::{Content, Fence, Write},
     snapshot::{
-        IntentState, RevertIntent, RevertObstacle, RevertOutcome, RevertStage, SnapshotRequest,
+        GroupPhase, IntentState, RevertIntent, RevertObstacle, RevertOutcome, RevertStage,
+        SnapshotRequest,
     },
 };
 
@@ -267,9 +268,13 @@ impl Oracle {
             }
         }
         // A revert can run between two attempts of a group, and the next one is checked from its own start.
+        // A rebuilt record also accepts a group first, which is then checked from the revert's end.
         let list = &self.record.snapshots;
+        let is_preparing = |phase: &GroupPhase| {
+            matches!(phase, GroupPhase::Requested | GroupPhase::Writable | GroupPhase::Approved)
+        };
         if let Some(created_millis) = self.snapshots.last_group_millis
-            && list.group.is_none()
+            && list.group.as_ref().is_none_or(|it| is_preparing(&it.phase))
             && list.open_creations.values().all(|&it| it != created_millis)
             && list.published.iter().all(|it| it.created_millis != created_millis)
         {
