@@ -223,7 +223,7 @@ impl<S: Store> Cluster<S> {
             awaited_calls: BTreeMap::new(),
             requests: BTreeSet::new(),
             departed_clients: BTreeSet::new(),
-            knowledge: OwnerKnowledge::default(),
+            knowledge: OwnerKnowledge::from_continuity(continuity),
         });
     }
 
@@ -367,6 +367,7 @@ impl<S: Store> Cluster<S> {
         let now = self.now;
         if channel.get_ends().0 == Process::Metadata {
             coordinator.set_continuity(continuity);
+            knowledge.record_continuity(continuity);
         }
         match (channel, message) {
             (Channel::Replies(connection), Message::Reply(Reply::Owner { session, body, .. })) => {

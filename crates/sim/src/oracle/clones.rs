@@ -122,6 +122,10 @@ impl Oracle {
         self.parent.lost_blocks.insert(block);
     }
 
+    pub fn has_parent_lost_block(&self, block: u64) -> bool {
+        self.parent.lost_blocks.contains(&block)
+    }
+
     pub fn read_parent(&self, extent: Extent) -> Bytes {
         let read_block = |block| {
             let stamps = self.layout.get_block_stamps(&self.parent.image, block);

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mirrorvol_core::{
+    continuity::Continuity,
     coordinator::Event,
     counter::{Epoch, Sequence},
     lineage::{Generation, GenerationId, Member, Position},
@@ -74,6 +75,8 @@ pub struct OwnerKnowledge {
     confirmed_nodes: BTreeSet<NodeIndex>,
     /// The nodes that the answers name as members or as targets of a copy, or that are damaged.
     used_nodes: BTreeSet<NodeIndex>,
+    /// What it last learned about etcd's restarts, each of which ends a waiver.
+    continuity: Option<Continuity>,
     adoption: Option<Adoption>,
     is_exempt: bool,
     /// The nodes that have answered with an acknowledged sequence that a reset has discarded.
@@ -92,6 +95,14 @@ pub struct OwnerKnowledge {
 }
 
 impl OwnerKnowledge {
+    pub fn from_continuity(continuity: Option<Continuity>) -> Self {
+        Self { continuity, ..Self::default() }
+    }
+
+    pub fn record_continuity(&mut self, continuity: Option<Continuity>) {
+        self.continuity = continuity;
+    }
+
     /// Returns whether the oracle was reset to this owner's position.
     pub fn is_exempt(&self) -> bool {
         self.is_exempt
@@ -139,8 +150,8 @@ impl OwnerKnowledge {
 
     /// Checks a swap from `previous` to `record`. A new owner that confirms a record from before an
     /// etcd restart needs two histories, unless an operator has promoted a replica or removed the
-    /// others, or they never had data. An owner is not new if it had a proof, or the answers of all members, before that
-    /// etcd restart.
+    /// others, or they never had data. Under a waiver, it needs those of the members that remain.
+    /// An owner is not new if it had a proof, or the answers of all members, before that etcd restart.
     pub fn check_confirmation(
         &self,
         previous: &VolumeRecord,
@@ -158,11 +169,19 @@ impl OwnerKnowledge {
             .filter(|it| !record.membership.removed_members.contains(&it.node))
             .map(|it| get_node_index(&it.node))
             .filter(|&node| !is_unused(node));
+        let waived_nodes = previous.list_waived_nodes(self.continuity);
+        let has_remaining_members = !waived_nodes.is_empty()
+            && members.clone().all(|it| {
+                waived_nodes.contains(&it.node)
+                    || record.membership.removed_members.contains(&it.node)
+                    || self.history_nodes.contains(&get_node_index(&it.node))
+            });
         ensure!(
             !is_confirmation
                 || self.adoption.is_some()
                 || members.all(|it| self.confirmed_nodes.contains(&get_node_index(&it.node)))
                 || self.history_nodes.len() >= 2
+                || has_remaining_members
                 || nodes.all(|node| self.history_nodes.contains(&node)),
             StaleReplicaUsed,
             "only the nodes {:?} confirm the record",

@@ -184,6 +184,8 @@ impl Run {
         });
         has_proof
             && has_takeover_position
+            // An owner serves no client during a revert, which may wait for an operator.
+            && record.snapshots.find_active_revert().is_none()
             && self.has_read_position(volume, witnesses.clone())
             && !self.has_gateway_shown_exempt_loss(volume)
             && self.registry.count_racks(assigned.filter(|it| is_working(&get_node_index(it))))

@@ -110,10 +110,6 @@ impl Focus {
         if self == Self::Witnesses {
             config.node_count = rng.usize(7..=9);
         }
-        if self == Self::Reverts {
-            // That check requires service, and a blocked revert refuses it until an operator acts.
-            profile.keeps_one_fault = false;
-        }
         if self == Self::SlowTargets {
             config.coordinator.max_target_lag_count = rng.u64(1..=8);
         }

@@ -9,7 +9,6 @@ use mirrorvol_api::RecoveryOutcome;
 use mirrorvol_core::{
     block::{BLOCK_LENGTH, Extent, iterate_blocks},
     record::Availability,
-    replica::ReplicaSummary,
 };
 use mirrorvol_policy::recovery::{Machines, VolumePlan, plan_recovery};
 
@@ -65,13 +64,12 @@ impl Run {
 
         let machines =
             Machines { nodes: BTreeSet::from([get_node_name(dead_node)]), ..Machines::default() };
-        let lacks_histories = self.lacks_histories_after_etcd_restart(volume);
         let deadline = self.simulation.get_time() + SERVICE_TIMEOUT;
         while !self.try_read(volume, dead_node)? {
-            let plan = self.proceed_without(volume, &machines, |_| !lacks_histories)?;
+            let plan = self.proceed_without(volume, &machines, |_| true)?;
             let is_refused =
                 plan.is_some_and(|it| it.status.outcome == RecoveryOutcome::Unrecoverable);
-            if lacks_histories || (is_refused && !self.has_enough_members(volume, dead_node)) {
+            if is_refused && !self.has_enough_members(volume, dead_node) {
                 self.simulation.coverage.count_state("power cut: the dead node is needed");
                 return Ok(());
             }
@@ -107,26 +105,6 @@ impl Run {
         Ok(Some(plan))
     }
 
-    /// Returns the summaries of the running assigned replicas, or `None` if the record is confirmed.
-    fn list_summaries_after_etcd_restart(
-        &self,
-        volume: VolumeIndex,
-    ) -> Option<Vec<&ReplicaSummary>> {
-        let cluster = &self.simulation.cluster;
-        let record = cluster.get_record(volume);
-        let replicas = (record.membership.assignments.iter())
-            .filter_map(|it| cluster.get_replica(get_node_index(&it.node), volume));
-        (!cluster.continuity.covers_record(record))
-            .then(|| replicas.map(|it| &it.summary).collect())
-    }
-
-    /// The oracle accepts no confirmation by one history.
-    fn lacks_histories_after_etcd_restart(&self, volume: VolumeIndex) -> bool {
-        self.list_summaries_after_etcd_restart(volume).is_some_and(|summaries| {
-            summaries.iter().filter(|it| it.lineage.get_last().is_some()).count() < 2
-        })
-    }
-
     fn has_enough_members(&self, volume: VolumeIndex, dead_node: NodeIndex) -> bool {
         let cluster = &self.simulation.cluster;
         let members = cluster.get_oracle(volume).iterate_intact_members();
@@ -143,7 +121,11 @@ impl Run {
             return Ok(false);
         };
         let block = self.find_block_without_unacknowledged_write(volume);
-        let first_block = self.simulation.cluster.get_oracle(volume).get_layout().get_block(0);
+        // A write gives a conflict mark to a block that a clone's parent has lost.
+        let oracle = self.simulation.cluster.get_oracle(volume);
+        let first_block = iterate_blocks(&oracle.get_layout().list_extents(u64::MAX))
+            .find(|&block| !oracle.has_parent_lost_block(block))
+            .expect("a parent loses only some of the tracked blocks");
         let operation = Operation::from_block(OperationKind::Read, block.unwrap_or(first_block));
         let result = self.simulation.execute_operation(host, operation)?;
         self.handle_notifications();

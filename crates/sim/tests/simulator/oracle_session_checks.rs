@@ -1,7 +1,7 @@
 //! The oracle credits an owner only with what its present sessions have told it.
 
 use mirrorvol_core::{
-    continuity::Term,
+    continuity::{Continuity, Term},
     coordinator::{Event, IoError, RequestId},
     message::{OwnerReply, OwnerRequest, SessionId},
     record::VolumeRecord,
@@ -9,7 +9,7 @@ use mirrorvol_core::{
 };
 use mirrorvol_sim::{
     cluster::Process,
-    naming::get_node_name,
+    naming::{NodeIndex, get_node_name},
     oracle::{Operation, OperationKind, OwnerKnowledge},
     simulation::{Corruption, Fault},
     violation::Check,
@@ -37,6 +37,16 @@ fn open_sessions(record: &VolumeRecord) -> OwnerKnowledge {
     knowledge
 }
 
+fn build_answer(script: &Script, node: NodeIndex) -> OwnerReply {
+    let head = script.get_record().membership.head.as_ref().unwrap();
+    OwnerReply::Opened {
+        member: head.find_member(&get_node_name(node)).unwrap().clone(),
+        summary: Box::new(script.get_summary(node).clone()),
+        stream_sequence: Default::default(),
+        is_full: false,
+    }
+}
+
 #[test]
 fn answer_in_an_earlier_session_confirms_no_record() {
     let script = Script::start(1);
@@ -47,19 +57,36 @@ fn answer_in_an_earlier_session_confirms_no_record() {
     for (number, expected) in [(1, Some(Check::StaleReplicaUsed)), (2, None)] {
         let mut knowledge = open_sessions(previous);
         for (node, number) in [(A, 2), (B, number)] {
-            let member =
-                previous.membership.head.as_ref().unwrap().find_member(&get_node_name(node));
-            let summary = Box::new(script.get_summary(node).clone());
-            let reply = OwnerReply::Opened {
-                member: member.unwrap().clone(),
-                summary,
-                stream_sequence: Default::default(),
-                is_full: false,
-            };
-            knowledge.record_reply(oracle, node, create_session(number), &reply);
+            knowledge.record_reply(
+                oracle,
+                node,
+                create_session(number),
+                &build_answer(&script, node),
+            );
         }
         let violation = knowledge.check_confirmation(previous, &record).err();
         assert_eq!(violation.map(|it| it.check), expected, "number={number}");
+    }
+}
+
+#[test]
+fn one_history_confirms_a_record_only_while_every_other_member_is_waived() {
+    let script = Script::start(1);
+    let (oracle, continuity) =
+        (script.simulation.cluster.get_oracle(0), script.simulation.cluster.continuity);
+    let restarted = Continuity { etcd_restart_id: continuity.etcd_restart_id + 1, ..continuity };
+    for (nodes, known_continuity, is_valid) in
+        [(&[B, C][..], continuity, true), (&[C], continuity, false), (&[B, C], restarted, false)]
+    {
+        let mut previous = script.get_record().clone();
+        nodes.iter().for_each(|&node| previous.waive_node(&get_node_name(node), continuity));
+        let mut record = previous.clone();
+        record.membership.confirmed_term.rebuilt_at_ms = u64::MAX;
+        let mut knowledge = open_sessions(&previous);
+        knowledge.record_continuity(Some(known_continuity));
+        knowledge.record_reply(oracle, A, create_session(2), &build_answer(&script, A));
+        let result = knowledge.check_confirmation(&previous, &record);
+        assert_eq!(result.is_ok(), is_valid, "nodes={nodes:?}, {known_continuity:?}");
     }
 }
 
