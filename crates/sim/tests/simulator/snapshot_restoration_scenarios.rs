@@ -833,13 +833,19 @@ fn restored_entry_is_durable_before_the_resync() {
         false
     });
     script.start_nodes(&[C]);
+    let outdated_position = script.get_summary(C).get_position();
     script.wait_until("the restoration", |_| has_write.get());
     for node in [A, B] {
         script.inject_fault(Fault::SetWritesHung(node, true));
     }
     script.run_for(2 * SECOND);
     assert!(has_later_read.get(), "no source has answered a read after the restoration's write");
-    assert!(script.get_summary(C).is_intact(), "the resync precedes the durable restoration");
+    // A finished resync would leave C intact too.
+    let summary = script.get_summary(C);
+    assert!(
+        summary.is_intact() && summary.get_position() == outdated_position,
+        "the resync precedes the durable restoration"
+    );
     script.crash_writer();
     script.cut_power(&[A, B]);
     for node in [A, B] {
