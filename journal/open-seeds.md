@@ -20,7 +20,6 @@ No known seed loses an acknowledged write. This late write and these waits, erro
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
 | A restore of etcd erases a rebuild, whose owner then reaches the replicas after a `volume attach`. A rebuilt list has no [ancestors](list-ancestry.md), so they accept it, and the next rebuild ends that attachment | 530072720 `--attachments` | `list_of_an_erased_rebuild_does_not_end_a_later_attachment` |
-| Misdirected writes truncate the log of a blank replica, and only its second recovery marks it as damaged. The oracle does not expect that mark. No write is acknowledged | 132125269, at 6f56f883 | none; the oracle is not corrected |
 
 A write also waits while most of the snapshot pool and a map page are lost on every member (17034, 380). That is a documented limit.
 
