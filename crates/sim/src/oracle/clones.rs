@@ -98,8 +98,8 @@ impl Oracle {
     }
 
     /// Returns whether a client has tried to zero `block`, which the parent has lost, and of
-    /// which `node` has no current data. Under a snapshot any write counts, and so does the clone's
-    /// own loss of the block, until `node` has readable data again.
+    /// which `node` has no current data. Under a snapshot, the clone's own loss of the block
+    /// counts too, until `node` has readable data again.
     pub(super) fn may_mark_unset_block(&self, node: NodeIndex, block: u64) -> bool {
         let mut indexes =
             self.layout.find_indexes(block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS);
@@ -110,7 +110,7 @@ impl Oracle {
         let is_saved = self.record.clone_state.is_some() && self.snapshots.has_creations();
         let is_zeroed =
             indexes.is_empty() || indexes.any(|it| self.parent.zeroed_indexes.contains(&it));
-        (self.parent.lost_blocks.contains(&block) && !has_data && (is_saved || is_zeroed))
+        (self.parent.lost_blocks.contains(&block) && !has_data && is_zeroed)
             || (is_saved
                 && self.may_be_lost(block)
                 && (!has_data || self.may_be_corrupt(node, block)))

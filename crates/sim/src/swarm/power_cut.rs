@@ -121,7 +121,7 @@ impl Run {
             return Ok(false);
         };
         let block = self.find_block_without_unacknowledged_write(volume);
-        // A write gives a conflict mark to a block that a clone's parent has lost.
+        // A write of zeros gives a conflict mark to a block that a clone's parent has lost.
         let oracle = self.simulation.cluster.get_oracle(volume);
         let first_block = iterate_blocks(&oracle.get_layout().list_extents(u64::MAX))
             .find(|&block| !oracle.has_parent_lost_block(block))
