@@ -240,7 +240,7 @@ The verdicts are model-labelled. It ran 13,000 seeds and the affected scenarios,
 | 54e828c6: two tests of `old_disks.rs` require `waiting_for` to be B alone, instead of the advice to remove B | Justified: that removal does not end the wait. Both still require the refusal and the recovery |
 | Rebuild tests pass `--keep-generation` | Stricter where they assert the refusal first, and otherwise as strict |
 | `urgent_replacement_in_a_used_rack...` removes two spares, and `restart_without_spare_node` has four nodes | Justified by the quorum. The assertions remain |
-| `every_node_remembers_a_generation_with_an_urgent_replacement` is replaced | As strict for replacements. No test covers `request_witness_advance` now, although the simulator assumes it after a generation with one member |
+| `every_node_remembers_a_generation_with_an_urgent_replacement` is replaced | As strict for replacements. `request_witness_advance` lost its test, and has one again: `every_running_node_advances_its_counter_for_a_generation_with_one_member` |
 
 ### The witness quorum and the waivers
 
@@ -325,6 +325,36 @@ A model that wrote none of them read them. The verdicts are model-labelled.
 | `successive_takeovers_finish_although_each_load_of_retained_writes_is_slow` lets its owner stay until the load ends | **Weaker, and not repaired.** No case crashes that owner |
 | The bulk writer that keeps to its rate offers 400 writes/s instead of 60 | The former load is a case again, with the opposite assertion: a rate binds only a saturated volume |
 | The pacer's model has reports in its former cases | **Weaker, and not repaired.** One case runs without them |
-| Two tests of a migration's destination now have an incoming front end | **Weaker, and not repaired.** No case boots a guest there without one |
+| Two tests of a migration's destination now have an incoming front end | Weaker, and repaired since: one case boots a guest there without one |
 | The removed exemption for `NewerReplicaFound`, the order of reads, the racks' count, the new planted bugs | Stricter |
 | The changed set-up of three storage tests, and of the tests of forwarders and rollbacks | As strict |
+
+## Review of the changed checks after dced0a86
+
+A model that wrote none of them read them, up to 4551210f. The verdicts are model-labelled. That model's [own changes](needless-exemptions.md) have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| The fault runner's checker reports a torn write, since 9bd625d9 | Stricter. A read of another sector can only move a write's end earlier, and every former violation keeps its kind |
+| `may_mark_unset_block` needs a block that the parent has lost, and a client's write of zeros | Stricter than any error of the parent |
+| It then accepted every mark on a clone that has had a snapshot, if the block was ever lost | **Too wide, and narrowed.** A repaired block stayed excused, and the mark then excused its failed reads. The node must now lack readable data, and the parent's loss needs a write of zeros again |
+| `check_confirmation` accepts one history if all members have answered, and no answer names the other nodes | Wider, and accepted. It derives that from the answers, and `confirmation-ignores-copy-targets` is caught |
+| A block that was written after the final position is not provably current, and a read's check skips a member that is resynced down to that position | Corrections. Those writes are no part of the history, and that member is no source |
+| `power-cut` reads no block with a pending write | As strict, unless every tracked block has one. That read waits by design |
+| The modelled operator removes the former disks that a degraded volume's status names | **Wider, and accepted.** It excuses a real wait, but only for a replaced disk under an unconfirmed record |
+| The modelled operator promotes if a member has lost its data, and too few others are outside a resync | **Wider, and accepted.** The oracle's own state decides, and no complete replicas remain for a proof. No scenario shows that this wait is necessary |
+| The operator deletes an unfinished clone's snapshots after a failed final write, which must then succeed | Stricter. That failure counted as service, and a lost pool no longer permits a deletion |
+| The checks of the final position, of two racks, and of a stream past the fork | Stricter |
+| `lost_pool_block_is_not_reused_...` now has an absent replica | The former case asserted the wait that was fixed, and has the opposite test |
+| Two expected failures with pinned seeds became scenarios | As strict for their causes. The seeds no longer run |
+| `full_import_that_a_crash_has_interrupted_...` tries its commands during the import, and not after the crash | **Slightly weaker.** Each must fail, but any message with "import" passes. The half after the rebuild is unchanged |
+| `node_does_not_flood_a_member_that_had_no_leader_...` starts its measurement 12 requests later | **Weaker for a short burst,** and stricter afterwards: the rate's limit is the same, and the failed calls have a new one |
+| The tests of a migration wait for the record instead of a cleared marker, and two expected failures pass with an incoming process | As strict. Their former cases, or those that remain wrong, are expected failures |
+| `guest_behind_a_restarted_forwarder_...` passes for recognized forwarders | As strict. The other case stays an expected failure |
+| The other changed tests: alerts, group snapshots, unlisted readers, elections, idle majorities, streamed reads and foreign writes | As strict or stricter |
+| The fault model limits P3 to the live volume, P5 to blocks without a conflict, and availability to `min_write_replicas` below 3. P4 excepts writes in flight | Weaker words for unchanged behaviour, which other pages already stated |
+| The fault model lists a repeated write on a shared volume, and a forwarded guest after its host's restart | **Open bugs, not limits of the protocol.** The first has an expected failure |
+| A group's hold may last up to 1 s after an expired one, instead of 50 ms | A weaker promise, as the cost of a fix |
+
+Sixteen of the new or changed planted bugs, and two of the waivers, were switched on one at a time at 29d4883a. Scenarios caught 17.
+The scenarios of attachments and rebuilds missed `rebuild-trusts-erased-label`, for which 0600c6a1 has added a test. `bitmap-read-before-stream-start` was only read.
