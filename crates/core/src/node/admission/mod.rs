@@ -104,7 +104,13 @@ impl ReceivedRequest {
                     (OwnerRequest::Read { extent, .. }, OwnerRequest::Write { write, .. }) => {
                         !extent.overlaps(write.extent)
                     }
-                    (_, OwnerRequest::Write { .. } | OwnerRequest::Advance { .. }) => true,
+                    (
+                        _,
+                        OwnerRequest::Write { .. }
+                        | OwnerRequest::Advance { .. }
+                        | OwnerRequest::Probe { .. }
+                        | OwnerRequest::ReportLatencies(_),
+                    ) => true,
                     _ => earlier.is_query(),
                 }
         })
@@ -114,8 +120,12 @@ impl ReceivedRequest {
 /// The requests of one volume. It exists while one of them is queued or uncommitted.
 #[derive(Clone, Default)]
 struct Flow {
+    /// The reads that have left `queue`, and wait only for the node's running reads.
+    reads: VecDeque<ReceivedRequest>,
+    /// The entry in `Admission::ready_flows`, unless `reads` is empty.
+    read_rank: Option<(Class, u64)>,
     queue: VecDeque<ReceivedRequest>,
-    /// The entry in `Admission::ready_flows`, unless `queue` is empty.
+    /// The entry in `Admission::ready_flows`, unless `queue` is empty or waits for `reads`.
     rank: Option<(Class, u64)>,
     uncommitted_bytes: u64,
     /// The virtual time at which its last admitted bulk write ends.
@@ -127,6 +137,19 @@ struct Flow {
 }
 
 impl Flow {
+    fn iter_requests(&self) -> impl Iterator<Item = &ReceivedRequest> {
+        self.reads.iter().chain(&self.queue)
+    }
+
+    fn can_pass_reads(&self, request: &ReceivedRequest) -> bool {
+        self.reads.iter().all(|read| read.is_query() && read.is_independent_of(request))
+    }
+
+    /// Commits show nothing about a disk's reads, which may hang.
+    fn is_waiting_for_commits(&self) -> bool {
+        self.reads.is_empty() || self.rank.is_some()
+    }
+
     fn classify_request(&self, request: &ReceivedRequest) -> Class {
         if request.is_write() {
             self.classify_write(request.get_cost_bytes())
@@ -168,7 +191,7 @@ pub struct Admission {
 /// The rest only orders different volumes, which an exhaustive search does in every way anyway.
 impl Hash for Admission {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.flows.values().flat_map(|flow| &flow.queue).for_each(|request| request.hash(state));
+        self.flows.values().flat_map(Flow::iter_requests).for_each(|request| request.hash(state));
         self.closed_connections.hash(state);
     }
 }
@@ -184,14 +207,14 @@ impl Admission {
         let (key, idle_flow) = (request.get_flow_key(), Flow::default());
         let flow = self.flows.get(&key).unwrap_or(&idle_flow);
         if request.is_query() {
-            return flow.queue.iter().all(|it| has_store_capacity && request.is_independent_of(it));
+            return flow
+                .iter_requests()
+                .all(|it| has_store_capacity && request.is_independent_of(it));
         }
         let class = flow.classify_request(request);
-        let can_pass = |it: &ReceivedRequest| {
-            request.is_write() && it.is_query() && it.is_independent_of(request)
-        };
         has_store_capacity
-            && flow.queue.iter().all(can_pass)
+            && flow.queue.is_empty()
+            && flow.can_pass_reads(request)
             && self.ready_flows[..=class as usize].iter().all(BTreeSet::is_empty)
             && self.budget.has_room(class, key, request.arrival_time)
     }
@@ -227,7 +250,12 @@ impl Admission {
             (ignores_budget || has_room).then_some((class, first))
         })?;
         let flow = self.flows.get_mut(&key).expect("a ready flow exists");
-        let request = flow.queue.pop_front().expect("a ready flow has a request");
+        let (queue, rank) = match class {
+            Class::Read => (&mut flow.reads, &mut flow.read_rank),
+            _ => (&mut flow.queue, &mut flow.rank),
+        };
+        let request = queue.pop_front().expect("a ready flow has a request");
+        *rank = None;
         let (cost_bytes, ready_flows) =
             (request.get_cost_bytes(), &mut self.ready_flows[class as usize]);
         if class == Class::Bulk {
@@ -238,7 +266,6 @@ impl Admission {
             self.passing_bytes += cost_bytes;
         }
         ready_flows.remove(&(order, key));
-        flow.rank = None;
         self.queued_bytes -= cost_bytes;
         self.closed_connections.entry(request.connection).and_modify(|count| *count -= 1);
         self.rank_flow(key);
@@ -283,7 +310,8 @@ impl Admission {
             return Vec::new();
         }
         self.next_scan_time = now + SCAN_INTERVAL;
-        let waiting_owners = self.flows.values_mut().filter_map(|flow| flow.waiting_owner.as_mut());
+        let waiting_owners = (self.flows.values_mut().filter(|flow| flow.is_waiting_for_commits()))
+            .filter_map(|flow| flow.waiting_owner.as_mut());
         let overdue_owners = waiting_owners.filter(|(_, time)| now >= *time + NOTICE_INTERVAL);
         Vec::from_iter(overdue_owners.map(|(owner, time)| {
             *time = now;
@@ -293,7 +321,7 @@ impl Admission {
 
     /// The requests that the connection has delivered still run, as they would without a queue.
     pub fn close_connection(&mut self, connection: ConnectionId) {
-        let requests = self.flows.values().flat_map(|flow| &flow.queue);
+        let requests = self.flows.values().flat_map(Flow::iter_requests);
         let count = requests.filter(|request| request.connection == connection).count();
         self.closed_connections.insert(connection, count);
     }
@@ -306,8 +334,17 @@ impl Admission {
     /// Must follow each change of the flow. It keeps its rank while its class is unchanged.
     fn rank_flow(&mut self, key: FlowKey) {
         let flow = self.flows.get_mut(&key).expect("the flow exists");
-        let Some(request) = flow.queue.front() else {
-            if flow.uncommitted_bytes == 0 {
+        while let Some(read) = flow.queue.pop_front_if(|request| request.is_read()) {
+            flow.reads.push_back(read);
+        }
+        if !flow.reads.is_empty() && flow.read_rank.is_none() {
+            self.ranking_count += 1;
+            flow.read_rank = Some((Class::Read, self.ranking_count));
+            self.ready_flows[Class::Read as usize].insert((self.ranking_count, key));
+        }
+        let Some(request) = flow.queue.front().filter(|request| flow.can_pass_reads(request))
+        else {
+            if flow.uncommitted_bytes == 0 && flow.reads.is_empty() {
                 self.flows.remove(&key);
             }
             return;

@@ -179,3 +179,22 @@ fn successor_is_told_of_the_commits_of_the_former_owner() {
     });
     assert_eq!(Vec::from_iter(notified.map(|owner| owner.connection)), [connection]);
 }
+
+#[test]
+fn queued_writes_pass_a_hung_read_and_one_that_overlaps_it_gets_no_notice() {
+    let (mut admission, now) = (Admission::default(), Duration::ZERO);
+    let read = OwnerRequest::Read { id: 1, extent: Extent::from_block(8) };
+    let advance = OwnerRequest::Advance { acked_sequence: Sequence::ZERO, base_limit: None };
+    for body in [read, advance, create_write(7, 1), create_write(8, 1)] {
+        admission.queue_request(create_request(1, body, now));
+    }
+    assert_eq!(admission.record_commits(LogIndex(1), 300 * MILLISECOND).len(), 1);
+    let poll_kinds = |admission: &mut Admission, has_read_capacity| {
+        let requests = std::iter::from_fn(|| admission.poll_request(false, has_read_capacity, now));
+        Vec::from_iter(requests.map(|request| request.is_write()))
+    };
+    assert_eq!(poll_kinds(&mut admission, false), [false, true]);
+    assert_eq!(admission.record_commits(LogIndex(2), 600 * MILLISECOND).len(), 0);
+    assert_eq!(poll_kinds(&mut admission, true), [false, true]);
+    assert!(admission.flows.is_empty());
+}
