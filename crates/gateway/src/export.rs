@@ -8,6 +8,7 @@ use std::{
 
 use mirrorvol_core::{
     attachment::{ClientConnection, ClientRequest, GuestCopies},
+    coordinator::IoRequest,
     format::{ActiveFormat, Feature},
     id::Name,
     record::{IoLimits, VolumeRecord},
@@ -15,17 +16,19 @@ use mirrorvol_core::{
 use mirrorvol_session::{Export, FirstAttempt, Submission};
 use tokio::{
     runtime::Handle,
-    sync::watch,
+    sync::{OwnedMutexGuard, watch},
     time::{sleep_until, timeout},
 };
 
 use crate::{
-    limiter::{RateLimiters, SharedLimiter},
+    limiter::{RateLimiter, RateLimiters, SharedLimiter},
     quota::VolumeCharge,
     restart::suspender::Suspender,
     snapshot_export::SnapshotExport,
     volume::VolumeConnection,
 };
+
+type LimiterGuard = Option<OwnedMutexGuard<RateLimiter>>;
 
 /// How soon a throttled connection notices new limits, or that its client is gone.
 const MAX_THROTTLE_SLEEP: Duration = Duration::from_millis(100);
@@ -121,7 +124,7 @@ impl VolumeExport {
     }
 
     /// Submits the prefix of `batch` that the volume's limits permit next. It may be empty.
-    async fn submit_prefix(&mut self, batch: &mut Vec<Submission>) {
+    async fn submit_prefix(&mut self, batch: &mut Vec<Submission>, guard: &mut LimiterGuard) {
         let VolumeConnection { connection, volume } = &*self.opened;
         let (limits, min_connection_bytes) = self.get_settings();
         if self.fixed_size_bytes.is_some_and(|size_bytes| size_bytes < min_connection_bytes) {
@@ -133,7 +136,8 @@ impl VolumeExport {
         } else {
             // A restart waits for the batch, and all clients wait for the restart.
             let suspension_request = self.suspender.create_request_token();
-            let admission = suspension_request.run_until_cancelled(self.wait_for_admission(batch));
+            let admission =
+                suspension_request.run_until_cancelled(self.wait_for_admission(batch, guard));
             admission.await.unwrap_or(batch.len())
         };
         if batch[..count].iter().any(|it| it.first_attempt == Some(FirstAttempt::Unconfirmed)) {
@@ -157,17 +161,20 @@ impl VolumeExport {
 
     /// Charges the limiter once, after every connection that began to wait earlier. Returns the
     /// number of requests of `batch` that are paid for.
-    async fn wait_for_admission(&self, batch: &[Submission]) -> usize {
+    async fn wait_for_admission(&self, batch: &[Submission], guard: &mut LimiterGuard) -> usize {
         let VolumeConnection { connection, volume } = &*self.opened;
         let Some(volume_id) = self.record.borrow().as_ref().map(|it| it.volume.id) else {
             return 0;
         };
         let limiter =
             self.limiter.get_or_init(|| self.limiters.get_limiter(volume_id, Instant::now()));
-        let mut acquisition = pin!(limiter.lock());
-        let mut limiter = loop {
+        let mut acquisition = pin!(limiter.clone().lock_owned());
+        let limiter = loop {
+            if let Some(limiter) = guard {
+                break limiter;
+            }
             match timeout(MAX_THROTTLE_SLEEP, &mut acquisition).await {
-                Ok(limiter) => break limiter,
+                Ok(limiter) => *guard = Some(limiter),
                 Err(_) if connection.is_closed() => return 0,
                 Err(_) => self.check_connection(),
             }
@@ -192,8 +199,15 @@ impl Export for VolumeExport {
     }
 
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
+        let mut guard = None;
         while !batch.is_empty() && !self.opened.connection.is_closed() {
-            self.submit_prefix(batch).await;
+            self.submit_prefix(batch, &mut guard).await;
+            // The client may have given up a received write, so no later request may pass it.
+            guard.take_if(|_| {
+                !batch.iter().any(|it| {
+                    matches!(it.request, IoRequest::Write { .. } | IoRequest::WriteZeros { .. })
+                })
+            });
         }
         batch.clear();
     }

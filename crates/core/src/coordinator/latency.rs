@@ -280,7 +280,7 @@ pub fn apply_node_stalls(volume: &mut OwnedVolume) {
     }
 }
 
-fn set_stalled(volume: &mut OwnedVolume, index: usize, is_stalled: bool) {
+pub fn set_stalled(volume: &mut OwnedVolume, index: usize, is_stalled: bool) {
     if volume.sessions[index].get_open_mut().is_some_and(|open| open.set_stalled(is_stalled)) {
         volume.context.request_control();
     }

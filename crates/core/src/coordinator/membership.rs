@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use super::{
     abandonment::Abandonments,
     interface::{Event, SessionFailure},
+    latency::set_stalled,
     planner::{self, Plan},
     quorum,
     replica::{RemoteReplica, Role},
@@ -35,12 +36,17 @@ const ABSENT_VOTER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a working head waits for a replica to store the end of its resync, before adding it anyway.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long writes wait for a new member's backlog.
+const MAX_JOIN_WAIT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Hash)]
 struct Change {
     entry: Arc<Generation>,
     /// The sessions that were sent the entry, as members or not.
     sessions: Vec<SessionId>,
     start_time: Duration,
+    /// When the head's members had all prepared an entry that only adds members.
+    join_wait_start: Option<Duration>,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -368,7 +374,33 @@ impl Membership {
             }
         }
         let start_time = volume.context.get_time();
-        self.state = State::Preparing(Change { entry: Arc::new(entry), sessions, start_time });
+        self.state = State::Preparing(Change {
+            entry: Arc::new(entry),
+            sessions,
+            start_time,
+            join_wait_start: None,
+        });
+    }
+
+    /// Marks the new members for which a working head has waited for `MAX_JOIN_WAIT`. Their nodes'
+    /// notices keep them from stalling by themselves.
+    fn stall_late_joiners(&mut self, volume: &mut OwnedVolume) {
+        let is_prepared = |session: &ReplicaSession| {
+            self.is_proposed_to(session)
+                && session.get_open().is_some_and(|open| self.is_prepared_on(open))
+        };
+        let mut head_members = volume.sessions.iter().filter(|it| volume.is_head_member(it));
+        if !volume.can_acknowledge() || !head_members.all(is_prepared) {
+            return;
+        }
+        let late_indexes = Vec::from_iter((0..volume.sessions.len()).filter(|&index| {
+            self.is_proposed_to(&volume.sessions[index]) && !is_prepared(&volume.sessions[index])
+        }));
+        let State::Preparing(change) = &mut self.state else { return };
+        let start_time = *change.join_wait_start.get_or_insert(volume.context.get_time());
+        if !late_indexes.is_empty() && volume.context.poll_deadline(start_time + MAX_JOIN_WAIT) {
+            late_indexes.into_iter().for_each(|index| set_stalled(volume, index, true));
+        }
     }
 
     /// Abandons an uncommitted change that has lost a member, that waits for a replica that it can do
@@ -376,6 +408,7 @@ impl Membership {
     /// returned. All its own members may be silent, and then none of them lags.
     /// It also abandons a change to a majority quorum that the record no longer selects.
     pub fn abort_broken_change(&mut self, volume: &mut OwnedVolume) {
+        self.stall_late_joiners(volume);
         let State::Preparing(change) = &self.state else { return };
         let is_open_member = |session: &&ReplicaSession| {
             self.is_proposed_to(session) && session.get_open().is_some()

@@ -4,8 +4,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use mirrorvol_api::VolumeLoad;
+use mirrorvol_nbd::protocol::{CMD_WRITE, SimpleReplyHeader};
+use zerocopy::IntoBytes;
 
-use crate::harness::{Disk, MIB, TestCluster, Topology, scenario::assert_contains, wait_until};
+use crate::{
+    harness::{Disk, MIB, TestCluster, Topology, scenario::assert_contains, wait_until},
+    raw_nbd::RawClient,
+};
 
 #[test]
 fn burst_exceeds_the_sustained_limit_and_throttled_time_is_reported() {
@@ -70,4 +75,19 @@ fn successive_clients_of_a_plain_name_share_the_burst_credits() {
         let max_count = CREDIT_COUNT + start_time.elapsed().as_secs() + 10;
         assert!(read_count <= max_count, "the reconnections have refilled the credits");
     }
+}
+
+#[test]
+fn throttled_writes_are_not_passed_by_a_later_read_of_another_connection() {
+    const WRITE_COUNT: u64 = 32;
+    let cluster = TestCluster::start(Topology::default());
+    cluster.run(&["volume", "create", "vm", "--size=1M", "--iops=10"]);
+    let [mut writer, mut reader] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
+    let build_write = |index| {
+        [RawClient::build_request(CMD_WRITE, 0, index * 512, 512).as_bytes(), &[7; 512]].concat()
+    };
+    writer.send_bytes(&Vec::from_iter((0..WRITE_COUNT).flat_map(build_write)));
+    // A reply shows that the gateway has received the batch.
+    assert_eq!(writer.read_value::<SimpleReplyHeader>().error.get(), 0);
+    assert_eq!(reader.read_data((WRITE_COUNT - 1) * 512, 512), [7; 512]);
 }

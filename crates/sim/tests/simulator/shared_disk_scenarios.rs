@@ -121,10 +121,14 @@ fn quiet_volume_passes_the_bulk_writes_of_others_and_no_replica_is_ejected() {
 }
 
 /// Returns the longest time without a completed write of some volume. C's disk commits in
-/// `slow_commit_time` instead of 40 ms, and its node is paused for the first `pause_time`.
-fn measure_longest_wait(slow_commit_time: Duration, pause_time: Duration) -> Duration {
+/// `slow_commit_time` instead of `commit_time`, and its node is paused for the first `pause_time`.
+fn measure_longest_wait(
+    commit_time: Duration,
+    slow_commit_time: Duration,
+    pause_time: Duration,
+) -> Duration {
     const VOLUME_COUNT: usize = 8;
-    let (mut script, step) = (start_volumes(VOLUME_COUNT, SECOND / 25), SECOND / 10);
+    let (mut script, step) = (start_volumes(VOLUME_COUNT, commit_time), SECOND / 10);
     script.inject_fault(Fault::SetNodeDelay(C, NodeDelay::from_disk(slow_commit_time)));
     script.inject_fault(Fault::SetPaused(Process::Node(C), true));
     (0..8 * VOLUME_COUNT).for_each(|index| submit_bulk_write(&mut script, index / 8));
@@ -144,12 +148,13 @@ fn measure_longest_wait(slow_commit_time: Duration, pause_time: Duration) -> Dur
     longest_wait
 }
 
-/// C needs over 20 s for the backlogs that it has at its return.
+/// C needs 10 to over 20 s for the backlogs that it has at its return.
 #[test]
 fn ejected_replica_on_a_slow_disk_does_not_stop_the_writes_by_rejoining() {
-    for (commit_millis, pause_seconds) in [(500, 1), (200, 1), (200, 2)] {
-        let wait =
-            measure_longest_wait(Duration::from_millis(commit_millis), pause_seconds * SECOND);
-        assert!(wait < 8 * SECOND, "wait={wait:?} with commit_millis={commit_millis}");
+    for millis in [[40, 500, 1000], [40, 200, 1000], [40, 200, 2000], [10, 66, 500], [10, 66, 1000]]
+    {
+        let [commit_time, slow_commit_time, pause_time] = millis.map(Duration::from_millis);
+        let wait = measure_longest_wait(commit_time, slow_commit_time, pause_time);
+        assert!(wait < 8 * SECOND, "wait={wait:?} with millis={millis:?}");
     }
 }
