@@ -15,6 +15,7 @@
   On a volume's name, all recognized forwarders now have the host's first process as their parent, so a binding outlasts them. Common forwarders are recognized by name, also if they do not fork.
   A forked copy whose descriptors are hidden counts as a worker while its parent runs. A binding that has lost the volume also passes from a worker that still runs, as the session of a broken tunnel does. The first test then failed once, and an orphan that holds an accepted connection now counts as a worker too.
   The tests are `guest_behind_a_restarted_forwarder_is_fenced_on_a_plain_name`, `guest_whose_former_worker_still_runs_is_fenced_on_a_plain_name` and `forked_worker_with_hidden_descriptors_counts_as_that_of_a_forwarder`.
+  A tester (a model) found that two forwarders then shared a writer's id, so one's guest overwrote the other's. Only a refused id now passes between forwarders: `guest_is_fenced_by_a_successor_behind_another_forwarder`.
 - **Wrong guess:** That a restarted forwarder must be served because a new guest could be behind it. That guest can use an attachment, so the refusal costs only availability.
 - **Cost:** After a forwarded client has lost a volume, that name is refused to all forwarders until the host restarts. Another user's process pool is refused until its own restart, if a worker that omitted `NBD_CMD_DISC` has lost the volume.
   A forking server that opens a volume while it holds a client's connection counts as a forwarder.

@@ -76,6 +76,7 @@ A tester (a model) then found three faults of the first version:
 - **Cause:** The marker was omitted on the strength of an entry, so a missing entry admitted the guest.
 - **Fix:**
   - The marker is always set. The record can only excuse it: the source confirms, while it still logs, that another QEMU receives the memory. A QEMU that connects after that has a later, complete copy.
+  - A tester (a model) found that a paused destination could pass its stale memory on under that excuse. It now ends with the source's attachment: `stale_guest_that_arrived_paused_is_refused_after_the_detach_of_its_source`.
   - The source adds an entry to the volume itself. It outlasts the attachment, and blocks an incoming QEMU whose rings have no answer yet.
   - A source stores its entries again after a rebuild, and removes them when its QEMU exits. A guest that is not the sole writer needs only its marker.
 - **Test:** `memory_that_was_saved_beside_an_incoming_qemu_is_refused_at_a_later_destination`, `guest_that_was_saved_between_two_drivers_is_refused_if_its_log_was_lost`, `guest_whose_driver_started_after_the_loss_of_its_log_is_refused_at_a_later_attachment`, `lost_log_is_refused_although_a_rebuild_has_erased_its_entries`, `migration_is_not_refused_for_the_log_of_another_guest`.

@@ -282,7 +282,9 @@ impl DirtyLogs {
             record
                 .attachments
                 .iter_received_logs()
-                .find(|log| log.source_id != id)
+                .find(|log| {
+                    log.source_id != id && record.attachments.find_by_id(log.source_id).is_some()
+                })
                 .map(|it| it.nonce)
         };
         let received_log = record.as_deref().and_then(find_received_log);
@@ -307,7 +309,8 @@ impl DirtyLogs {
         let record = self.get_cached_record().await;
         let is_sole_writer = record.as_ref().is_some_and(|it| self.is_sole_writer(it));
         // Another QEMU had received the memory of that log before this one connected. So the guest has
-        // continued at its source, and this migration has copied all its memory again.
+        // continued at its source, and this migration has copied all its memory again. After the source's
+        // detach it may have continued from that QEMU instead.
         let accepts_markers = is_sole_writer
             && is_new_device
             && received_log.is_some()

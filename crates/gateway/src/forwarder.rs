@@ -5,13 +5,12 @@
 
 use std::{collections::HashSet, iter::successors};
 
+use mirrorvol_core::attachment::ProcessIdentity;
 use procfs::{
     ProcError, ProcResult,
     net::{TcpState, UnixState},
     process::{FDTarget, Process, Stat, StatFlags},
 };
-
-use crate::process::UNKNOWN_START_TICKS;
 
 /// These count whether or not they fork, and whether or not `/proc` shows their descriptors. The kernel
 /// truncates a name to 15 bytes.
@@ -30,8 +29,6 @@ const KNOWN_FORWARDERS: [&str; 13] = [
     "stunnel",
     "systemd-socket-",
 ];
-/// Stands for every forwarder of the host. It runs until the host restarts.
-const INIT_PROCESS: (i32, u64) = (1, UNKNOWN_START_TICKS);
 const MAX_FORK_DEPTH: usize = 8;
 
 struct Forwarder {
@@ -133,7 +130,7 @@ fn find_forwarder(process: &Process, client: &Stat) -> Option<Forwarder> {
 /// Returns whether `client` is a worker whose forwarder has just exited. With `-daemonize`, QEMU is an
 /// orphan too, and its monitor is an accepted connection.
 fn is_orphaned_worker(process: &Process, client: &Stat) -> ProcResult<bool> {
-    if find_session_parent(client).is_some_and(|parent| parent.pid != INIT_PROCESS.0)
+    if find_session_parent(client).is_some_and(|parent| parent.pid != ProcessIdentity::HOST_PID)
         || client.comm.starts_with("qemu")
     {
         return Ok(false);
@@ -155,15 +152,17 @@ pub fn find_own_parent(process: &Process, client: &Stat) -> Option<(i32, u64)> {
     find_forwarder(process, client).map(|Forwarder { root, .. }| (root.pid, root.starttime))
 }
 
-/// Like `find_own_parent`, and all proven forwarders of the host are siblings. So a binding outlasts
-/// the restart of its forwarder, as the guest does.
+/// Like `find_own_parent`, but a proven forwarder gets a parent that lasts. So a binding outlasts the
+/// restart of its forwarder, as the guest does.
 pub fn find_shared_parent(process: &Process, client: &Stat) -> Option<(i32, u64)> {
+    // A pid has 22 bits at most.
+    let build_parent = |it: &Stat| (ProcessIdentity::HOST_PID, it.starttime << 22 | it.pid as u64);
     match find_forwarder(process, client) {
         Some(Forwarder { root, is_proven: false }) => Some((root.pid, root.starttime)),
-        Some(_) => Some(INIT_PROCESS),
+        Some(Forwarder { root, .. }) => Some(build_parent(&root)),
         None => (has_forwarder_name(client)
             || is_orphaned_worker(process, client).unwrap_or(false))
-        .then_some(INIT_PROCESS),
+        .then(|| build_parent(client)),
     }
 }
 
@@ -215,6 +214,6 @@ sys.stdin.read()
         assert_eq!(inspect_forked_worker("program", false).1, None);
         let (program_pid, parent_pid) = inspect_forked_worker("program", true);
         assert_eq!(parent_pid, Some(program_pid));
-        assert_eq!(inspect_forked_worker("sshd", true).1, Some(INIT_PROCESS.0));
+        assert_eq!(inspect_forked_worker("sshd", true).1, Some(ProcessIdentity::HOST_PID));
     }
 }

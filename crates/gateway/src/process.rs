@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use crate::forwarder::find_own_parent;
 
 /// The `start_ticks` of a process that `/proc` does not show.
-pub const UNKNOWN_START_TICKS: u64 = 0;
+const UNKNOWN_START_TICKS: u64 = 0;
 
 /// Returns the `ProcessIdentity::parent` of a client.
 pub type FindParent = fn(&Process, &Stat) -> Option<(i32, u64)>;
@@ -78,7 +78,11 @@ fn has_exited(process: &ProcessIdentity) -> bool {
 }
 
 fn has_client_exited(process: &ProcessIdentity) -> bool {
-    has_exited(process) && (process.parent.is_none() || has_exited(&process.get_client()))
+    let mut client = process.get_client();
+    if process.has_lasting_parent() {
+        client.start_ticks = UNKNOWN_START_TICKS;
+    }
+    has_exited(process) && (process.parent.is_none() || has_exited(&client))
 }
 
 /// Returns whether every thread has left the process's address space, which only its exit does.

@@ -471,6 +471,22 @@ fn guest_whose_worker_outlasts_its_forwarder_is_fenced_on_a_plain_name() {
 }
 
 #[test]
+fn guest_is_fenced_by_a_successor_behind_another_forwarder() {
+    let cluster = TestCluster::start_for_guests();
+    let paths = ["first.sock", "second.sock"].map(|name| cluster.get_scratch_path(name));
+    let target = cluster.get_uri("gateway-0", "vm");
+    let _forwarders = paths.each_ref().map(|path| ForkingForwarder::start(path, &target));
+    let [former_uri, successor_uri] = paths.map(|path| NbdUri::from_socket(path, "vm"));
+    probe_volume(&cluster, &former_uri);
+    let successor = Guest::start(&successor_uri);
+    successor.write_block(3);
+    successor.disconnect();
+    let result = Disk::block_on(Client::connect(&former_uri, Duration::ZERO));
+    let error = result.err().expect("the former guest was admitted");
+    assert!(error.to_string().contains("this client is fenced"), "{error}");
+}
+
+#[test]
 fn guest_whose_former_worker_still_runs_is_fenced_on_a_plain_name() {
     let cluster = TestCluster::start_for_guests();
     let (former, _forwarder) = start_forwarded_guest(&cluster, Worker::LastingCopy);

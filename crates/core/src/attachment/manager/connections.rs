@@ -167,6 +167,8 @@ pub struct Connections {
     pub exited_workers: Vec<ProcessIdentity>,
     /// The ids among the `bindings` of the name that the record does not list.
     lost_ids: BTreeSet<AttachmentId>,
+    /// The opening processes whose new ids the record lists. They have replaced a lost one, if any.
+    admitted_processes: Vec<ProcessIdentity>,
     accepted: BTreeMap<ConnectionId, AcceptedConnection>,
     /// The implicit attachments whose processes have closed their last connections.
     disconnected_ids: BTreeSet<AttachmentId>,
@@ -206,9 +208,15 @@ impl Connections {
         let mut bindings = self.bindings.iter().filter(|it| it.get_socket_id() == socket_id);
         let is_inheritable = |it: &&Binding| {
             // A worker can outlast its guest's connection, as the session of a broken tunnel does.
-            let is_lost = socket_id.is_none() && self.lost_ids.contains(&it.id);
-            it.process.has_same_parent(process)
-                && (is_lost || self.exited_workers.contains(&it.process))
+            let is_lost = socket_id.is_none()
+                && self.lost_ids.contains(&it.id)
+                && !self.admitted_processes.contains(process);
+            // Another forwarder may serve another guest, which must not share an id that can write.
+            let are_forwarded = it.process.has_lasting_parent() && process.has_lasting_parent();
+            match it.process.has_same_parent(process) {
+                true => is_lost || self.exited_workers.contains(&it.process),
+                false => is_lost && are_forwarded,
+            }
         };
         let own = bindings.clone().find(|it| it.process.is_same_process(process));
         own.or_else(|| bindings.find(is_inheritable))
@@ -219,6 +227,10 @@ impl Connections {
     pub fn sort_bindings(&mut self, attachments: &Attachments) {
         let ids = self.bindings.iter().filter(|it| it.kind == BindingKind::Name).map(|it| it.id);
         self.lost_ids = ids.filter(|&id| attachments.find_by_id(id).is_none()).collect();
+        let requests = self.openings.values().map(|opening| &opening.request);
+        let admitted = requests.filter(|it| attachments.find_by_id(it.new_id).is_some());
+        self.admitted_processes =
+            admitted.filter_map(|it| it.client.get_process().cloned()).collect();
         self.bindings.sort_by_key(|binding| match attachments.find_by_id(binding.id) {
             Some(entry) if binding.kind != BindingKind::FormerSocketWriter => {
                 Some(!entry.is_writer())

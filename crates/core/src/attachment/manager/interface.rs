@@ -20,13 +20,20 @@ pub struct ProcessIdentity {
     /// Clock ticks between the boot and the start of the process.
     pub start_ticks: u64,
     /// The `pid` and `start_ticks` of the forwarder of which this process is a worker. One such as
-    /// `socat` starts a worker for each connection of the same guest. On a volume's plain name, the
-    /// host's first process stands for all forwarders.
+    /// `socat` starts a worker for each connection of the same guest. On a volume's plain name, a
+    /// recognized forwarder has `HOST_PID` and a number of its own, so that it outlasts its exit.
     #[serde(default)]
     pub parent: Option<(i32, u64)>,
 }
 
 impl ProcessIdentity {
+    /// That of the host's first process, which runs until the host restarts.
+    pub const HOST_PID: i32 = 1;
+
+    pub fn has_lasting_parent(&self) -> bool {
+        self.parent.is_some_and(|(pid, _)| pid == Self::HOST_PID)
+    }
+
     /// Ignores `parent`, which a process loses at that one's exit.
     pub fn is_same_process(&self, other: &Self) -> bool {
         (&self.boot_id, self.pid, self.start_ticks)

@@ -431,6 +431,17 @@ fn copy_of_a_received_stream_is_refused_at_a_later_destination() {
     assert_stale_copy_does_not_start(&migration, &migration.destination_uri);
 }
 
+/// The first destination never starts its queues, and passes the memory on.
+#[test]
+fn stale_guest_that_arrived_paused_is_refused_after_the_detach_of_its_source() {
+    let mut migration = Migration::attach_gateways(FORMATS[1]);
+    migration.read_beside_incoming_front_end();
+    migration.cluster.kill(&["gateway-0"]);
+    migration.cluster.run(&["volume", "detach", "vm"]);
+    let uri = attach_guest(&migration.cluster, "vm", "gateway-1", &[]);
+    assert_stale_copy_does_not_start(&migration, &uri);
+}
+
 #[test]
 fn lost_log_is_refused_although_a_rebuild_has_erased_its_entries() {
     for crashes_first in [false, true] {
