@@ -119,12 +119,14 @@ fn resumed_guest_repeats_no_replaced_write_after_a_reload() {
     resume_guest_with_replaced_write(Some("restart"));
 }
 
-#[test]
-fn snapshot_through_the_gateway_of_a_reader_fails_no_write() {
+fn create_snapshot_through_reader(has_idle_writer: bool) {
     let cluster = TestCluster::start(Topology { gateways: 2, ..Topology::default() });
     cluster.create_volume("vm", MIB);
     let mut reader =
         ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &["--read-only"]));
+    if has_idle_writer {
+        attach_guest(&cluster, "vm", "gateway-0", &[]);
+    }
     let uri = attach_guest(&cluster, "vm", "gateway-1", &["--migrate"]);
     let mut guest = ScriptedGuest::start(&uri);
     guest.write_block(0, 1);
@@ -134,7 +136,19 @@ fn snapshot_through_the_gateway_of_a_reader_fails_no_write() {
     wait_until("the snapshot exists", || cluster.run_command(&["snapshot", "create", "vm@daily"]));
     cluster.start_processes(&["gateway-1"]);
     guest.reconnect(&uri);
-    assert_eq!(guest.wait_for_answer(), (1, VIRTIO_BLK_S_OK));
+    assert_eq!(guest.wait_for_answer(), (1, VIRTIO_BLK_S_OK), "the write has failed");
+}
+
+#[test]
+fn snapshot_through_the_gateway_of_a_reader_fails_no_write() {
+    create_snapshot_through_reader(false);
+}
+
+/// Known issue: the lineage does not show whether that gateway has written for its writer.
+#[test]
+#[should_panic(expected = "the write has failed")]
+fn snapshot_through_the_gateway_of_an_idle_writer_fails_no_write() {
+    create_snapshot_through_reader(true);
 }
 
 #[test]
