@@ -77,17 +77,38 @@ fn successive_clients_of_a_plain_name_share_the_burst_credits() {
     }
 }
 
+const WRITE_COUNT: u64 = 32;
+
+fn build_write(sector: u64) -> Vec<u8> {
+    [RawClient::build_request(CMD_WRITE, 0, sector * 512, 512).as_bytes(), &[7; 512]].concat()
+}
+
+/// Returns after the first reply, which shows that the gateway has received the batch.
+fn send_throttled_writes(client: &mut RawClient, sectors: std::ops::Range<u64>) {
+    client.send_bytes(&Vec::from_iter(sectors.flat_map(build_write)));
+    assert_eq!(client.read_value::<SimpleReplyHeader>().error.get(), 0);
+}
+
 #[test]
 fn throttled_writes_are_not_passed_by_a_later_read_of_another_connection() {
-    const WRITE_COUNT: u64 = 32;
     let cluster = TestCluster::start(Topology::default());
     cluster.run(&["volume", "create", "vm", "--size=1M", "--iops=10"]);
     let [mut writer, mut reader] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
-    let build_write = |index| {
-        [RawClient::build_request(CMD_WRITE, 0, index * 512, 512).as_bytes(), &[7; 512]].concat()
-    };
-    writer.send_bytes(&Vec::from_iter((0..WRITE_COUNT).flat_map(build_write)));
-    // A reply shows that the gateway has received the batch.
-    assert_eq!(writer.read_value::<SimpleReplyHeader>().error.get(), 0);
+    send_throttled_writes(&mut writer, 0..WRITE_COUNT);
     assert_eq!(reader.read_data((WRITE_COUNT - 1) * 512, 512), [7; 512]);
+}
+
+/// Known issue: the gateway cannot tell a write in its socket's buffer from a new one.
+#[test]
+#[should_panic(expected = "the unread write has replaced the later one")]
+fn write_in_the_socket_of_a_stalled_connection_replaces_no_later_write() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.run(&["volume", "create", "vm", "--size=1M", "--iops=2"]);
+    let [mut stalled, mut other] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
+    send_throttled_writes(&mut stalled, 1..WRITE_COUNT);
+    stalled.send_bytes(&build_write(0));
+    assert_eq!(other.call_command(CMD_WRITE, 0, 0, 512), 0);
+    (1..WRITE_COUNT)
+        .for_each(|_| assert_eq!(stalled.read_value::<SimpleReplyHeader>().error.get(), 0));
+    assert!(other.read_data(0, 512) == [0xee; 512], "the unread write has replaced the later one");
 }
