@@ -12,10 +12,11 @@ No known seed loses an acknowledged write. This late write and these waits, erro
 | A lost block of an unfinished clone cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten`, `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
 | A waived replica [is quarantined](recorded-forks.md#open) for a write that an earlier takeover has shown to be unacknowledged | 1000959000110 `power-cut --clones`, near 5bf58777 | none |
 | A read-only takeover was released when the only member at its final position was wiped. That release was removed since, and the case now waits for a promotion. The seed had moved by then, so it does not confirm that | 240 `stale-metadata`, with the nodes' queues, at a commit that did not land | none |
-| Under `majority`, after a restore and a rebuild of etcd, a volume stays unavailable although all members answer: two are at write 30, and the third is in a resync at 33. Its cause is not traced | 412, with [the nodes' queues](fair-admission.md#the-simulator), at a commit that did not land | none: the seed has moved |
-| `LostWrite`: a rebuild returns to the parent of a generation that was committed after its owner's crash, and whose members were wiped and rolled back. By the trace, only write 62 is dropped, which was not acknowledged. The oracle is not corrected | 910000005 `slow-targets --clones`, before e5377a7c | none; the seed has moved |
-| An idle `majority` volume never ends a resync. Not traced | 910000036 `slow-targets`, before e5377a7c | none |
-| After a rebuild, all replicas stay unproven and status names nobody. Not traced | 911220 `disk-faults` near 14396ce2; 170 `witnesses` with another timing | none; the seeds have moved |
+| After a rebuild, a volume stays unavailable and status names no machine. These seeds no longer reproduce. A fresh one, 957000095 `space --snapshots --clones` shortly before e702913a, had lost one member while the other was in its resync, which needs the promotion that the modelled operator now makes | 412 and 170 `witnesses` with other timings, 911220 `disk-faults` near 14396ce2 | none |
+| `LostWrite`, a fault of the oracle: one member of the head is wiped and the other rolled back, and a rebuild returns to the parent. The head had stored only unacknowledged writes, and the check of the lineage accepts only one without any | 910000005 `slow-targets --clones`, before e5377a7c | none; the oracle is not corrected |
+| `LostWrite`, by its trace a fault of the oracle: a sole member is rolled back past a revert, and an older replica counts as a copy of that revert because it has the same content | 962003851 `reverts --snapshots --clones`, at e702913a | none; the oracle is not corrected |
+| `StaleReplicaUsed`, probably a fault of the oracle: an owner that had acquired the volume before a restart of etcd confirms the record with its promoted member alone, while fewer than `min_write_replicas` nodes are silent | 959000149 `witnesses --snapshots`, at e702913a | none |
+| `FalseQuarantine` of a resync's target with an unacknowledged write. In the first two it was unassigned, which drops the origin of its stream. The others are not traced | 1000976000517 `queues` at e779cb8e; 1000962000168 `space --snapshots` shortly before e702913a; 1000964000058 `witnesses --snapshots` at e702913a; 1000965000291 `space --snapshots` and 960000275 `power-cut --snapshots` at bc7ec5fd | none |
 | After a restart of etcd during a generation change, the failure of the replicas with the last write stops the volume | 90503917, 90951657, 94512606 | [three scenarios](bugs/gap-during-generation-change.md) |
 | With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |

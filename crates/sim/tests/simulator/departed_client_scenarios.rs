@@ -1,16 +1,13 @@
 //! A client leaves, unnoticed by its gateway, while its write waits to be sequenced.
 
-use mirrorvol_core::{
-    coordinator::{IoReply, RequestId},
-    message::{OwnerReply, Reply},
-};
+use mirrorvol_core::coordinator::{IoReply, RequestId};
 use mirrorvol_sim::{
-    cluster::Message,
     content::{BLOCK_SECTORS, Stamp},
     oracle::{Operation, OperationKind},
+    simulation::{Corruption, Fault},
 };
 
-use crate::script::{B, BLOCKS, C, SECOND, Script, expect_no_violation};
+use crate::script::{A, B, BLOCKS, C, SECOND, Script, expect_no_violation};
 
 const DEPARTED_CLIENT: u64 = 1000;
 
@@ -51,14 +48,24 @@ fn block_status_of_a_read_only_volume_waits_for_no_write() {
 
 #[test]
 fn block_status_reports_the_block_of_a_write_that_waits_for_its_fetch_as_data() {
-    let mut script = Script::start(1);
-    script.hold_messages(|_, message| {
-        matches!(message, Message::Reply(Reply::Owner { body: OwnerReply::Read { .. }, .. }))
-    });
-    let sector = BLOCKS[0] * BLOCK_SECTORS;
-    let write = Operation { kind: OperationKind::Write, sectors: sector..sector + 1 };
-    expect_no_violation(script.simulation.submit_operation(script.host, DEPARTED_CLIENT, write));
-    assert_reported_as_data(&mut script);
+    // The fetch of the next block outlasts the query if it asks the corrupt members first.
+    for corrupt_nodes in [[A, B], [A, C], [B, C]] {
+        let (mut script, block) = (Script::start(1), BLOCKS[0] + 1);
+        script.write_block(block);
+        script.run_for(30 * SECOND);
+        for node in corrupt_nodes {
+            let corruption = Corruption::DataBit;
+            script.inject_fault(Fault::CorruptBlock { node, volume: 0, block, corruption });
+        }
+        let sectors = BLOCKS[0] * BLOCK_SECTORS..block * BLOCK_SECTORS + 1;
+        let write = Operation { kind: OperationKind::Write, sectors };
+        expect_no_violation(script.simulation.submit_operation(
+            script.host,
+            DEPARTED_CLIENT,
+            write,
+        ));
+        assert_reported_as_data(&mut script);
+    }
 }
 
 #[test]
