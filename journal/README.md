@@ -52,6 +52,8 @@ The records of single bugs have [their own index](bugs/README.md).
 - [Two leads that showed no bug](protocol-leads.md)
 - [Which returning replicas are quarantined](recorded-forks.md)
 - [The position of an owner without a generation](final-position.md)
+- [Checks that could not fail](needless-exemptions.md)
+- [The waits that remain](necessary-waits.md)
 
 ### etcd, its restores and its load
 

@@ -22,6 +22,8 @@ No known seed loses an acknowledged write. This late write and these waits, erro
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
 | A restore of etcd erases a rebuild, whose owner then reaches the replicas after a `volume attach`. A rebuilt list has no [ancestors](list-ancestry.md), so they accept it, and the next rebuild ends that attachment | 530072720 `--attachments` | `list_of_an_erased_rebuild_does_not_end_a_later_attachment` |
 
+Five `power-cut` seeds still waited after `cluster recover` on development builds between dced0a86 and e779cb8e, and are not traced: 952000265 and 956000440 (a volume without a head, with `min_write_replicas` 3), 952000143 and 960000160 (`majority`), and 1000962000099.
+
 A write also waits while most of the snapshot pool and a map page are lost on every member (17034, 380). That is a documented limit.
 
 ## Root causes of six failing seeds

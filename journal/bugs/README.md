@@ -21,6 +21,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The command accepted a revoked controller](revoked-server-accepted.md)
 - [The documented rotation stopped a running TLS guest](rotation-stopped-tls-guest.md)
 - [TLS 1.2 resumption admitted an expired client](tls-resumption-skipped-expiry.md)
+- [`volume share --revoke` left two guests writing](revoked-sharing-left-two-writers.md)
 
 ## Attachments and clients
 
@@ -49,6 +50,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A hung `state_dir` could occupy every blocking thread](hung-state-directory-exhausted-threads.md)
 - [A loss of etcd let an interrupted reader reach a later volume](interrupted-reader-lost-with-etcd.md)
 - [A loss of etcd reverted a detach that reached no replica](offline-detach-reverted.md)
+- [A migrated guest kept the former size of a disk that it had not used](migration-lost-resize-of-unused-disk.md)
 - [A migration lost a growth of the disk](migration-lost-growth.md)
 - [A migration that outlasted its source gateway gave the guest stale memory](lost-dirty-page-log.md)
 - [A named reader whose reconnect is refused reads a later volume](refused-reader-reaches-later-volume.md)
@@ -56,6 +58,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A named TCP writer was fenced by its own former entry](returning-writer-fenced-itself.md)
 - [A new address evaded a fence](new-address-evaded-fence.md)
 - [A pause waited for the I/O timeout once for each queue](pause-waited-for-each-queue.md)
+- [A paused copy on its source's gateway replayed old writes](paused-copy-on-same-gateway-replayed-writes.md)
 - [A process that moved to a third gateway kept reading beside its own fence](moving-process-fenced-itself.md)
 - [A process with only read-only exports preempted a suspended one](reader-preempts-suspended-process.md)
 - [A read-only owner's handover kept its connections](release-kept-uncertain-connections.md)
@@ -71,7 +74,9 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild reverted the detach of a stopped gateway's guest](rebuild-reverted-idle-detach.md)
 - [A rebuild that refused a restored record stopped its running guest](refused-rebuild-stops-guest.md)
 - [A reinstalled gateway took a restored etcd's clients for complete](restored-etcd-completed-blank-state.md)
+- [A reload failed a block status, or failed for a streamed read](reload-failed-on-begun-nbd-reply.md)
 - [A reload failed beside a stalled NBD request, and then blocked that client](reload-failed-beside-stalled-request.md)
+- [A reload failed the writes of a shared volume with guests on two gateways](reload-failed-writes-of-migrating-shared-volume.md)
 - [A reload near `max_connections` closed connections](reload-closed-admitted-connections.md)
 - [A repeated write replaced a later write of a migration's other gateway](repeated-write-in-a-migration.md)
 - [A reset anonymous TCP reader reached a later volume](anonymous-reader-reached-later-volume.md)
@@ -82,11 +87,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restored import mark ended a guest's attachment without a fence](import-mark-erased-attachment.md)
 - [A restored registration stalled guests](restored-registration-stalled-guest.md)
 - [A resumed evacuation ended attachments that followed its first attempt](resumed-evacuation-ended-later-attachments.md)
+- [A resumed guest repeated a write that another client had replaced](resumed-guest-repeated-replaced-write.md)
 - [A running process that closed without `NBD_CMD_DISC` got no fence](unix-hangup-left-no-fence.md)
 - [A second `NBD_OPT_GO` aborted the gateway](second-go-aborted-gateway.md)
 - [A second connection's `NBD_CMD_DISC` ended an interrupted guest's attachment](sibling-disconnect-ended-attachment.md)
 - [A second reader's `NBD_CMD_DISC` let an interrupted one read a later volume](sibling-reader-erased-interruption.md)
 - [A short delay of etcd failed attachments and backups](attachment-unknown-outcome.md)
+- [A snapshot through a reader's gateway failed the only guest's write](snapshot-through-reader-failed-write.md)
+- [A snapshot's detach during a reload blocked every later reload](detach-during-reload-blocked-reloads.md)
 - [A snapshot's reader got EIO when its gateway alone had lost etcd](generation-stops-snapshot-reader.md)
 - [A socket that was lent to QEMU blocked its shard](lent-socket-blocked-shard.md)
 - [A source that failed over to the destination's gateway lost its entry](failover-erased-source-entry.md)
@@ -94,6 +102,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A TCP reset left no fence](tcp-reset-left-no-fence.md)
 - [A test read through a process that a rebuild may fence](test-read-through-fenced-process.md)
 - [A throttled reader starved the guest](limit-starved-guest.md)
+- [A tool that only read locked out the writer of a plain name](reader-locked-out-disconnected-writer.md)
 - [A Unix guest that `state_dir` lacked overwrote its successor](unsaved-unix-guest-lost-fence.md)
 - [A write that followed a successful detach took effect](write-after-detach-adopted.md)
 - [A writer that an unavailable volume refused made a suspended process read-only](refused-writer-preempted-process.md)
@@ -105,13 +114,17 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [After a loss of etcd, a fenced Unix process counted as a new client](unix-fence-of-absent-gateway-unknown.md)
 - [After a loss of etcd, a gateway that missed the controller's ownership fenced its guest](controller-epoch-fences-restored-guest.md)
 - [An abandoned migration's destination replayed old writes](paused-destination-replayed-writes.md)
+- [An erased list ended a later attachment in a rebuild](erased-list-ends-attachment.md)
+- [An erased owner brought a detached reader back](erased-owner-revives-reader.md)
 - [An evacuated snapshot's reader was served by former members](former-members-serve-evacuated-reader.md)
 - [An interrupted import or export over TCP left a client](interrupted-transfer-left-client.md)
 - [An interrupted rebuild failed running guests](interrupted-rebuild-failed-guests.md)
 - [An unused reservation is lost with etcd](reservation-lost-with-etcd.md)
 - [`attach --id` kept the options of the ended attachment](reused-id-kept-old-socket.md)
+- [Bulk readers starved every small write on their nodes](bulk-readers-starve-writes.md)
 - [`detach` and `delete` trusted the empty client list of a rebuilt or refused volume](commands-trusted-rebuilt-clients.md)
 - [Each new client of a plain name had full burst credits](reconnection-refills-burst-credits.md)
+- [Each rebuild ended the attachments of a volume with a quarantined replica](kept-generation-ends-attachments.md)
 - [Each reload buffered more replies of a paused client](reload-buffered-replies-without-bound.md)
 - [Every pause failed a guest's waiting writes, long after a migration](pause-failed-unanswered-writes.md)
 - [Faults of `state_dir` lost a fence, fenced a guest or stalled it](state-directory-faults.md)
@@ -157,6 +170,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A change of the list closed a read-only volume's other connections](list-change-closed-connections.md)
 - [A controller that reached no node fenced a working gateway](controller-fenced-gateway-that-nodes-heard.md)
 - [A controller without etcd kept its volumes](isolated-controller-kept-volume.md)
+- [A crash lost or repeated the event of a keyed request](keyed-request-loses-event.md)
+- [A creation at 256 snapshots waited for a merge](creation-waited-for-merge.md)
 - [A creation failed for a minute after a deletion](creation-after-deletion.md)
 - [A creation placed replicas on a drained node](drain-overlapped-creation.md)
 - [A creation returned an id that it had not stored](creation-returned-stale-id.md)
@@ -169,25 +184,45 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A former owner gave a new connection the old size](resize-unconfirmed-by-former-owner.md)
 - [A healthy volume refused a reader as unavailable](fenced-takeover-refused-client.md)
 - [A key without a prefix ran again after an unnoticed restore of etcd](unprefixed-key-ran-again.md)
+- [A large virtio-mem region hung a guest's disk](sparse-region-hung-disk.md)
+- [A member without an inherited write was reported in sync](member-without-inherited-write-in-sync.md)
 - [A new connection had the old size after `volume resize`](resize-unconfirmed.md)
 - [A node in maintenance got no replica that writes needed](maintenance-blocked-urgent-replica.md)
 - [A node that was named like its rack hid that rack](node-name-hid-rack.md)
 - [A node with the name of another rack was never safe to stop](node-named-like-other-rack.md)
+- [A power loss could break a new local cluster](local-credentials-not-synced.md)
+- [A preallocating zero write waited for a slow resync target](zero-write-waits-for-resync-target.md)
+- [A promoted replica was damaged again after a crash](promoted-replica-was-damaged-again.md)
 - [A rack was called safe to stop although a substitute was full](maintenance-counted-full-node.md)
 - [A rack's drain called a new node's drain cancelled](rack-drain-misreported-new-node.md)
 - [A rack's maintenance missed a node that joined it](rack-maintenance-missed-node.md)
+- [A read passed the waiting write of a connection that had ended](read-passed-write-of-ended-connection.md)
+- [A read-only owner waited for ever for a replaced entry](replaced-entry-suspended-reads.md)
 - [A read-only volume's waiting writes blocked a guest's reads](waiting-writes-blocked-reads.md)
 - [A rebuild marked a snapshot as damaged that followed the deletion of all others](creation-in-empty-directory.md)
+- [A reload on overloaded disks failed the guests' writes](takeover-under-overload-fails-writes.md)
 - [A resync without a link kept a volume read-only](stalled-resync-blocked-urgent-replacement.md)
 - [A retiring replica was dropped without a check of racks](retiring-replica-ignored-racks.md)
+- [A sole member did not serve a block that the former gateway had reported as acknowledged](read-ignored-the-former-gateways-answer.md)
+- [A sole member waited after a restart of etcd, although all nodes answered](sole-member-waited-beside-a-blank-replica.md)
 - [A sparse copy of an image lost its preallocation unnoticed](sparse-image-lost-preallocation.md)
 - [A stop was approved beside a member that lacked writes](stop-approved-beside-lagging-member.md)
 - [A stop was approved while the disk of an etcd follower hung](maintenance-ignored-hung-etcd-disk.md)
 - [A test of repeated bulk deletions crashed the controller too early](bulk-deletion-test-crashed-before-key.md)
 - [A viewer's long request target aborted the controller](long-target-aborted-controller.md)
+- [A volume still waited after `cluster recover`](waiver-did-not-cover-a-confirmed-position.md)
+- [A waiting vhost-user request counted as an error](waiting-requests-counted-as-errors.md)
 - [A write of zeros removed a preallocation](zeros-dropped-preallocation.md)
+- [Advised commands could not be run](advice-lacks-required-options.md)
+- [An ejected replica on a slow disk stopped the writes by rejoining](slow-replica-rejoins-behind-its-backlog.md)
+- [An idle `majority` volume kept a hung member](idle-majority-kept-a-hung-member.md)
 - [An owner kept a final position that no member had](final-position-outlasted-its-member.md)
+- [An unfinished creation waited, and status named no machine](unfinished-creation-named-no-machine.md)
+- [An unlisted snapshot kept a volume read-only](aborted-group-delayed-resync.md)
+- [Block status kept waiting for a silent member](block-status-kept-a-silent-member.md)
+- [`cluster recover` refused a volume that could proceed](recovery-refused-beside-a-running-node.md)
 - [Concurrent `volume limits` commands reverted each other](concurrent-limits-reverted.md)
+- [Hanging guests raised no critical alert](dead-gateway-raises-no-critical-alert.md)
 - [Maintenance approved stops that gave guests EIO](unsafe-stop-approved.md)
 - [Maintenance ignored a one-way fault between etcd's followers](maintenance-ignored-one-way-peer-link.md)
 - [Most of 130 simultaneous commands on one volume failed](simultaneous-commands-on-one-volume-failed.md)
@@ -195,8 +230,13 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Periodic scrubs stopped](periodic-scrubs-stopped.md)
 - [Replicas went to nodes that could not be reached](replicas-went-to-unreachable-nodes.md)
 - [Resizes and creations passed the overcommit limit](overcommit-limit-skipped.md)
+- [`serve --check` accepted addresses that cannot work](check-accepts-unusable-addresses.md)
+- [The oracle checked a group snapshot against the writes before a revert](oracle-checked-group-before-its-revert.md)
+- [The resync of a `majority` volume waited without a reason in status](majority-resync-waited-without-a-reason.md)
 - [The stop of etcd's leader was approved while its followers had no link](maintenance-ignored-etcd-peer-link.md)
 - [Two approved stops ended etcd's quorum](overlapping-maintenance-ended-etcd.md)
+- [Under I/O limits, a write that its client had given up replaced a later one](limits-reordered-received-writes.md)
+- [Under overload, a read waited long for a silent node](overload-delays-reads-from-silent-node.md)
 - [`volume quorum all` succeeded before it applied](quorum-change-unconfirmed.md)
 
 ## Disks and storage
@@ -205,6 +245,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A deleted snapshot's space was not freed under light writes](trims-under-light-writes.md)
 - [A failed disk with a full log reported its blocks as unreadable](failed-disk-with-full-log.md)
 - [A full `state_dir` let a rollback serve old data](full-state-directory-served-old-data.md)
+- [A full member served reads without storing the final position](full-member-served-without-an-entry.md)
 - [A full node refuses an overwrite that has zeros over a hole](zeros-over-hole-refused.md)
 - [A full node that has lost its log does not start](full-damaged-node.md)
 - [A growth by terabytes stopped a node's checkpoints](growth-stalled-checkpoints.md)
@@ -240,11 +281,16 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## Faults of etcd
 
+- [A group snapshot failed on a slow etcd, or left its snapshots](group-failed-on-slow-etcd.md)
+- [A guest's start needed etcd if its volume had another guest](guest-start-needed-etcd-beside-another-guest.md)
 - [A hung disk on etcd's leader deregistered running daemons](etcd-hung-leader-expired-leases.md)
 - [A hung disk on one etcd member stopped commands and repair](etcd-hung-member-stalled-watches.md)
+- [A node repeated up to three calls while etcd had no quorum](node-repeated-three-calls-to-a-failed-etcd.md)
 - [A silent name server prevented every connection](slow-name-server-prevented-connections.md)
+- [An election counted as a restart of etcd unless a controller ran throughout](controller-forgot-the-processes-of-etcd.md)
 - [Block status failed during an outage of etcd](block-status-waited-for-etcd.md)
 - [Each process polled an etcd member without a leader twice a second](leaderless-member-polled-by-reconnection.md)
+- [Maintenance did not know where the etcd members run](maintenance-misjudges-etcd-members.md)
 - [`qemu-img info` stopped a shared volume's guest while etcd was full](tool-stopped-guest-on-full-etcd.md)
 - [Quick restarts of single etcd members counted as a restart of all](quick-member-restarts-counted-as-etcd-restart.md)
 - [Snapshots, or the absence of a controller, filled etcd](etcd-filled-within-the-documented-limits.md)
@@ -257,10 +303,12 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A growth during the undo of an import exposed the cancelled data](growth-exposed-undone-import.md)
 - [A rebuild listed a snapshot as ready that a later owner could drop](rebuild-listed-unacknowledged-import.md)
 - [An export did not resume after a hung controller](export-did-not-resume-after-hang.md)
+- [An export failed if its controller restarted during the scan](export-fails-during-scan.md)
 - [An export over TCP never ended after a link outage](export-hung-after-link-outage.md)
 - [An export succeeded with an image that the volume never held](export-mixes-writes.md)
 - [An import succeeded although its input was truncated meanwhile](import-of-truncated-input.md)
 - [An interrupted import left a healthy volume](interrupted-import-is-healthy.md)
+- [An interrupted import of a full backup left its volume](interrupted-import-leaves-volume.md)
 - [An unfinished import was counted as healthy](import-counted-healthy.md)
 - [`replica export` did not warn of an unfinished import](replica-export-of-unfinished-import.md)
 - [The repetition of a killed export named no remedy](killed-export-blocked-repetition.md)
@@ -286,6 +334,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild duplicated a new volume, or revived a deleted one](rebuild-duplicated-new-volume.md)
 - [A rebuild ended the quarantine of a disk that was not mounted](rebuild-ends-unmounted-quarantine.md)
 - [A rebuild failed on a slow answer of etcd](rebuild-failed-on-unknown-write.md)
+- [A rebuild forgot the certificates of attachments](rebuild-forgets-certificates.md)
 - [A rebuild gave a volume's name to its deleted predecessor](rebuild-renamed-live-volume.md)
 - [A rebuild gave up a saved floor](rebuild-dropped-saved-floor.md)
 - [A rebuild lost blocks whose last copies were on an unmounted disk](rebuild-drops-departure.md)
@@ -299,6 +348,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A rebuild took a node's disk id from the restored etcd](rebuild-trusted-restored-disk-id.md)
 - [A rebuild trusted a restored removal](rebuild-trusted-restored-removal.md)
 - [A rebuild verified 15 TiB of holes](rebuild-verified-15-tib.md)
+- [A rebuild waits for retired nodes, and `--lost-node` ends attachments](rebuild-waits-for-retired-nodes.md)
 - [A rebuild without some nodes treated their volume as deleted](partial-rebuild-treated-volume-as-deleted.md)
 - [A rebuilt record lacked the racks of its nodes](rebuild-dropped-the-racks.md)
 - [A record that names an ended owner](ended-owners.md)
@@ -313,6 +363,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restored record reported a stale replica as `in_sync`](restored-status-in-sync.md)
 - [A restored record was confirmed without a node that its members' prepared entry named](unassigned-successor-taken-for-removed.md)
 - [A restored tombstone deleted a revived volume](restored-tombstone-deleted-volume.md)
+- [A resync target was quarantined because its last stream was not recorded](unrecorded-stream-falsely-quarantined.md)
 - [A saved floor did not show a restore of etcd](restore-hid-saved-floor.md)
 - [A second loss of etcd renamed a volume](second-rebuild-renamed-volume.md)
 - [A takeover after a rebuild dropped a write that an intact replica held](rebuild-dropped-write-of-lost-successor.md)
@@ -355,14 +406,18 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A gateway without its `state_dir` reported that it had no floor](missing-floor-file-counted-as-final.md)
 - [A gateway's crash tore paced and unaligned writes](paced-and-unaligned-writes-torn.md)
 - [A generation omitted a member that awaited verification](generation-omitted-unverified-member.md)
+- [A held read returned data from before a late member's write](held-read-preceded-late-write.md)
 - [A history that was given up was not quarantined](given-up-history-not-quarantined.md)
 - [A majority generation was committed after `volume quorum NAME all`](revoked-majority-proposal-was-committed.md)
 - [A read failed although a lagging or joining member had the block](read-skipped-joining-member.md)
 - [A replica stayed quarantined after `volume resolve`](resolve-during-release.md)
 - [A replica that was only behind was quarantined after 4,096 generations](old-replica-falsely-quarantined.md)
+- [A restart of etcd voided the final position](etcd-restart-voided-final-position.md)
 - [A saved floor protected only its own gateway](saved-floor-unknown-to-other-gateways.md)
 - [A takeover repeated a paced write over a later acknowledged one](paced-write-applied-twice.md)
 - [A takeover without one node caused the quarantine of another](answering-replica-lost-its-fork.md)
+- [A torn proposal erased the final position from a rebuild](torn-proposal-erased-final-position.md)
+- [A volume waited for a node that was already down](release-with-an-unanswered-write-awaited-every-node.md)
 - [A working volume under `majority` was reported as unavailable](majority-migration-unavailable.md)
 - [An acknowledged block was unreadable although two replicas had it](acknowledged-block-unreadable-on-two-replicas.md)
 - [An idle `majority` volume keeps a hung member](idle-majority-keeps-silent-member.md)
@@ -380,6 +435,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Takeovers on a slow link repeated their load without progress](takeover-repeated-slow-load.md)
 - [The only replica with a flushed write was resynced after `cluster recover`](waived-node-lost-its-only-copy.md)
 - [The promotion of a damaged replica erased the intact ones](damaged-promotion-erased-replicas.md)
+- [Two paths counted two replicas of one rack as two](two-replicas-of-one-rack-counted-twice.md)
 - [Two replicas of one rack acknowledged writes alone](writes-acknowledged-in-one-rack.md)
 - [Unaligned trims exceeded the memory limit](unaligned-requests-undercharged.md)
 - [With one node down and another 800 ms slow, every write failed](slow-required-replica.md)
@@ -425,8 +481,10 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A backup kept a drain from finishing](backup-starved-drain.md)
 - [A clone released a parent that one replica still needed](clone-released-parent-of-absent-replica.md)
 - [A clone's copy made it unreadable while read-only](clone-copy-blocked-reads.md)
+- [A clone's lost block could not be overwritten beside a snapshot](clone-snapshot-blocked-overwrite.md)
 - [A clone's unreadable snapshot was listed as ready](clone-snapshot-hid-lost-parent-block.md)
 - [A clone's zero marks tore an atomic write](clone-write-torn-by-its-marks.md)
+- [A conflict mark destroyed a block that had just been copied](clone-mark-destroyed-fill.md)
 - [A corrupt block of a parent failed its neighbors](lost-parent-block-failed-neighbors.md)
 - [A deep chain of clones overflowed the stack](clone-chain-overflowed-stack.md)
 - [A deep queue on a clone stalled its shard](clone-queue-stalled-shard.md)
@@ -442,16 +500,21 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A lost header ended a clone's copy for good](clone-lost-header-ended-copy.md)
 - [A named snapshot reader evaded its binding from another address](snapshot-reader-new-address.md)
 - [A promoted replica of a clone served zeros](clone-cursor-ahead-of-resync.md)
+- [A rebuild failed the writes of a flat clone](rebuilt-flat-clone-failed-writes.md)
 - [A rebuild listed an unconfirmed snapshot as complete](rebuild-confirmed-snapshot.md)
 - [A rebuild marked an intact snapshot of format 2 as damaged](rebuild-damaged-intact-snapshot.md)
 - [A rebuild reverted `snapshot unfence`](rebuild-reverted-snapshot-unfence.md)
 - [A refused record served a deleted snapshot](refused-record-served-deleted-snapshot.md)
+- [A reload closed a snapshot's connection after the deletion of its bitmap's base](reload-closed-snapshot-connection.md)
+- [A rename of a volume ended the reads of its open snapshots](rename-ended-snapshot-reads.md)
 - [A restoration destroyed an unchanged map page whose checksum the members had lost](restoration-replaced-page-without-checksum.md)
 - [A restoration destroyed the last copy of an unchanged map page](restoration-replaced-unchanged-page.md)
+- [A restore of etcd made a snapshot unconfirmed](restore-unconfirms-snapshot.md)
 - [A restored etcd made a parent count as deleted](restored-etcd-hid-parent.md)
 - [A resumed deletion of a snapshot answered `not_found`](resumed-snapshot-deletion-answered-not-found.md)
 - [A resync could deliver a clone's cursor before its blocks](clone-cursor-overtook-resync.md)
 - [A resync destroyed the only intact snapshot directory](only-snapshot-directory.md)
+- [A resync's stream could deliver a clone's cursor before its blocks](clone-cursor-streamed-to-target.md)
 - [A revert that had changed blocks was reported as cancelled](abandoned-revert-reported-as-cancelled.md)
 - [A saved block without its checksum stopped a volume's writes](saved-block-without-checksum-stopped-writes.md)
 - [A snapshot of a replaced history was listed as damaged](snapshot-of-replaced-history-listed.md)
@@ -473,6 +536,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Failed reads of a snapshot raised no alert](snapshot-errors-uncounted.md)
 - [Lost free blocks of the pool stopped every first write to a block](lost-pool-stopped-writes.md)
 - [One reader received two snapshots of one name after a loss of etcd](snapshot-binding-lost-with-etcd.md)
+- [Owner changes kept a resync from starting](owner-changes-starved-snapshot-check.md)
+- [Owner changes made `backup export` fail](owner-changes-restarted-snapshot-scan.md)
 - [Owner changes starve the resync of a volume with a snapshot (open)](owner-changes-starve-dependency-check.md)
 - [Paced and concurrent backups failed with EIO](paced-backups.md)
 - [Queued trims of a volume with a snapshot stalled its shard](held-trims-stalled-shard.md)
@@ -490,6 +555,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A controller without etcd exported stale gauges](stale-fleet-gauges.md)
 - [A crash of a controller left a change without an event](crash-dropped-event.md)
 - [A duration aborted the command line](duration-overflow.md)
+- [A lost map page hid the free blocks of a lost pool](lost-page-hid-free-pool.md)
 - [A majority member without a flushed write was reported in sync](majority-member-reported-in-sync.md)
 - [A new volume was reported as unavailable after its first owner crashed](new-volume-reported-unavailable.md)
 - [A partly resynced replica was offered as merely behind](mixed-replica-offered-as-behind.md)
@@ -511,6 +577,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The advised removal did not end a volume's wait](removal-left-takeover-position.md)
 - [The counts of writes since a fork were false](false-fork-counts.md)
 - [The deletion that a rebuild advised ended the live successor's attachment](advised-deletion-disconnected-successor.md)
+- [The page showed some states wrongly](page-hides-reverts-and-dead-gateways.md)
 - [The preview of a removal ignored files of discarded writes](remove-preview-ignored-saved-writes.md)
 - [The review of a rebuild showed a refusal that only `--yes` ended](review-showed-internal-refusal.md)
 - [The volume list repeated a row and accepted an unknown node](volume-list-filters.md)
@@ -522,6 +589,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 ## Upgrades
 
+- [A detach relied on the lease of a gateway that had none](finalization-trusts-absent-gateway.md)
 - [A loss or restore of etcd reverted the cluster's format](restore-reverted-cluster-format.md)
 - [A paused TCP guest of 0.1.0 gets a read-only export after the upgrade](paused-guest-of-0-1-0.md)
 - [A rebuild served a snapshot that format 2 had marked as damaged](format-2-damage-after-rebuild.md)
