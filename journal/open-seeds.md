@@ -9,7 +9,7 @@ No known seed loses an acknowledged write. This late write and these waits, erro
 | case | seeds, at their commits | test |
 | --- | --- | --- |
 | **`StaleRead`:** etcd is restored, the only member from which a read-only owner has served is wiped, and the rebuild adopts an abandoned write. [No reachable byte shows that read](final-position.md#a-rebuild) | 1000958000445 `witnesses --clones` and `queues --snapshots --clones`, 1000959000094 `--snapshots`, near 5bf58777 | `rebuild_keeps_the_position_that_a_lost_member_has_served` |
-| A lost block of an unfinished clone cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `block_that_an_unfinished_clone_with_a_snapshot_has_lost_itself_is_overwritten`, `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
+| A block that an unfinished clone's parent has lost cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
 | A waived replica [is quarantined](recorded-forks.md#open) for a write that an earlier takeover has shown to be unacknowledged | 1000959000110 `power-cut --clones`, near 5bf58777 | none |
 | A read-only takeover was released when the only member at its final position was wiped. That release was removed since, and the case now waits for a promotion. The seed had moved by then, so it does not confirm that | 240 `stale-metadata`, with the nodes' queues, at a commit that did not land | none |
 | After a rebuild, a volume stays unavailable and status names no machine. These seeds no longer reproduce. A fresh one, 957000095 `space --snapshots --clones` shortly before e702913a, had lost one member while the other was in its resync, which needs the promotion that the modelled operator now makes | 412 and 170 `witnesses` with other timings, 911220 `disk-faults` near 14396ce2 | none |
@@ -18,13 +18,12 @@ No known seed loses an acknowledged write. This late write and these waits, erro
 | `StaleReplicaUsed`, probably a fault of the oracle: an owner that had acquired the volume before a restart of etcd confirms the record with its promoted member alone, while fewer than `min_write_replicas` nodes are silent | 959000149 `witnesses --snapshots`, at e702913a | none |
 | `FalseQuarantine` of a resync's target with an unacknowledged write. In the first two it was unassigned, which drops the origin of its stream. The others are not traced | 1000976000517 `queues` at e779cb8e; 1000962000168 `space --snapshots` shortly before e702913a; 1000964000058 `witnesses --snapshots` at e702913a; 1000965000291 `space --snapshots` and 960000275 `power-cut --snapshots` at bc7ec5fd | none |
 | After a restart of etcd during a generation change, the failure of the replicas with the last write stops the volume | 90503917, 90951657, 94512606 | [three scenarios](bugs/gap-during-generation-change.md) |
-| With `min_write_replicas` 1, a sole member and a blank replica confirm no record after a restart of etcd | 131101376, 131114121 | `sole_member_confirms_its_record_beside_a_blank_replica` |
 | A write that a snapshot must save waits for an absent replica or a former disk | 90456119, 180037592, 514004983 | `overwrite_of_a_lost_block_needs_no_absent_replica`, `final_write_needs_no_former_disk` |
 | A restore of etcd erases a rebuild, whose owner then reaches the replicas after a `volume attach`. A rebuilt list has no [ancestors](list-ancestry.md), so they accept it, and the next rebuild ends that attachment | 530072720 `--attachments` | `list_of_an_erased_rebuild_does_not_end_a_later_attachment` |
 
 Five `power-cut` seeds still waited after `cluster recover` on development builds between dced0a86 and e779cb8e, and are not traced: 952000265 and 956000440 (a volume without a head, with `min_write_replicas` 3), 952000143 and 960000160 (`majority`), and 1000962000099.
 
-A write also waits while most of the snapshot pool and a map page are lost on every member (17034, 380). That is a documented limit.
+A revert can wait while the pool and a map page are lost on every member, and a replica that has the page is behind (1000957000216, partly traced).
 
 ## Root causes of six failing seeds
 

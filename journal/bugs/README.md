@@ -48,6 +48,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A guest behind a forking forwarder overwrites its successor](forking-forwarder-not-fenced.md)
 - [A guest behind a forwarder to the Unix socket overwrites its successor](forwarder-loses-first-write.md)
 - [A hung `state_dir` could occupy every blocking thread](hung-state-directory-exhausted-threads.md)
+- [A large virtio-mem region hung a guest's disk](sparse-region-hung-disk.md)
 - [A loss of etcd let an interrupted reader reach a later volume](interrupted-reader-lost-with-etcd.md)
 - [A loss of etcd reverted a detach that reached no replica](offline-detach-reverted.md)
 - [A migrated guest kept the former size of a disk that it had not used](migration-lost-resize-of-unused-disk.md)
@@ -121,7 +122,6 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An interrupted rebuild failed running guests](interrupted-rebuild-failed-guests.md)
 - [An unused reservation is lost with etcd](reservation-lost-with-etcd.md)
 - [`attach --id` kept the options of the ended attachment](reused-id-kept-old-socket.md)
-- [Bulk readers starved every small write on their nodes](bulk-readers-starve-writes.md)
 - [`detach` and `delete` trusted the empty client list of a rebuilt or refused volume](commands-trusted-rebuilt-clients.md)
 - [Each new client of a plain name had full burst credits](reconnection-refills-burst-credits.md)
 - [Each rebuild ended the attachments of a volume with a quarantined replica](kept-generation-ends-attachments.md)
@@ -153,6 +153,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Under a migration permit, a TCP guest's old write replaced a newer one](permit-delivered-old-write.md)
 - [Under a migration permit, the only guest got EIO while etcd was down](permit-write-needed-etcd.md)
 - [Under a permit, a read job during a TCP reset fences the guest permanently](read-job-fences-guest-under-permit.md)
+- [Under I/O limits, a write that its client had given up replaced a later one](limits-reordered-received-writes.md)
 - [`volume attach` after a rebuild ended a connected guest's attachment](attach-preceded-restoration.md)
 - [`volume export` fenced a suspended writer](export-fenced-suspended-writer.md)
 - [`volume flatten` gave a migrating guest EIO](flatten-failed-migrating-guest.md)
@@ -171,7 +172,6 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A controller that reached no node fenced a working gateway](controller-fenced-gateway-that-nodes-heard.md)
 - [A controller without etcd kept its volumes](isolated-controller-kept-volume.md)
 - [A crash lost or repeated the event of a keyed request](keyed-request-loses-event.md)
-- [A creation at 256 snapshots waited for a merge](creation-waited-for-merge.md)
 - [A creation failed for a minute after a deletion](creation-after-deletion.md)
 - [A creation placed replicas on a drained node](drain-overlapped-creation.md)
 - [A creation returned an id that it had not stored](creation-returned-stale-id.md)
@@ -184,45 +184,26 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A former owner gave a new connection the old size](resize-unconfirmed-by-former-owner.md)
 - [A healthy volume refused a reader as unavailable](fenced-takeover-refused-client.md)
 - [A key without a prefix ran again after an unnoticed restore of etcd](unprefixed-key-ran-again.md)
-- [A large virtio-mem region hung a guest's disk](sparse-region-hung-disk.md)
-- [A member without an inherited write was reported in sync](member-without-inherited-write-in-sync.md)
 - [A new connection had the old size after `volume resize`](resize-unconfirmed.md)
 - [A node in maintenance got no replica that writes needed](maintenance-blocked-urgent-replica.md)
 - [A node that was named like its rack hid that rack](node-name-hid-rack.md)
 - [A node with the name of another rack was never safe to stop](node-named-like-other-rack.md)
 - [A power loss could break a new local cluster](local-credentials-not-synced.md)
-- [A preallocating zero write waited for a slow resync target](zero-write-waits-for-resync-target.md)
-- [A promoted replica was damaged again after a crash](promoted-replica-was-damaged-again.md)
 - [A rack was called safe to stop although a substitute was full](maintenance-counted-full-node.md)
 - [A rack's drain called a new node's drain cancelled](rack-drain-misreported-new-node.md)
 - [A rack's maintenance missed a node that joined it](rack-maintenance-missed-node.md)
-- [A read passed the waiting write of a connection that had ended](read-passed-write-of-ended-connection.md)
-- [A read-only owner waited for ever for a replaced entry](replaced-entry-suspended-reads.md)
 - [A read-only volume's waiting writes blocked a guest's reads](waiting-writes-blocked-reads.md)
 - [A rebuild marked a snapshot as damaged that followed the deletion of all others](creation-in-empty-directory.md)
-- [A reload on overloaded disks failed the guests' writes](takeover-under-overload-fails-writes.md)
 - [A resync without a link kept a volume read-only](stalled-resync-blocked-urgent-replacement.md)
 - [A retiring replica was dropped without a check of racks](retiring-replica-ignored-racks.md)
-- [A sole member did not serve a block that the former gateway had reported as acknowledged](read-ignored-the-former-gateways-answer.md)
-- [A sole member waited after a restart of etcd, although all nodes answered](sole-member-waited-beside-a-blank-replica.md)
 - [A sparse copy of an image lost its preallocation unnoticed](sparse-image-lost-preallocation.md)
 - [A stop was approved beside a member that lacked writes](stop-approved-beside-lagging-member.md)
 - [A stop was approved while the disk of an etcd follower hung](maintenance-ignored-hung-etcd-disk.md)
 - [A test of repeated bulk deletions crashed the controller too early](bulk-deletion-test-crashed-before-key.md)
 - [A viewer's long request target aborted the controller](long-target-aborted-controller.md)
-- [A volume still waited after `cluster recover`](waiver-did-not-cover-a-confirmed-position.md)
-- [A waiting vhost-user request counted as an error](waiting-requests-counted-as-errors.md)
 - [A write of zeros removed a preallocation](zeros-dropped-preallocation.md)
-- [Advised commands could not be run](advice-lacks-required-options.md)
-- [An ejected replica on a slow disk stopped the writes by rejoining](slow-replica-rejoins-behind-its-backlog.md)
-- [An idle `majority` volume kept a hung member](idle-majority-kept-a-hung-member.md)
 - [An owner kept a final position that no member had](final-position-outlasted-its-member.md)
-- [An unfinished creation waited, and status named no machine](unfinished-creation-named-no-machine.md)
-- [An unlisted snapshot kept a volume read-only](aborted-group-delayed-resync.md)
-- [Block status kept waiting for a silent member](block-status-kept-a-silent-member.md)
-- [`cluster recover` refused a volume that could proceed](recovery-refused-beside-a-running-node.md)
 - [Concurrent `volume limits` commands reverted each other](concurrent-limits-reverted.md)
-- [Hanging guests raised no critical alert](dead-gateway-raises-no-critical-alert.md)
 - [Maintenance approved stops that gave guests EIO](unsafe-stop-approved.md)
 - [Maintenance ignored a one-way fault between etcd's followers](maintenance-ignored-one-way-peer-link.md)
 - [Most of 130 simultaneous commands on one volume failed](simultaneous-commands-on-one-volume-failed.md)
@@ -231,12 +212,8 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Replicas went to nodes that could not be reached](replicas-went-to-unreachable-nodes.md)
 - [Resizes and creations passed the overcommit limit](overcommit-limit-skipped.md)
 - [`serve --check` accepted addresses that cannot work](check-accepts-unusable-addresses.md)
-- [The oracle checked a group snapshot against the writes before a revert](oracle-checked-group-before-its-revert.md)
-- [The resync of a `majority` volume waited without a reason in status](majority-resync-waited-without-a-reason.md)
 - [The stop of etcd's leader was approved while its followers had no link](maintenance-ignored-etcd-peer-link.md)
 - [Two approved stops ended etcd's quorum](overlapping-maintenance-ended-etcd.md)
-- [Under I/O limits, a write that its client had given up replaced a later one](limits-reordered-received-writes.md)
-- [Under overload, a read waited long for a silent node](overload-delays-reads-from-silent-node.md)
 - [`volume quorum all` succeeded before it applied](quorum-change-unconfirmed.md)
 
 ## Disks and storage
@@ -245,7 +222,6 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A deleted snapshot's space was not freed under light writes](trims-under-light-writes.md)
 - [A failed disk with a full log reported its blocks as unreadable](failed-disk-with-full-log.md)
 - [A full `state_dir` let a rollback serve old data](full-state-directory-served-old-data.md)
-- [A full member served reads without storing the final position](full-member-served-without-an-entry.md)
 - [A full node refuses an overwrite that has zeros over a hole](zeros-over-hole-refused.md)
 - [A full node that has lost its log does not start](full-damaged-node.md)
 - [A growth by terabytes stopped a node's checkpoints](growth-stalled-checkpoints.md)
@@ -262,6 +238,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An idle node with a failed disk stayed up](idle-failed-disk.md)
 - [An unlogged install made a corrupt page of checksums permanent](install-destroyed-rebuildable-page.md)
 - [An unmounted disk ended its replica's quarantine](unmounted-disk-ended-quarantine.md)
+- [Bulk readers starved every small write on their nodes](bulk-readers-starve-writes.md)
 - [Deleting a volume failed its nodes](slow-removal-failed-nodes.md)
 - [Each write cost CPU time for every idle replica](idle-replicas-slowed-writes.md)
 - [EIO while every disk stalled](stall-of-every-disk.md)
@@ -363,11 +340,12 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A restored record reported a stale replica as `in_sync`](restored-status-in-sync.md)
 - [A restored record was confirmed without a node that its members' prepared entry named](unassigned-successor-taken-for-removed.md)
 - [A restored tombstone deleted a revived volume](restored-tombstone-deleted-volume.md)
-- [A resync target was quarantined because its last stream was not recorded](unrecorded-stream-falsely-quarantined.md)
 - [A saved floor did not show a restore of etcd](restore-hid-saved-floor.md)
 - [A second loss of etcd renamed a volume](second-rebuild-renamed-volume.md)
+- [A sole member waited after a restart of etcd, although all nodes answered](sole-member-waited-beside-a-blank-replica.md)
 - [A takeover after a rebuild dropped a write that an intact replica held](rebuild-dropped-write-of-lost-successor.md)
 - [A test assumed that no commit is unsettled at a restore of etcd](restore-during-ejection.md)
+- [A volume still waited after `cluster recover`](waiver-did-not-cover-a-confirmed-position.md)
 - [A volume that a rebuild refused was deleted under its guest](refused-volume-deleted.md)
 - [A volume that a saved floor refuses was `healthy` during each takeover](refused-volume-healthy-during-takeover.md)
 - [A volume that refused I/O after a restore got a spare node](spare-assigned-after-restore.md)
@@ -376,6 +354,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An ejected member served old data after two restores of etcd](old-data-after-two-restores.md)
 - [An election after a restart of etcd's followers counted as a gap](election-taken-for-gap.md)
 - [An owner that a restore had erased replaced an entry during its commit](erased-owner-replaced-entry.md)
+- [`cluster recover` refused a volume that could proceed](recovery-refused-beside-a-running-node.md)
 - [Commands trusted a record that a rebuild had refused or not confirmed](commands-trusted-refused-record.md)
 - [Following a rebuild's review erased another, live volume](rebuild-review-advised-deleting-live-volume.md)
 - [No option selected the later of two promotions](rebuild-could-not-select-promotion.md)
@@ -402,6 +381,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A diverged replica older than the retained history was not quarantined](old-divergence-not-quarantined.md)
 - [A failed promotion caused a needless quarantine](failed-promotion-quarantine.md)
 - [A floor that a rebuild had given up returned after a second loss of etcd](given-up-floor-returned.md)
+- [A full member served reads without storing the final position](full-member-served-without-an-entry.md)
 - [A gateway that could not read its saved floors reported that it had none](unread-floor-counted-as-final.md)
 - [A gateway without its `state_dir` reported that it had no floor](missing-floor-file-counted-as-final.md)
 - [A gateway's crash tore paced and unaligned writes](paced-and-unaligned-writes-torn.md)
@@ -409,21 +389,30 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A held read returned data from before a late member's write](held-read-preceded-late-write.md)
 - [A history that was given up was not quarantined](given-up-history-not-quarantined.md)
 - [A majority generation was committed after `volume quorum NAME all`](revoked-majority-proposal-was-committed.md)
+- [A member without an inherited write was reported in sync](member-without-inherited-write-in-sync.md)
+- [A promoted replica was damaged again after a crash](promoted-replica-was-damaged-again.md)
 - [A read failed although a lagging or joining member had the block](read-skipped-joining-member.md)
+- [A read passed the waiting write of a connection that had ended](read-passed-write-of-ended-connection.md)
+- [A read-only owner waited for ever for a replaced entry](replaced-entry-suspended-reads.md)
+- [A reload on overloaded disks failed the guests' writes](takeover-under-overload-fails-writes.md)
 - [A replica stayed quarantined after `volume resolve`](resolve-during-release.md)
 - [A replica that was only behind was quarantined after 4,096 generations](old-replica-falsely-quarantined.md)
 - [A restart of etcd voided the final position](etcd-restart-voided-final-position.md)
 - [A saved floor protected only its own gateway](saved-floor-unknown-to-other-gateways.md)
+- [A sole member did not serve a block that the former gateway had reported as acknowledged](read-ignored-the-former-gateways-answer.md)
 - [A takeover repeated a paced write over a later acknowledged one](paced-write-applied-twice.md)
 - [A takeover without one node caused the quarantine of another](answering-replica-lost-its-fork.md)
 - [A torn proposal erased the final position from a rebuild](torn-proposal-erased-final-position.md)
 - [A volume waited for a node that was already down](release-with-an-unanswered-write-awaited-every-node.md)
 - [A working volume under `majority` was reported as unavailable](majority-migration-unavailable.md)
 - [An acknowledged block was unreadable although two replicas had it](acknowledged-block-unreadable-on-two-replicas.md)
+- [An ejected replica on a slow disk stopped the writes by rejoining](slow-replica-rejoins-behind-its-backlog.md)
 - [An idle `majority` volume keeps a hung member](idle-majority-keeps-silent-member.md)
+- [An idle `majority` volume kept a hung member](idle-majority-kept-a-hung-member.md)
 - [An obsolete durable floor replaces a valid one](obsolete-durable-floor.md)
 - [An unfinished copy beside a promotion of a lower epoch](copies-and-promotions.md)
 - [Another owner's writes masked a saved floor](masked-saved-floor.md)
+- [Block status kept waiting for a silent member](block-status-kept-a-silent-member.md)
 - [Block status omitted a failed dirty bitmap](block-status-dropped-error.md)
 - [`gateway remove` also gave up a gateway's later writes](gateway-removal-outlived-return.md)
 - [Half of the seeds that "lost all replicas" had lost nothing](seeds-without-a-generation.md)
@@ -438,6 +427,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Two paths counted two replicas of one rack as two](two-replicas-of-one-rack-counted-twice.md)
 - [Two replicas of one rack acknowledged writes alone](writes-acknowledged-in-one-rack.md)
 - [Unaligned trims exceeded the memory limit](unaligned-requests-undercharged.md)
+- [Under overload, a read waited long for a silent node](overload-delays-reads-from-silent-node.md)
 - [With one node down and another 800 ms slow, every write failed](slow-required-replica.md)
 
 ## Resync, scrub and lost blocks
@@ -449,12 +439,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A migration source that moves to the destination's gateway writes after `--revoke`](moved-source-survives-revoke.md)
 - [A paced scrub of a small volume with snapshots took 45 s](scrub-charged-for-holes.md)
 - [A partial copy of a read-only volume was deleted without a scrub](partial-copy-deleted-without-scrub.md)
+- [A preallocating zero write waited for a slow resync target](zero-write-waits-for-resync-target.md)
 - [A read-only volume waited for the resync of a hung node](stalled-resync-blocked-later-member.md)
 - [A resync chose between valid copies that disagree](resync-of-conflicts.md)
 - [A resync invalidated the last copies on a damaged replica](damaged-source-lost-checksums.md)
 - [A resync pulled every trimmed hole](resync-pulled-trims-of-holes.md)
 - [A resync raised the p99 of bursty guests past 10 ms](resync-raised-the-p99-of-bursts.md)
 - [A resync target missed another replica's departure](departure-not-adopted.md)
+- [A resync target was quarantined because its last stream was not recorded](unrecorded-stream-falsely-quarantined.md)
 - [A resync's write p99 exceeded 10 ms because its sources did not pace it](sources-did-not-pace.md)
 - [A resynced source did not know what a majority's other member lacked](member-lag-not-adopted.md)
 - [A resyncing replica answered a read](read-reply-after-resync-start.md)
@@ -486,6 +478,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A clone's zero marks tore an atomic write](clone-write-torn-by-its-marks.md)
 - [A conflict mark destroyed a block that had just been copied](clone-mark-destroyed-fill.md)
 - [A corrupt block of a parent failed its neighbors](lost-parent-block-failed-neighbors.md)
+- [A creation at 256 snapshots waited for a merge](creation-waited-for-merge.md)
 - [A deep chain of clones overflowed the stack](clone-chain-overflowed-stack.md)
 - [A deep queue on a clone stalled its shard](clone-queue-stalled-shard.md)
 - [A delayed resync named one snapshot at a time](resync-named-snapshots-singly.md)
@@ -498,6 +491,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A late member's lost entry destroyed a resync target's copy](lost-entry-during-resync.md)
 - [A loss of etcd removed snapshots' sockets, and a restore reopened detached ones](snapshot-sockets-after-rebuild.md)
 - [A lost header ended a clone's copy for good](clone-lost-header-ended-copy.md)
+- [A lost map page hid the free blocks of a lost pool](lost-page-hid-free-pool.md)
 - [A named snapshot reader evaded its binding from another address](snapshot-reader-new-address.md)
 - [A promoted replica of a clone served zeros](clone-cursor-ahead-of-resync.md)
 - [A rebuild failed the writes of a flat clone](rebuilt-flat-clone-failed-writes.md)
@@ -531,6 +525,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [An outage of a clone's parent gave a vhost-user guest EIO](parent-outage-failed-guest.md)
 - [An overwrite gave up a snapshot's block that an unmounted disk held](snapshot-block-on-unmounted-disk.md)
 - [An overwrite gave up a snapshot's block that another replica held](overwrite-of-lost-blocks.md)
+- [An unlisted snapshot kept a volume read-only](aborted-group-delayed-resync.md)
 - [Concurrent attachments of snapshots failed](snapshot-attachments-in-one-key.md)
 - [Each opening of a snapshot closed the gateway's links](snapshot-open-closed-links.md)
 - [Failed reads of a snapshot raised no alert](snapshot-errors-uncounted.md)
@@ -545,6 +540,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [Reads of a snapshot timed out in turn](snapshot-reads-timed-out-in-turn.md)
 - [`resolve` erased the intact copy of an incomplete snapshot without naming it](resolve-erased-intact-snapshot.md)
 - [The detach of a snapshot succeeded while its client kept reading](snapshot-detach-unconfirmed.md)
+- [The oracle checked a group snapshot against the writes before a revert](oracle-checked-group-before-its-revert.md)
 - [The replica with the only intact copy of damaged snapshots was deleted](damaged-snapshot-holder-deleted.md)
 - [The status named one blocking snapshot at a time](blocking-snapshots-named-singly.md)
 - [Transient read errors on all members left snapshots damaged](transient-read-errors-damage-snapshots.md)
@@ -555,17 +551,20 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A controller without etcd exported stale gauges](stale-fleet-gauges.md)
 - [A crash of a controller left a change without an event](crash-dropped-event.md)
 - [A duration aborted the command line](duration-overflow.md)
-- [A lost map page hid the free blocks of a lost pool](lost-page-hid-free-pool.md)
 - [A majority member without a flushed write was reported in sync](majority-member-reported-in-sync.md)
 - [A new volume was reported as unavailable after its first owner crashed](new-volume-reported-unavailable.md)
 - [A partly resynced replica was offered as merely behind](mixed-replica-offered-as-behind.md)
 - [A refused deletion advised `--force` for a live successor](deletion-advised-force.md)
+- [A waiting vhost-user request counted as an error](waiting-requests-counted-as-errors.md)
 - [Advice and previews hid a loss of data](advice-that-lost-data.md)
+- [Advised commands could not be run](advice-lacks-required-options.md)
 - [After a power cut, the status trusted renewed leases](dead-registration-shown-as-up.md)
 - [An idle volume with hung members was reported as degraded](hung-members-counted-as-usable.md)
+- [An unfinished creation waited, and status named no machine](unfinished-creation-named-no-machine.md)
 - [Changes left no event](operator-events-lost.md)
 - [`cluster status` omitted a stopped gateway that blocked new TCP clients](status-omits-awaited-gateway.md)
 - [`GatewayWithoutEtcd` fired after a short outage had ended](gateway-alert-after-outage.md)
+- [Hanging guests raised no critical alert](dead-gateway-raises-no-critical-alert.md)
 - [`local up` recorded HTTP URLs for HTTPS controllers](local-cluster-https-url.md)
 - [One corrupt replica flooded the log and etcd](corrupt-replica-flooded-events-and-log.md)
 - [Status advised a removal that recovers nothing](useless-removal-advice.md)
@@ -579,6 +578,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [The deletion that a rebuild advised ended the live successor's attachment](advised-deletion-disconnected-successor.md)
 - [The page showed some states wrongly](page-hides-reverts-and-dead-gateways.md)
 - [The preview of a removal ignored files of discarded writes](remove-preview-ignored-saved-writes.md)
+- [The resync of a `majority` volume waited without a reason in status](majority-resync-waited-without-a-reason.md)
 - [The review of a rebuild showed a refusal that only `--yes` ended](review-showed-internal-refusal.md)
 - [The volume list repeated a row and accepted an unknown node](volume-list-filters.md)
 - [The web page followed a name to another volume](page-followed-volume-name.md)
