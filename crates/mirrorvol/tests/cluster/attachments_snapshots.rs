@@ -142,6 +142,26 @@ fn reader_of_an_unregistered_gateway_is_served_until_the_evacuation() {
     assert!(Disk::block_on(reader.read(0, 4096)).is_err(), "the evacuated reader is served");
 }
 
+/// Known issue: only etcd stores the evacuation, so the gateway restores the attachment.
+#[test]
+#[should_panic(expected = "the evacuated attachment is served")]
+fn evacuated_attachment_is_not_served_if_its_gateway_returns_after_a_rebuild() {
+    let (cluster, is_reachable, uri, _reader) = start_isolated_reader();
+    let evacuation = ["gateway", "evacuate", "gateway-0", "--yes"];
+    wait_until("the evacuation succeeds", || cluster.run_command(&evacuation));
+    rebuild_metadata(&cluster, None);
+    is_reachable.store(true, Ordering::SeqCst);
+    synchronize_snapshot_sockets(&cluster);
+    let is_served = wait_until("the socket is removed or serves a read", || {
+        if !get_socket(&uri).exists() {
+            return Ok(false);
+        }
+        let disk = cluster.try_attach_uri(&uri, SNAPSHOT).map_err(|error| error.to_string())?;
+        read_first_byte(&disk).map(|_| true).ok_or("the read has failed".to_owned())
+    });
+    assert!(!is_served, "the evacuated attachment is served");
+}
+
 /// The controller cannot tell the two silent members from ones that share the gateway's partition.
 #[test]
 fn evacuation_fails_while_most_members_of_an_earlier_head_may_serve_the_reader() {

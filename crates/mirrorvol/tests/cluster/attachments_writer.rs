@@ -486,6 +486,26 @@ fn guest_is_fenced_by_a_successor_behind_another_forwarder() {
     assert!(error.to_string().contains("this client is fenced"), "{error}");
 }
 
+/// Known issue: the successor's worker looks exactly like that of the former guest's next connection.
+#[test]
+#[should_panic(expected = "the former guest can overwrite its successor")]
+fn guest_is_fenced_by_a_successor_behind_the_same_forwarder() {
+    let cluster = TestCluster::start_for_guests();
+    let listen_path = cluster.get_scratch_path("forwarder.sock");
+    let _forwarder = ForkingForwarder::start(&listen_path, &cluster.get_uri("gateway-0", "vm"));
+    let uri = NbdUri::from_socket(listen_path, "vm");
+    probe_volume(&cluster, &uri);
+    let successor = Guest::start(&uri);
+    successor.write_block(3);
+    successor.disconnect();
+    cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+    let is_written = Disk::block_on(async {
+        let Ok(former) = Client::connect(&uri, Duration::ZERO).await else { return false };
+        former.write(0, vec![2; 4096].into()).await.is_ok()
+    });
+    assert!(!is_written, "the former guest can overwrite its successor");
+}
+
 #[test]
 fn guest_whose_former_worker_still_runs_is_fenced_on_a_plain_name() {
     let cluster = TestCluster::start_for_guests();

@@ -277,6 +277,22 @@ fn crash_after_marks(corrupt_block: Option<u64>, expected_stamp: Option<Stamp>) 
     assert_eq!(stamps, [expected_stamp, Some(stamp)]);
 }
 
+/// Known issue: the blocks are copied first, so that their zero marks cannot tear the write.
+#[test]
+#[should_panic(expected = "the write of zeros waits for the parent")]
+fn write_of_zeros_to_several_blocks_needs_no_parent() {
+    let mut script = start_clone_in_format(Format::NEWEST);
+    let mut write_zeros = |blocks: std::ops::Range<u64>| {
+        let kind = OperationKind::WriteZeros { keep_allocated: false };
+        let sectors = blocks.start * BLOCK_SECTORS..blocks.end * BLOCK_SECTORS;
+        let id = script.submit_operation(script.host, Operation { kind, sectors });
+        script.wait_for_acknowledgement(id)
+    };
+    assert!(write_zeros(2..3), "the write of a single block was not acknowledged");
+    assert!(write_zeros(0..2), "the write of zeros waits for the parent");
+    assert_eq!([0, 1].map(|block| script.read_block(block)), [Some(Stamp::ZERO); 2]);
+}
+
 #[test]
 fn parent_stays_pinned_until_an_absent_replica_has_the_copy() {
     let mut script = start_clone_in_format(Format(6));

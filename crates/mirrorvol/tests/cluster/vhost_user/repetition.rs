@@ -80,8 +80,8 @@ fn abandoned_destination_on_the_gateway_of_its_source_repeats_no_write() {
     ScriptedGuest::start(&attach_guest(&cluster, "vm", "gateway-0", &[])).verify_block(0, 3);
 }
 
-/// Resumes a guest whose write of 2 has taken effect during its pause, and was then replaced by 3.
-fn resume_guest_with_replaced_write(gateway_command: Option<&str>) {
+/// Returns a paused guest whose write of 2 has taken effect, and another that has replaced it by 3.
+fn pause_guest_with_replaced_write() -> (TestCluster, ScriptedGuest, ScriptedGuest) {
     let cluster = TestCluster::start(Topology::default());
     cluster.create_volume("vm", MIB);
     cluster.run(&["volume", "share", "vm"]);
@@ -98,6 +98,11 @@ fn resume_guest_with_replaced_write(gateway_command: Option<&str>) {
     paused.stop_queues();
     cluster.resume(&NODES);
     other.write_block(0, 3);
+    (cluster, paused, other)
+}
+
+fn resume_guest_with_replaced_write(gateway_command: Option<&str>) {
+    let (cluster, mut paused, mut other) = pause_guest_with_replaced_write();
     if let Some(command) = gateway_command {
         wait_until("the gateway restarts", || cluster.control_processes(command, &["gateway-0"]));
     }
@@ -117,6 +122,19 @@ fn resumed_guest_repeats_no_write_that_another_client_has_replaced() {
 #[should_panic(expected = "the replaced write is repeated")]
 fn resumed_guest_repeats_no_replaced_write_after_a_reload() {
     resume_guest_with_replaced_write(Some("restart"));
+}
+
+/// Known issue: the destination's device takes the withdrawn write for a new one.
+#[test]
+#[should_panic(expected = "the replaced write is repeated")]
+fn migrated_guest_repeats_no_write_that_another_client_has_replaced() {
+    let (cluster, source, mut other) = pause_guest_with_replaced_write();
+    let uri = attach_guest(&cluster, "vm", "gateway-0", &["--migrate"]);
+    let mut destination = source.copy_guest(&uri);
+    destination.start_queues();
+    let answer = destination.wait_for_answer();
+    assert_ne!(answer, (1, VIRTIO_BLK_S_OK), "the replaced write is repeated");
+    other.verify_block(0, 3);
 }
 
 fn create_snapshot_through_reader(has_idle_writer: bool) {
