@@ -331,7 +331,7 @@ A model that wrote none of them read them. The verdicts are model-labelled.
 
 ## Review of the changed checks after dced0a86
 
-A model that wrote none of them read them, up to 4551210f. The verdicts are model-labelled. That model's [own changes](needless-exemptions.md) have had no second reader.
+A model that wrote none of them read them, up to 4551210f. The verdicts are model-labelled. That model's [own changes](needless-exemptions.md) are judged at the end of this section.
 
 | change | verdict |
 | --- | --- |
@@ -358,3 +358,20 @@ A model that wrote none of them read them, up to 4551210f. The verdicts are mode
 
 Sixteen of the new or changed planted bugs, and two of the waivers, were switched on one at a time at 29d4883a. Scenarios caught 17.
 The scenarios of attachments and rebuilds missed `rebuild-trusts-erased-label`, for which 0600c6a1 has added a test. `bitmap-read-before-stream-start` was only read.
+
+A second model, which wrote none of them, read those changes and all others from 4551210f to 07c0c8bb. It ran no seeds and no planted bugs, and its verdicts are model-labelled too.
+
+| change | verdict |
+| --- | --- |
+| `check_confirmation` accepts one history under a waiver | **Weaker, and wider than its reason.** Any waiver in force enables it, and it then asks only for the members' histories: not for an assigned node that is neither a member nor waived, and for none if all members are waived. It takes the waiver's validity from the product's `list_waived_nodes`. Its test covers a member that is not waived, and a restart of etcd |
+| `power-cut` applies the plan with one history, and `reverts` checks the service between reverts | Stricter. Both cases were skipped |
+| A group is checked from a revert that precedes it | **Weaker, as a correction.** The snapshot rightly has the restored writes. It covers every revert before `Ready`, not only one in a rebuilt record, and a scenario shows the case |
+| `power-cut` reads no block that the parent has lost | As strict. Only the choice of the fallback block changes, and the read must still succeed |
+| `may_mark_unset_block` | Stricter than at 4551210f: both alternatives have gained a condition |
+| `SetWritesHung`, and `restored_entry_is_durable_before_the_resync` | Stricter. The sources must answer a read, and the target must keep its old position |
+| `node_does_not_flood_a_member_that_has_no_quorum` starts its measurement 12 requests later | **Weaker for a short burst,** like its sibling above. The rate's limit is the same, and the failed calls have a new one |
+| Block status has left `abandoned_write_does_not_replace_...` | As strict. Two tests require the block to be reported as data, and the read's case is unchanged |
+| `volume_that_fits_on_no_node_...` has 9 tenants of 34 MiB | As strict. It must still exceed the calculated free space by 5 MiB |
+| `ejected_replica_on_a_slow_disk_...` has two more cases, and the snapshot tests use the newest format's area | Stricter, and a correction of the addresses |
+| The fault model orders a failed write only from the gateway's report or the connection's end | **A weaker promise, for an open bug.** `write_in_the_socket_of_a_stalled_connection_replaces_no_later_write` is its expected failure |
+| The fault model's waits after a release, and for a read-only volume's last blocks | Stricter. Each allows fewer waits |

@@ -20,12 +20,13 @@
 - **Cost:** After a forwarded client has lost a volume, that name is refused to all forwarders until the host restarts. Another user's process pool is refused until its own restart, if a worker that omitted `NBD_CMD_DISC` has lost the volume.
   A forking server that opens a volume while it holds a client's connection counts as a forwarder.
 
-Two expected failures remain. In each pair of runs, the gateway sees the same processes and the same bytes.
+Three expected failures remain. In each pair of runs, the gateway sees the same processes and the same bytes.
 
 | test | the run that must be refused | the run that must be served |
 | --- | --- | --- |
 | `guest_behind_a_restarted_unrecognized_forwarder_is_fenced_on_a_plain_name` | A detached guest reconnects through a restarted program that relays its bytes, and resends a write | A detached program is restarted, and writes by itself |
 | `worker_of_a_new_guest_opens_a_plain_name_after_the_detach_of_its_sibling` | A detached guest reconnects through a forwarder | A new guest connects through it. It is refused too |
+| `guest_is_fenced_by_a_successor_behind_the_same_forwarder` | A second guest connects through the forwarder of a disconnected one, which later resends a write | The disconnected guest reconnects and exits, and a new one follows it |
 
 A refusal of both runs in the first row would make every detach final for all programs of the host, and so end the plain names.
 
