@@ -375,3 +375,5 @@ A second model, which wrote none of them, read those changes and all others from
 | `ejected_replica_on_a_slow_disk_...` has two more cases, and the snapshot tests use the newest format's area | Stricter, and a correction of the addresses |
 | The fault model orders a failed write only from the gateway's report or the connection's end | **A weaker promise, for an open bug.** `write_in_the_socket_of_a_stalled_connection_replaces_no_later_write` is its expected failure |
 | The fault model's waits after a release, and for a read-only volume's last blocks | Stricter. Each allows fewer waits |
+
+The first model also read the others' changes from 4551210f to 31dedf9e, and reached the same verdicts. The last of them only add four expected failures.

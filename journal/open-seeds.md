@@ -10,7 +10,7 @@ No known seed loses an acknowledged write. This late write and these waits, erro
 | --- | --- | --- |
 | **`StaleRead`:** etcd is restored, the only member from which a read-only owner has served is wiped, and the rebuild adopts an abandoned write. [No reachable byte shows that read](final-position.md#a-rebuild) | 1000958000445 `witnesses --clones` and `queues --snapshots --clones`, 1000959000094 `--snapshots`, near 5bf58777 | `rebuild_keeps_the_position_that_a_lost_member_has_served` |
 | A block that an unfinished clone's parent has lost cannot be overwritten while the clone has a snapshot. The modelled operator deletes the snapshots, as status advises | 180122884, 180152419 | `lost_block_of_an_unfinished_clone_with_a_snapshot_is_overwritten` |
-| A waived replica [is quarantined](recorded-forks.md#open) for a write that an earlier takeover has shown to be unacknowledged | 1000959000110 `power-cut --clones`, near 5bf58777 | none |
+| A waived replica [is quarantined](recorded-forks.md#open) for a write that an earlier takeover has shown to be unacknowledged | 1000959000110 `power-cut --clones`, near 5bf58777; 744000275 `power-cut`, at 97d933e6 | none |
 | A read-only takeover was released when the only member at its final position was wiped. That release was removed since, and the case now waits for a promotion. The seed had moved by then, so it does not confirm that | 240 `stale-metadata`, with the nodes' queues, at a commit that did not land | none |
 | After a rebuild, a volume stays unavailable and status names no machine. These seeds no longer reproduce. A fresh one, 957000095 `space --snapshots --clones` shortly before e702913a, had lost one member while the other was in its resync, which needs the promotion that the modelled operator now makes | 412 and 170 `witnesses` with other timings, 911220 `disk-faults` near 14396ce2 | none |
 | `LostWrite`, a fault of the oracle: one member of the head is wiped and the other rolled back, and a rebuild returns to the parent. The head had stored only unacknowledged writes, and the check of the lineage accepts only one without any | 910000005 `slow-targets --clones`, before e5377a7c | none; the oracle is not corrected |
