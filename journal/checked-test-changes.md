@@ -377,3 +377,5 @@ A second model, which wrote none of them, read those changes and all others from
 | The fault model's waits after a release, and for a read-only volume's last blocks | Stricter. Each allows fewer waits |
 
 The first model also read the others' changes from 4551210f to 31dedf9e, and reached the same verdicts. The last of them only add four expected failures.
+
+The waiver's clause in `check_confirmation` now needs at least one history. It still ignores an assigned node outside the head. Requiring a history of that node too failed seed 296 of `power-cut`, where it had answered as blank, which the product accepts by design. The check should require its answer.

@@ -31,6 +31,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A cancelled migration fenced the name of the guest that kept running](cancelled-migration-fenced-guest-name.md)
 - [A client that changed its gateway after `NBD_CMD_DISC` was suspended](gateway-change-suspended-clean-client.md)
 - [A client that never received an export fenced the suspended guest](unserved-client-fences-guest.md)
+- [A daemonized QEMU named `kvm` counted as a forwarder](daemonized-kvm-counted-as-forwarder.md)
 - [A destination that reached no node starved the source's guest](isolated-destination-starved-source.md)
 - [A detach succeeded while an isolated read-only owner served](seal-confirmed-detach.md)
 - [A detached volume stayed degraded for minutes after a link fault](detached-volume-waited-after-link-fault.md)

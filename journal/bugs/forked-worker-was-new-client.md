@@ -38,3 +38,4 @@ A refusal of both runs in the first row would make every detach final for all pr
 | Refuse every recognized forwarder at once | It would also cover the host's restart, but version 0.2.0 allowed `ssh -L`, and a guest that never loses its volume is safe |
 | Ask whether a hidden worker's user owns an accepted connection | Root always does, and `/proc` shows no owner of a Unix socket |
 | Recognize QEMU by its cookies | Only releases before 8.1 derive them from an address in their process |
+- **Open:** A tester (a model) found that a sole guest is locked out after a restart of its forwarder. It cannot be told from a successor behind another forwarder, so it replaces itself, and its former id is then refused. The fix stays, since the former behaviour lost flushed writes. Test: `only_guest_keeps_reconnecting_after_a_restart_of_its_forwarder`, an expected failure.

@@ -201,7 +201,10 @@ impl Export for VolumeExport {
     async fn submit_batch(&mut self, batch: &mut Vec<Submission>) {
         let mut guard = None;
         while !batch.is_empty() && !self.opened.connection.is_closed() {
+            let former_count = batch.len();
             self.submit_prefix(batch, &mut guard).await;
+            // An allocating zero write is paid for in steps, between which other connections pass.
+            guard.take_if(|_| batch.len() == former_count);
             // The client may have given up a received write, so no later request may pass it.
             guard.take_if(|_| {
                 !batch.iter().any(|it| {

@@ -127,11 +127,20 @@ fn find_forwarder(process: &Process, client: &Stat) -> Option<Forwarder> {
     })
 }
 
+/// A distribution or the option `-name` may have given the process another name.
+fn is_qemu(process: &Process, client: &Stat) -> bool {
+    let has_qemu_name = |name: &str| name.starts_with("qemu") || name == "kvm";
+    let program = process.exe().ok();
+    has_qemu_name(&client.comm)
+        || program
+            .is_some_and(|it| it.file_name().and_then(|it| it.to_str()).is_some_and(has_qemu_name))
+}
+
 /// Returns whether `client` is a worker whose forwarder has just exited. With `-daemonize`, QEMU is an
 /// orphan too, and its monitor is an accepted connection.
 fn is_orphaned_worker(process: &Process, client: &Stat) -> ProcResult<bool> {
     if find_session_parent(client).is_some_and(|parent| parent.pid != ProcessIdentity::HOST_PID)
-        || client.comm.starts_with("qemu")
+        || is_qemu(process, client)
     {
         return Ok(false);
     }
@@ -207,6 +216,16 @@ sys.stdin.read()
         let parent = std::thread::spawn(find_parent).join().unwrap();
         program.wait().unwrap();
         (program.id() as i32, parent.map(|(pid, _)| pid))
+    }
+
+    #[test]
+    fn qemu_is_recognized_under_the_name_kvm() {
+        let process = Process::myself().unwrap();
+        for (name, expected) in [("kvm", true), ("qemu-system-x86", true), ("kvmtool", false)] {
+            let mut client = process.stat().unwrap();
+            client.comm = name.into();
+            assert_eq!(is_qemu(&process, &client), expected, "{name}");
+        }
     }
 
     #[test]

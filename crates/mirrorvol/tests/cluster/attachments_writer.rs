@@ -470,6 +470,27 @@ fn guest_whose_worker_outlasts_its_forwarder_is_fenced_on_a_plain_name() {
     assert!(error.to_string().contains("this client is fenced"), "{error}");
 }
 
+/// Known issue: the guest equals a successor behind another forwarder, and so replaces itself.
+#[test]
+#[should_panic(expected = "the only guest is refused")]
+fn only_guest_keeps_reconnecting_after_a_restart_of_its_forwarder() {
+    let cluster = TestCluster::start_for_guests();
+    let target = cluster.get_uri("gateway-0", "vm");
+    let paths = ["first.sock", "second.sock"].map(|name| cluster.get_scratch_path(name));
+    for (path, connection_count) in paths.into_iter().zip([1, 2]) {
+        let _forwarder = ForkingForwarder::start(&path, &target);
+        let uri = NbdUri::from_socket(path, "vm");
+        for _ in 0..connection_count {
+            let result = Disk::block_on(Client::connect(&uri, Duration::ZERO));
+            let client = result.expect("the only guest is refused");
+            Disk::block_on(client.write(0, vec![1; 512].into())).unwrap();
+            client.abort_connection();
+            Disk::block_on(client.read(0, 512)).unwrap_err();
+            cluster.wait_for_status("vm", "is released", |status| status.owner.is_none());
+        }
+    }
+}
+
 #[test]
 fn guest_is_fenced_by_a_successor_behind_another_forwarder() {
     let cluster = TestCluster::start_for_guests();

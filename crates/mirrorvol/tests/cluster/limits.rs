@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use mirrorvol_api::VolumeLoad;
-use mirrorvol_nbd::protocol::{CMD_WRITE, SimpleReplyHeader};
+use mirrorvol_nbd::protocol::{CMD_FLAG_NO_HOLE, CMD_WRITE, CMD_WRITE_ZEROES, SimpleReplyHeader};
 use zerocopy::IntoBytes;
 
 use crate::{
@@ -96,6 +96,17 @@ fn throttled_writes_are_not_passed_by_a_later_read_of_another_connection() {
     let [mut writer, mut reader] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
     send_throttled_writes(&mut writer, 0..WRITE_COUNT);
     assert_eq!(reader.read_data((WRITE_COUNT - 1) * 512, 512), [7; 512]);
+}
+
+#[test]
+fn read_passes_the_payment_for_an_allocating_zero_write_of_another_connection() {
+    let cluster = TestCluster::start(Topology::default());
+    cluster.run(&["volume", "create", "vm", "--size=128M", "--bandwidth=1MiB"]);
+    let [mut writer, mut reader] = [(); 2].map(|()| RawClient::open_export(&cluster, "vm"));
+    let zero_write = RawClient::build_request(CMD_WRITE_ZEROES, CMD_FLAG_NO_HOLE, 0, 128 << 20);
+    writer.send_bytes(&[&build_write(1), zero_write.as_bytes()].concat());
+    assert_eq!(writer.read_value::<SimpleReplyHeader>().error.get(), 0);
+    assert_eq!(reader.read_data(512, 512), [7; 512]);
 }
 
 /// Known issue: the gateway cannot tell a write in its socket's buffer from a new one.

@@ -171,6 +171,7 @@ impl OwnerKnowledge {
             .filter(|&node| !is_unused(node));
         let waived_nodes = previous.list_waived_nodes(self.continuity);
         let has_remaining_members = !waived_nodes.is_empty()
+            && !self.history_nodes.is_empty()
             && members.clone().all(|it| {
                 waived_nodes.contains(&it.node)
                     || record.membership.removed_members.contains(&it.node)
