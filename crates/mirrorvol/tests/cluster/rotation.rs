@@ -203,7 +203,10 @@ fn rotation_after_a_rebuild_waits_for_the_certificate_of_a_disconnected_tls_gues
     rotate("nbd-client/other").unwrap();
 
     drop(guest);
-    wait_until("a guest with the renewed certificate starts", || Guest::try_start(&uri, |it| it));
+    // The gateway records the certificate after it has accepted the connection, which must still be open.
+    let _guest = wait_until("a guest with the renewed certificate starts", || {
+        Guest::try_start(&uri, |it| it)
+    });
     let revoke = ["revoke", "nbd-client/backup", "--replaced", "--yes"];
     wait_until("the rotation succeeds", || cluster.run_credentials_command(&revoke));
 }
